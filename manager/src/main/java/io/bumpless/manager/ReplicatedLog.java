@@ -1,0 +1,39 @@
+package io.bumpless.manager;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consensus log that managers share: Apache Ratis in a node process, and a model of it in the
+ * simulator. Every call and callback is on the manager's event loop.
+ */
+public interface ReplicatedLog {
+
+  /** The deterministic state that the log replicates. */
+  interface StateMachine {
+
+    /** Applies a committed entry. Indexes ascend, with gaps, and are the same on every manager. */
+    void applyEntry(long index, byte[] entry);
+
+    /** Captures the state after the last applied entry. The result is called off the event loop. */
+    Supplier<byte[]> captureSnapshot();
+
+    /** Replaces the state with the snapshot taken after the entry at {@code index}. */
+    void restoreSnapshot(long index, byte[] snapshot);
+
+    /**
+     * Reports the current leader, or null if none is known. This node is reported only after it has
+     * applied every entry of earlier terms. A deposed leader may learn of it late.
+     */
+    void changeLeader(@Nullable String leader, long term);
+  }
+
+  /** Starts replication. The node catches up with its peers before it votes. */
+  void start(StateMachine stateMachine);
+
+  /**
+   * Proposes {@code entry} if this node leads. It may be lost, or be applied after later proposals,
+   * so the state machine checks each entry's precondition as it applies it.
+   */
+  void propose(byte[] entry);
+}

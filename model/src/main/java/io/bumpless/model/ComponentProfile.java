@@ -1,0 +1,16 @@
+package io.bumpless.model;
+
+import java.util.List;
+
+/**
+ * What a component's code declares for one definition. Only a worker loads code, so managers ask
+ * one.
+ *
+ * @param stateBytes size of the initial state
+ * @param stateFormat identifies the state layout; a different value requires a migration
+ * @param outputType payload type of the output; empty if untyped
+ * @param inputTypes payload type of each input, then of each delayed input; an empty type accepts
+ *     any
+ */
+public record ComponentProfile(
+    long stateBytes, String stateFormat, String outputType, List<String> inputTypes) {}

@@ -1,0 +1,14 @@
+package io.bumpless.model;
+
+import java.util.List;
+
+/**
+ * A component of a network, with the placement that the operator asks for.
+ *
+ * @param nodes one worker per replica; empty for automatic placement
+ */
+public record ComponentSpec(ComponentDefinition definition, int replicas, List<String> nodes) {
+  public String name() {
+    return definition.name();
+  }
+}

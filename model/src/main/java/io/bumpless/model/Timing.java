@@ -1,0 +1,26 @@
+package io.bumpless.model;
+
+/**
+ * The tick rate and the time limits of a cycle. Tick t starts at Unix time t / rateHz seconds.
+ *
+ * @param deadlineUs limit from the start of a tick to the command's arrival at the substation
+ * @param inputWaitUs time after the start of a tick from which an input may be refused
+ */
+public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
+  private static final long MICROSECONDS_PER_SECOND = 1_000_000;
+
+  /** Returns the tick that contains {@code unixUs}. */
+  public long getTickAt(long unixUs) {
+    return unixUs * rateHz / MICROSECONDS_PER_SECOND;
+  }
+
+  /** Returns the first Unix microsecond of {@code tick}. */
+  public long getStartUs(long tick) {
+    return Math.ceilDiv(tick * MICROSECONDS_PER_SECOND, rateHz);
+  }
+
+  /** Returns the count of ticks that cover {@code durationUs}. */
+  public long countTicks(long durationUs) {
+    return Math.ceilDiv(durationUs * rateHz, MICROSECONDS_PER_SECOND);
+  }
+}

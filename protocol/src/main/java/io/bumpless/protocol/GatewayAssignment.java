@@ -1,0 +1,56 @@
+package io.bumpless.protocol;
+
+import io.bumpless.model.Timing;
+import java.util.List;
+
+/**
+ * One gateway's part of the cluster's desired state. A higher version replaces it as a whole.
+ *
+ * @param version index of a committed entry of the manager log
+ * @param latestEpoch the assignment describes every epoch up to this one that can still activate
+ * @param groups the input groups that this gateway hosts
+ * @param directory every input group of the cluster
+ * @param routes the publishers of every command and delayed input of the hosted groups
+ */
+public record GatewayAssignment(
+    long version,
+    long latestEpoch,
+    List<GroupPlan> groups,
+    List<GroupLocation> directory,
+    List<StreamRoute> routes,
+    boolean isVotingEnabled) {
+
+  /** Where clients and other groups find a group. It lists prepared substations too. */
+  public record GroupLocation(int groupId, List<String> gateways, List<String> substations) {}
+
+  /**
+   * One lifetime of an input group.
+   *
+   * @param gateways the members, fixed for the group's life; the first is the preferred proposer
+   * @param firstTick the first tick that the group seals, before its first revision activates
+   * @param cutTick the last complete cut, or 0; no worker needs this tick or an earlier one again
+   * @param revisions ascending, from the one in force at the cut; one per epoch whose scope has the
+   *     group
+   */
+  public record GroupPlan(
+      int groupId,
+      String name,
+      List<String> gateways,
+      long firstTick,
+      long cutTick,
+      List<GroupRevision> revisions) {}
+
+  /** A group from {@code epoch} until its next revision. A removed group has no substations. */
+  public record GroupRevision(
+      Epoch epoch,
+      Timing timing,
+      List<SubstationPlan> substations,
+      List<DelayedLink> delayedLinks) {}
+
+  /** A substation, whose inputs the group publishes as {@code inputStreamId}. */
+  public record SubstationPlan(String name, int inputStreamId, int commandStreamId) {}
+
+  /** The group seals the producer's output at tick t - 1 into tick t of {@code sealedStreamId}. */
+  public record DelayedLink(
+      String producer, int producerStreamId, int sealedStreamId, List<String> consumers) {}
+}

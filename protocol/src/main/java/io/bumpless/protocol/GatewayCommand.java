@@ -1,0 +1,21 @@
+package io.bumpless.protocol;
+
+/** From a manager to a gateway. */
+public sealed interface GatewayCommand extends Message {
+
+  /** An encoded {@link GatewayAssignment}, which the gateway decodes off the cycle path. */
+  record Assign(long version, byte[] assignment) implements GatewayCommand {}
+
+  /** Asks for a {@link GatewayReport.Status}. */
+  record Poll(long sequence) implements GatewayCommand {}
+
+  /**
+   * Asks the deciding group for an attempt to activate a committed epoch. The manager repeats it
+   * until the epoch is applied; it has no effect during an attempt or after a go.
+   *
+   * @param scopeGroupIds the groups that switch, the deciding group included
+   * @param minimumTick the earliest activation tick, after that of the previous epoch
+   */
+  record Activate(long epoch, int decidingGroupId, int[] scopeGroupIds, long minimumTick)
+      implements GatewayCommand {}
+}

@@ -1,0 +1,35 @@
+package io.bumpless.protocol;
+
+import java.util.List;
+
+/**
+ * Traffic between the publishers and subscribers of streams; both are gateways or workers.
+ *
+ * <p>A stream is the sequence of values, one per tick, of a substation, a component or a sealed
+ * delayed input. Managers assign its identifier and never reuse it.
+ */
+public sealed interface StreamMessage extends Message {
+
+  /** A tick of one stream. */
+  record Position(int streamId, long tick) {}
+
+  /** Asks for each stream's entries from its position on, replacing any earlier request. */
+  record Subscribe(List<Position> positions) implements StreamMessage {}
+
+  /** Stops the entries of each stream. */
+  record Unsubscribe(int[] streamIds) implements StreamMessage {}
+
+  /** Entries of any streams and ticks, packed so that neither side allocates per entry. */
+  record Entries(byte[] batch) implements StreamMessage {}
+
+  /** The publisher has nothing before each position, although the subscriber asked for it. */
+  record Expired(List<Position> firstPositions) implements StreamMessage {}
+
+  /**
+   * Asks the publisher to recompute and retain a stream from {@code position}; nobody else has it.
+   */
+  record Replay(Position position) implements StreamMessage {}
+
+  /** Tells a publisher that its entry at {@code position} differs from its peers' entries. */
+  record Outvoted(Position position) implements StreamMessage {}
+}

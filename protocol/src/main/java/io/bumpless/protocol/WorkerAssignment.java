@@ -1,0 +1,61 @@
+package io.bumpless.protocol;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.Timing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part of the cluster's desired state. A higher version replaces it as a whole.
+ *
+ * @param version index of a committed entry of the manager log
+ * @param latestEpoch the assignment describes every epoch up to this one that can still activate
+ * @param epochs every epoch that a revision names
+ * @param routes the publishers of every stream that a revision reads
+ * @param preparation the uncommitted change that this worker must rehearse, if any
+ */
+public record WorkerAssignment(
+    long version,
+    Timing timing,
+    long latestEpoch,
+    List<Epoch> epochs,
+    List<ComponentPlan> components,
+    List<StreamRoute> routes,
+    boolean isVotingEnabled,
+    @Nullable Preparation preparation) {
+
+  /**
+   * One lifetime of a component name, from the change that adds it until it is retired.
+   *
+   * @param streamId identifies the component and its output stream
+   * @param hosts the workers that run a replica
+   * @param archives other workers that store its snapshots: former hosts that hold the last
+   *     complete cut, and the second machine of a component with one replica
+   * @param creationEpoch the epoch that added it; the state is initial at that activation tick
+   * @param revisions ascending by epoch, from the one in force at the last complete cut
+   */
+  public record ComponentPlan(
+      int streamId,
+      List<String> hosts,
+      List<String> archives,
+      long creationEpoch,
+      List<Revision> revisions) {}
+
+  /**
+   * A component from {@code epoch} until its next revision. An epoch that leaves the definition and
+   * the input streams unchanged adds no revision.
+   *
+   * @param definition null if the epoch removes the component
+   * @param inputStreamIds the stream of each input, then the sealed stream of each delayed input
+   */
+  public record Revision(
+      long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {}
+
+  /**
+   * The rehearsal of {@code epoch}.
+   *
+   * @param rehearsedStreamIds the new and changed components, and the unchanged ones between them,
+   *     as far as this worker hosts or reads them
+   */
+  public record Preparation(long epoch, int[] rehearsedStreamIds) {}
+}

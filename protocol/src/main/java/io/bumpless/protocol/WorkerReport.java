@@ -1,0 +1,67 @@
+package io.bumpless.protocol;
+
+import io.bumpless.model.ComponentProfile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** From a worker to a manager. */
+public sealed interface WorkerReport extends Message {
+
+  /**
+   * The answer to a {@link WorkerCommand.Poll}, as of {@code assignmentVersion}.
+   *
+   * @param incarnation differs after each restart
+   * @param assignmentVersion 0 without an assignment
+   * @param laggingStreamIds activated replicas that have no state yet or are behind their inputs
+   * @param unpreparedStreamIds replicas that still load, initialize, migrate or rehearse a revision
+   *     that is not activated
+   * @param failures why the uncommitted epoch must be rolled back
+   * @param rehearsals the finished rehearsals of the uncommitted epoch
+   * @param checkpoints every snapshot on this worker's disk
+   * @param stateSizes the replicas with at least 1 MiB of state
+   * @param divergenceCount entries, since the restart, whose copies differed
+   */
+  record Status(
+      long sequence,
+      long incarnation,
+      long unixUs,
+      long assignmentVersion,
+      int[] laggingStreamIds,
+      int[] unpreparedStreamIds,
+      List<Failure> failures,
+      List<Rehearsal> rehearsals,
+      List<Transfer> transfers,
+      List<Checkpoint> checkpoints,
+      List<StateSize> stateSizes,
+      long divergenceCount,
+      long failedStepCount)
+      implements WorkerReport {}
+
+  /** A component whose revision of {@code epoch} cannot run. */
+  record Failure(long epoch, int streamId, String reason) {}
+
+  /**
+   * A rehearsal that passed.
+   *
+   * @param differingStepCount steps whose output differs from the running version's
+   */
+  record Rehearsal(int streamId, int stepCount, int differingStepCount, long stepTimeNs) {}
+
+  /** A state copy or migration in progress. */
+  record Transfer(int streamId, boolean isMigration, long completedBytes, long totalBytes) {}
+
+  /** The components whose state after {@code tick} is fsynced on this worker. */
+  record Checkpoint(long tick, int[] streamIds) {}
+
+  /** The current state size of a replica. */
+  record StateSize(int streamId, long sizeBytes) {}
+
+  /** The answer to a {@link WorkerCommand.Inspect}: one verdict per candidate, in order. */
+  record Inspection(long requestId, List<Verdict> verdicts) implements WorkerReport {}
+
+  /** Either the profile of a candidate or the reason to refuse it. */
+  record Verdict(@Nullable ComponentProfile profile, @Nullable String error) {}
+
+  /** Asks any manager for the {@link WorkerCommand.ArtifactChunk} at {@code offset}. */
+  record FetchArtifact(String sha256, int offset) implements WorkerReport {}
+}

@@ -1,0 +1,16 @@
+package io.bumpless.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that a {@link Role} may use of its machine.
+ *
+ * @param nodeName the name by which peers address this node
+ */
+public record Environment(
+    String nodeName,
+    Clock clock,
+    Scheduler scheduler,
+    Transport transport,
+    Storage storage,
+    RandomGenerator random) {}

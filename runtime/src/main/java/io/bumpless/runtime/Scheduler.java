@@ -1,0 +1,62 @@
+package io.bumpless.runtime;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * Timers and off-loop work. Call it from the event loop; every callback runs there, in a later
+ * turn.
+ */
+public interface Scheduler {
+
+  /** A thread beside the event loop. Tasks of one lane run one at a time, in submission order. */
+  enum Lane {
+    /** Writes and fsyncs that a cycle waits for. */
+    LOG,
+    /** Short work that a change or recovery waits for: decoding plans, small files. */
+    CONTROL,
+    /** Component code and planning, at a low priority. */
+    COMPUTE,
+    /** Copying, initializing and migrating state, at the lowest priority. */
+    BULK,
+    /** Snapshot files and other large I/O, at the lowest priority. */
+    DISK
+  }
+
+  /** Work without a result. */
+  @FunctionalInterface
+  interface Task {
+    void run() throws IOException;
+  }
+
+  /** Runs {@code action} once, after {@code delayNs} of monotonic time. */
+  void schedule(long delayNs, Runnable action);
+
+  /** Runs {@code action} repeatedly, with {@code intervalNs} between runs. */
+  default void scheduleRepeating(long intervalNs, Runnable action) {
+    schedule(
+        intervalNs,
+        () -> {
+          action.run();
+          scheduleRepeating(intervalNs, action);
+        });
+  }
+
+  /**
+   * Runs {@code task} on {@code lane}, then passes its result to {@code onCompletion}. If the task
+   * throws, as after a failed fsync or on a full disk, the node stops with that cause.
+   */
+  <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion);
+
+  /** Like {@link #submit}, for a task without a result. */
+  default void execute(Lane lane, Task task, Runnable onCompletion) {
+    submit(
+        lane,
+        () -> {
+          task.run();
+          return onCompletion;
+        },
+        Runnable::run);
+  }
+}

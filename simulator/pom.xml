@@ -1,0 +1,37 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.bumpless</groupId>
+    <artifactId>bumpless</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>bumpless-simulator</artifactId>
+  <description>Seeded single-threaded cluster that runs the production role logic</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-worker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-manager</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
