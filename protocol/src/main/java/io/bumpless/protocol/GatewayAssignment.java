@@ -17,8 +17,7 @@ public record GatewayAssignment(
     long latestEpoch,
     List<GroupPlan> groups,
     List<GroupLocation> directory,
-    List<StreamRoute> routes,
-    boolean isVotingEnabled) {
+    List<StreamRoute> routes) {
 
   /** Where clients and other groups find a group. It lists prepared substations too. */
   public record GroupLocation(int groupId, List<String> gateways, List<String> substations) {}

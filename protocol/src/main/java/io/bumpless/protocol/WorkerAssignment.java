@@ -21,7 +21,6 @@ public record WorkerAssignment(
     List<Epoch> epochs,
     List<ComponentPlan> components,
     List<StreamRoute> routes,
-    boolean isVotingEnabled,
     @Nullable Preparation preparation) {
 
   /**

@@ -1,0 +1,141 @@
+package io.bumpless.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending side of one stream on one node. Each subscriber has a cursor into the source, so a
+ * slow subscriber blocks nobody and needs no queue of its own.
+ */
+public final class Publication {
+  /**
+   * Entries that one cursor sends before the next has its turn, so that streams catch up together.
+   */
+  private static final int BACKLOG_ENTRIES_PER_TURN = 32;
+
+  /** Sweeps for which subscriptions to a stream that this node does not publish are remembered. */
+  private static final int MAX_UNATTACHED_SWEEPS = 8;
+
+  private final int streamId;
+  private final StreamHub hub;
+  private final List<Cursor> cursors = new ArrayList<>(2);
+  private @Nullable StreamSource source;
+  private int unattachedSweepCount;
+
+  Publication(int streamId, StreamHub hub) {
+    this.streamId = streamId;
+    this.hub = hub;
+  }
+
+  /** Sends {@code entry}, which the source has just gained, to every subscriber. */
+  public void publish(Entry entry) {
+    for (int index = 0; index < cursors.size(); index++) {
+      Cursor cursor = cursors.get(index);
+      if (cursor.nextTick == entry.tick() && cursor.peer.isWritable()) {
+        cursor.sendEntry(entry);
+      } else {
+        cursor.enqueueBacklog();
+      }
+    }
+  }
+
+  /**
+   * Continues sending after the source gained or loaded entries that were not published one by one.
+   */
+  public void resume() {
+    for (int index = 0; index < cursors.size(); index++) {
+      cursors.get(index).enqueueBacklog();
+    }
+  }
+
+  /** Stops publishing. */
+  public void close() {
+    source = null;
+  }
+
+  void attach(StreamSource source) {
+    this.source = source;
+    resume();
+  }
+
+  void addSubscriber(PeerOutbox peer, long tick) {
+    unattachedSweepCount = 0;
+    Cursor cursor = findCursor(peer);
+    if (cursor == null) {
+      cursor = new Cursor(peer);
+      cursors.add(cursor);
+    }
+    cursor.nextTick = tick;
+    cursor.enqueueBacklog();
+  }
+
+  void removeSubscriber(PeerOutbox peer) {
+    cursors.remove(findCursor(peer));
+  }
+
+  /** Counts one sweep. Returns true if neither a source nor a subscriber needs this any more. */
+  boolean sweep() {
+    return source == null && ++unattachedSweepCount > MAX_UNATTACHED_SWEEPS;
+  }
+
+  private @Nullable Cursor findCursor(PeerOutbox peer) {
+    for (Cursor cursor : cursors) {
+      if (cursor.peer == peer) {
+        return cursor;
+      }
+    }
+    return null;
+  }
+
+  /** The next tick to send to one subscriber. */
+  final class Cursor {
+    private final PeerOutbox peer;
+    private long nextTick;
+    private boolean isEnqueued;
+
+    private Cursor(PeerOutbox peer) {
+      this.peer = peer;
+    }
+
+    void sendBacklog() {
+      isEnqueued = false;
+      if (source == null
+          || source.getFirstTick() == source.getEndTick()
+          || !cursors.contains(this)) {
+        return;
+      }
+      boolean isExpired = nextTick < source.getFirstTick();
+      if (isExpired) {
+        peer.addExpired(streamId, source.getFirstTick());
+      }
+      if (isExpired || nextTick == StreamReader.LATEST) {
+        nextTick = Math.max(source.getFirstTick(), source.getEndTick() - Subscription.RECENT_TICKS);
+      }
+      Entry entry = hub.getBacklogEntry();
+      for (int count = 0; nextTick < source.getEndTick() && source.read(nextTick, entry); count++) {
+        if (count == BACKLOG_ENTRIES_PER_TURN || !peer.hasRoomForBacklog()) {
+          enqueueBacklog();
+          return;
+        }
+        sendEntry(entry);
+      }
+    }
+
+    private void sendEntry(Entry entry) {
+      nextTick++;
+      if (peer.isLocal()) {
+        hub.deliverEntry(peer, streamId, entry);
+      } else {
+        peer.addEntry(streamId, entry);
+      }
+    }
+
+    private void enqueueBacklog() {
+      if (!isEnqueued) {
+        isEnqueued = true;
+        peer.addBacklog(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.bumpless.stream;
+
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+
+/**
+ * Consecutive entries of one stream in two growable rings, one of headers and one of payloads.
+ * Appending allocates nothing once the rings fit the retained range.
+ */
+public final class StreamBuffer implements StreamSource {
+  private static final int EPOCH = 0;
+  private static final int ACTIVATION_TICK = 1;
+  private static final int PROVENANCE = 2;
+  private static final int POSITION = 3;
+  private static final int KIND_AND_LENGTH = 4;
+  private static final int FIELD_COUNT = 5;
+  private static final int INITIAL_ENTRY_CAPACITY = 4;
+  private static final int INITIAL_PAYLOAD_CAPACITY = 64;
+  private static final ValueKind[] KINDS = ValueKind.values();
+
+  private int entryCapacity = INITIAL_ENTRY_CAPACITY;
+  private long[] headers = new long[INITIAL_ENTRY_CAPACITY * FIELD_COUNT];
+  private byte[] payloads = new byte[INITIAL_PAYLOAD_CAPACITY];
+  private long firstTick;
+  private long endTick;
+
+  /** Position after the newest payload. Positions only grow; the ring offset is their remainder. */
+  private long endPosition;
+
+  @Override
+  public long getFirstTick() {
+    return firstTick;
+  }
+
+  @Override
+  public long getEndTick() {
+    return endTick;
+  }
+
+  /** Returns the bytes that the retained entries occupy. */
+  public long getSizeBytes() {
+    return endPosition - getFirstPosition() + (endTick - firstTick) * FIELD_COUNT * Long.BYTES;
+  }
+
+  @Override
+  public boolean read(long tick, Entry target) {
+    if (tick < firstTick || tick >= endTick) {
+      return false;
+    }
+    int index = getHeaderIndex(tick);
+    long kindAndLength = headers[index + KIND_AND_LENGTH];
+    target.setHeader(
+        tick,
+        headers[index + EPOCH],
+        headers[index + ACTIVATION_TICK],
+        headers[index + PROVENANCE]);
+    target
+        .value()
+        .wrap(
+            KINDS[(int) (kindAndLength >>> 32)],
+            payloads,
+            getOffset(headers[index + POSITION]),
+            (int) kindAndLength);
+    return true;
+  }
+
+  /** Copies {@code entry}, whose tick must be the end tick. */
+  public void append(Entry entry) {
+    if (entry.tick() != endTick) {
+      throw new IllegalArgumentException("tick=" + entry.tick() + " is not endTick=" + endTick);
+    }
+    Value value = entry.value();
+    if (endTick - firstTick == entryCapacity) {
+      resize(entryCapacity * 2, payloads.length);
+    }
+    while (findPosition(value.length()) + value.length() - getFirstPosition() > payloads.length) {
+      resize(entryCapacity, Math.max(payloads.length, Integer.highestOneBit(value.length())) * 2);
+    }
+    long position = findPosition(value.length());
+    System.arraycopy(value.array(), value.offset(), payloads, getOffset(position), value.length());
+    endPosition = position + value.length();
+    int index = getHeaderIndex(endTick++);
+    headers[index + EPOCH] = entry.epoch();
+    headers[index + ACTIVATION_TICK] = entry.activationTick();
+    headers[index + PROVENANCE] = entry.provenance();
+    headers[index + POSITION] = position;
+    headers[index + KIND_AND_LENGTH] = ((long) value.kind().ordinal() << 32) | value.length();
+  }
+
+  /** Drops every entry, and continues at {@code tick}. */
+  public void reset(long tick) {
+    firstTick = tick;
+    endTick = tick;
+  }
+
+  /** Drops the entries before {@code tick}. */
+  public void discardBefore(long tick) {
+    firstTick = Math.clamp(tick, firstTick, endTick);
+  }
+
+  /** Drops the entries from {@code tick} on. */
+  void discardFrom(long tick) {
+    endTick = Math.clamp(tick, firstTick, endTick);
+  }
+
+  /** Returns the memory that a past backlog took. */
+  public void trimCapacity() {
+    if (entryCapacity > 256 && (endTick - firstTick) * 8 < entryCapacity) {
+      resize(INITIAL_ENTRY_CAPACITY, INITIAL_PAYLOAD_CAPACITY);
+    }
+  }
+
+  /** Returns the next position at which {@code length} bytes do not wrap around the ring. */
+  private long findPosition(int length) {
+    int offset = getOffset(endPosition);
+    return offset + length <= payloads.length
+        ? endPosition
+        : endPosition + payloads.length - offset;
+  }
+
+  private void resize(int minimumEntryCapacity, int minimumPayloadCapacity) {
+    StreamBuffer resized = new StreamBuffer();
+    resized.entryCapacity = minimumEntryCapacity;
+    resized.headers = new long[minimumEntryCapacity * FIELD_COUNT];
+    resized.payloads = new byte[minimumPayloadCapacity];
+    resized.reset(firstTick);
+    Entry entry = new Entry();
+    while (read(resized.endTick, entry)) {
+      resized.append(entry);
+    }
+    entryCapacity = resized.entryCapacity;
+    headers = resized.headers;
+    payloads = resized.payloads;
+    endPosition = resized.endPosition;
+  }
+
+  private long getFirstPosition() {
+    return firstTick == endTick ? endPosition : headers[getHeaderIndex(firstTick) + POSITION];
+  }
+
+  private int getHeaderIndex(long tick) {
+    return (int) (tick & (entryCapacity - 1)) * FIELD_COUNT;
+  }
+
+  private int getOffset(long position) {
+    return (int) (position & (payloads.length - 1));
+  }
+}

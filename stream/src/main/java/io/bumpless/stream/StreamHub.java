@@ -1,0 +1,198 @@
+package io.bumpless.stream;
+
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.StreamRoute;
+import io.bumpless.runtime.Environment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All streams that one node publishes or subscribes to. Its role passes on every {@link
+ * StreamMessage} and calls {@link #flush} at the end of each turn.
+ */
+public final class StreamHub {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamHub.class);
+  private static final long SWEEP_INTERVAL_NS = 200_000_000;
+
+  private final Environment environment;
+  private final StreamListener listener;
+  private final Int2ObjectHashMap<Publication> publications = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<StreamRoute> routes = new Int2ObjectHashMap<>();
+  private final Map<String, PeerOutbox> outboxesByName = new HashMap<>();
+  private final List<PeerOutbox> outboxes = new ArrayList<>();
+  private final Entry receivedEntry = new Entry();
+  private final Entry comparisonEntry = new Entry();
+  private final Entry backlogEntry = new Entry();
+  private long newestTick;
+  private long divergenceCount;
+
+  public StreamHub(Environment environment, StreamListener listener) {
+    this.environment = environment;
+    this.listener = listener;
+  }
+
+  /** Starts the periodic renewal of subscriptions. */
+  public void start() {
+    environment.scheduler().scheduleRepeating(SWEEP_INTERVAL_NS, this::sweep);
+  }
+
+  /** Replaces the publishers of the streams that this node reads. */
+  public void setRoutes(List<StreamRoute> newRoutes) {
+    routes.clear();
+    for (StreamRoute route : newRoutes) {
+      for (int streamId : route.streamIds()) {
+        routes.put(streamId, route);
+        Subscription subscription = subscriptions.get(streamId);
+        if (subscription != null) {
+          subscription.setRoute(route);
+        }
+      }
+    }
+  }
+
+  /** Starts serving {@code source}, also to subscribers whose requests came earlier. */
+  public Publication publish(int streamId, StreamSource source) {
+    Publication publication = getPublication(streamId);
+    publication.attach(source);
+    return publication;
+  }
+
+  /** Adds {@code reader} to this node's subscription to a stream. The route may be set later. */
+  public Subscription subscribe(int streamId, StreamReader reader) {
+    Subscription subscription = subscriptions.get(streamId);
+    if (subscription == null) {
+      subscription = new Subscription(streamId, this);
+      subscriptions.put(streamId, subscription);
+    }
+    subscription.addReader(reader);
+    StreamRoute route = routes.get(streamId);
+    if (route != null) {
+      subscription.setRoute(route);
+    }
+    return subscription;
+  }
+
+  public void handleMessage(String sender, StreamMessage message) {
+    PeerOutbox peer = getOutbox(sender);
+    switch (message) {
+      case StreamMessage.Entries(byte[] batch) -> handleEntries(peer, EntryBatch.wrap(batch));
+      case StreamMessage.Subscribe(var positions) -> {
+        for (StreamMessage.Position position : positions) {
+          getPublication(position.streamId()).addSubscriber(peer, position.tick());
+        }
+      }
+      case StreamMessage.Unsubscribe(int[] streamIds) -> {
+        for (int streamId : streamIds) {
+          getPublication(streamId).removeSubscriber(peer);
+        }
+      }
+      case StreamMessage.Expired(var positions) -> {
+        for (StreamMessage.Position position : positions) {
+          Subscription subscription = subscriptions.get(position.streamId());
+          if (subscription != null) {
+            subscription.handleExpired(peer, position.tick());
+          }
+        }
+      }
+      case StreamMessage.Replay(var position) ->
+          listener.handleReplay(position.streamId(), position.tick());
+      case StreamMessage.Outvoted(var position) ->
+          listener.handleOutvoted(position.streamId(), position.tick());
+    }
+  }
+
+  /**
+   * Sends one batch to each peer that has any. Returns true if a backlog can be sent right away.
+   */
+  public boolean flush() {
+    boolean hasBacklog = false;
+    for (int index = 0; index < outboxes.size(); index++) {
+      hasBacklog |= outboxes.get(index).flush();
+    }
+    return hasBacklog;
+  }
+
+  /** Returns the highest tick received from any peer: the cluster's time, without a local clock. */
+  public long getNewestTick() {
+    return newestTick;
+  }
+
+  /** Returns the count of copies that differed from the first copy. */
+  public long getDivergenceCount() {
+    return divergenceCount;
+  }
+
+  void deliverEntry(PeerOutbox peer, int streamId, Entry entry) {
+    Subscription subscription = subscriptions.get(streamId);
+    if (subscription == null || !subscription.handleEntry(peer, entry)) {
+      peer.addUnsubscribe(streamId);
+    }
+  }
+
+  void reportDivergence(int streamId, long tick) {
+    if (Long.bitCount(++divergenceCount) == 1) {
+      LOGGER.error(
+          "Replicas diverged: streamId={} tick={} count={}", streamId, tick, divergenceCount);
+    }
+  }
+
+  void removeSubscription(int streamId) {
+    subscriptions.remove(streamId);
+  }
+
+  PeerOutbox getOutbox(String peerName) {
+    PeerOutbox outbox = outboxesByName.get(peerName);
+    if (outbox == null) {
+      outbox = new PeerOutbox(peerName, environment);
+      outboxesByName.put(peerName, outbox);
+      outboxes.add(outbox);
+    }
+    return outbox;
+  }
+
+  Entry getComparisonEntry() {
+    return comparisonEntry;
+  }
+
+  Entry getBacklogEntry() {
+    return backlogEntry;
+  }
+
+  long getMonotonicNs() {
+    return environment.clock().getMonotonicNs();
+  }
+
+  private void handleEntries(PeerOutbox peer, ByteBuffer batch) {
+    long epoch = -1;
+    while (batch.hasRemaining()) {
+      int streamId = EntryBatch.readEntry(batch, receivedEntry);
+      newestTick = Math.max(newestTick, receivedEntry.tick());
+      if (receivedEntry.epoch() != epoch) {
+        epoch = receivedEntry.epoch();
+        listener.handleEpoch(epoch, receivedEntry.activationTick());
+      }
+      deliverEntry(peer, streamId, receivedEntry);
+    }
+  }
+
+  private Publication getPublication(int streamId) {
+    Publication publication = publications.get(streamId);
+    if (publication == null) {
+      publication = new Publication(streamId, this);
+      publications.put(streamId, publication);
+    }
+    return publication;
+  }
+
+  private void sweep() {
+    subscriptions.values().forEach(Subscription::sweep);
+    publications.values().removeIf(Publication::sweep);
+  }
+}

@@ -1,0 +1,15 @@
+package io.bumpless.stream;
+
+/** Events of a {@link StreamHub} that only a worker acts on. */
+public interface StreamListener {
+  StreamListener NONE = new StreamListener() {};
+
+  /** Reports the epoch of incoming entries, before they are delivered. */
+  default void handleEpoch(long epoch, long activationTick) {}
+
+  /** Reports that a subscriber can get a published stream from {@code tick} nowhere else. */
+  default void handleReplay(int streamId, long tick) {}
+
+  /** Reports that the entry published at {@code tick} differs from other publishers' entries. */
+  default void handleOutvoted(int streamId, long tick) {}
+}

@@ -1,0 +1,260 @@
+package io.bumpless.stream;
+
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.StreamRoute;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving side of one stream on one node. It merges the copies of all publishers into one
+ * gapless sequence that its readers share, and asks again for whatever was lost.
+ */
+public final class Subscription implements StreamSource {
+  /** Entries kept after every reader has passed them, to compare late copies and to rehearse on. */
+  public static final int RECENT_TICKS = 15;
+
+  /**
+   * Beyond this backlog, entries are dropped, and requested again when the readers have caught up.
+   */
+  private static final long MAX_BUFFER_BYTES = 256L << 20;
+
+  private static final long GAP_REPAIR_INTERVAL_NS = 20_000_000;
+
+  /** Sweeps after which a publisher that no longer reports expiry counts as unreachable. */
+  private static final int MAX_RETAINED_TICK_AGE = 3;
+
+  private final int streamId;
+  private final StreamHub hub;
+  private final StreamBuffer buffer = new StreamBuffer();
+  private final List<StreamReader> readers = new ArrayList<>(1);
+  private final List<Upstream> upstreams = new ArrayList<>(3);
+  private final CopyVote vote;
+  private List<String> publishers = List.of();
+
+  Subscription(int streamId, StreamHub hub) {
+    this.streamId = streamId;
+    this.hub = hub;
+    this.vote = new CopyVote(streamId, buffer, upstreams);
+  }
+
+  public int getStreamId() {
+    return streamId;
+  }
+
+  @Override
+  public long getFirstTick() {
+    return buffer.getFirstTick();
+  }
+
+  @Override
+  public long getEndTick() {
+    return vote.getConfirmedEndTick();
+  }
+
+  public boolean contains(long tick) {
+    return tick < getEndTick() && tick >= getFirstTick();
+  }
+
+  @Override
+  public boolean read(long tick, Entry target) {
+    return tick < getEndTick() && buffer.read(tick, target);
+  }
+
+  /** Requests older entries if a reader now requires them. */
+  public void refresh() {
+    long requiredTick = getRequiredTick();
+    if (requiredTick < buffer.getFirstTick()) {
+      restartAt(requiredTick);
+      requestFromAll();
+    }
+  }
+
+  /** Returns true if a publisher has discarded {@code tick}, and none is known to retain it. */
+  public boolean isExpired(long tick) {
+    boolean isExpired = false;
+    for (Upstream upstream : upstreams) {
+      if (upstream.retainedTick != 0 && upstream.retainedTick <= tick) {
+        return false;
+      }
+      isExpired |= upstream.retainedTick > tick;
+    }
+    return isExpired && !contains(tick);
+  }
+
+  /**
+   * Asks one publisher to recompute the expired entries. That stalls it, so this is the last
+   * resort.
+   */
+  public void requestReplay() {
+    long tick = getRequestTick();
+    for (Upstream upstream : upstreams) {
+      if (upstream.retainedTick > tick) {
+        upstream.peer.send(new StreamMessage.Replay(new StreamMessage.Position(streamId, tick)));
+        return;
+      }
+    }
+  }
+
+  /** Removes {@code reader}. The subscription ends with its last reader. */
+  public void unsubscribe(StreamReader reader) {
+    readers.remove(reader);
+    if (readers.isEmpty()) {
+      hub.removeSubscription(streamId);
+    }
+  }
+
+  void addReader(StreamReader reader) {
+    readers.add(reader);
+    refresh();
+  }
+
+  void setRoute(StreamRoute route) {
+    vote.setEnabled(route.isVoted());
+    if (publishers.equals(route.publishers())) {
+      return;
+    }
+    List<Upstream> previous = List.copyOf(upstreams);
+    upstreams.clear();
+    for (String publisher : route.publishers()) {
+      int index = publishers.indexOf(publisher);
+      upstreams.add(index >= 0 ? previous.get(index) : new Upstream(hub.getOutbox(publisher)));
+      if (index < 0) {
+        requestFrom(upstreams.getLast());
+      }
+    }
+    publishers = route.publishers();
+  }
+
+  /** Takes one copy. Returns false if {@code peer} is not a publisher of this stream. */
+  boolean handleEntry(PeerOutbox peer, Entry entry) {
+    Upstream upstream = findUpstream(peer);
+    if (upstream == null) {
+      return false;
+    }
+    long previousEndTick = getEndTick();
+    if (entry.tick() < buffer.getEndTick()) {
+      compareCopy(upstream, entry);
+    } else {
+      appendCopy(upstream, entry);
+    }
+    notifyReadersIfAdvanced(previousEndTick);
+    return true;
+  }
+
+  void handleExpired(PeerOutbox peer, long firstTick) {
+    Upstream upstream = findUpstream(peer);
+    if (upstream != null) {
+      upstream.retainedTick = firstTick;
+      upstream.retainedTickAge = 0;
+    }
+  }
+
+  /** Subscribes again to silent publishers, which may have restarted or lost the request. */
+  void sweep() {
+    long previousEndTick = getEndTick();
+    vote.sweep();
+    notifyReadersIfAdvanced(previousEndTick);
+    buffer.trimCapacity();
+    for (int index = 0; index < upstreams.size(); index++) {
+      Upstream upstream = upstreams.get(index);
+      if (upstream.retainedTick != 0 && ++upstream.retainedTickAge > MAX_RETAINED_TICK_AGE) {
+        upstream.retainedTick = 0;
+      }
+      if (!upstream.isDelivering) {
+        requestFrom(upstream);
+      }
+      upstream.isDelivering = false;
+    }
+  }
+
+  private void appendCopy(Upstream upstream, Entry entry) {
+    long requiredTick = getRequiredTick();
+    if (entry.tick() > buffer.getEndTick()) {
+      if (entry.tick() > requiredTick) {
+        repairGap(upstream);
+        return;
+      }
+      restartAt(entry.tick());
+    }
+    buffer.discardBefore(Math.min(requiredTick, getEndTick()) - RECENT_TICKS);
+    if (buffer.getSizeBytes() < MAX_BUFFER_BYTES) {
+      buffer.append(entry);
+      upstream.endTick = buffer.getEndTick();
+      upstream.isDelivering = true;
+      vote.addFirstCopy(upstream);
+    }
+  }
+
+  private void compareCopy(Upstream upstream, Entry entry) {
+    upstream.isDelivering = true;
+    Entry buffered = hub.getComparisonEntry();
+    if (entry.tick() < upstream.endTick || !buffer.read(entry.tick(), buffered)) {
+      return;
+    }
+    upstream.endTick = entry.tick() + 1;
+    if (upstream.endTick == buffer.getEndTick()) {
+      vote.resume();
+    }
+    if (entry.hasSameContent(buffered)) {
+      vote.addEqualCopy(entry.tick());
+    } else {
+      hub.reportDivergence(streamId, entry.tick());
+      if (vote.addDifferentCopy(upstream, entry)) {
+        requestFromAll();
+      }
+    }
+  }
+
+  private void repairGap(Upstream upstream) {
+    long nowNs = hub.getMonotonicNs();
+    if (nowNs >= upstream.nextGapRepairNs && upstream.retainedTick <= getRequestTick()) {
+      upstream.nextGapRepairNs = nowNs + GAP_REPAIR_INTERVAL_NS;
+      requestFrom(upstream);
+    }
+  }
+
+  private void notifyReadersIfAdvanced(long previousEndTick) {
+    if (getEndTick() > previousEndTick) {
+      for (int index = 0; index < readers.size(); index++) {
+        readers.get(index).handleEntries(this);
+      }
+    }
+  }
+
+  private void restartAt(long tick) {
+    buffer.reset(tick);
+    vote.restartAt(tick);
+  }
+
+  private void requestFromAll() {
+    for (Upstream upstream : upstreams) {
+      requestFrom(upstream);
+    }
+  }
+
+  private void requestFrom(Upstream upstream) {
+    upstream.peer.addSubscribe(streamId, getRequestTick());
+  }
+
+  private long getRequestTick() {
+    return Math.max(getRequiredTick(), getEndTick());
+  }
+
+  private long getRequiredTick() {
+    long requiredTick = StreamReader.LATEST;
+    for (int index = 0; index < readers.size(); index++) {
+      requiredTick = Math.min(requiredTick, readers.get(index).getRequiredTick(this));
+    }
+    return requiredTick;
+  }
+
+  private @Nullable Upstream findUpstream(PeerOutbox peer) {
+    for (int index = 0; index < upstreams.size(); index++) {
+      if (upstreams.get(index).peer == peer) {
+        return upstreams.get(index);
+      }
+    }
+    return null;
+  }
+}

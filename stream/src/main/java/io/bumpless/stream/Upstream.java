@@ -1,0 +1,26 @@
+package io.bumpless.stream;
+
+/** What a subscription knows of one of its stream's publishers. */
+final class Upstream {
+  final PeerOutbox peer;
+
+  /** The tick after the newest copy that was stored or compared. */
+  long endTick;
+
+  /**
+   * The first tick that the publisher retains, as it last reported, or 0 without a recent report.
+   */
+  long retainedTick;
+
+  /** Sweeps since {@link #retainedTick} was reported. */
+  int retainedTickAge;
+
+  /** Whether a usable copy arrived since the last sweep. */
+  boolean isDelivering;
+
+  long nextGapRepairNs;
+
+  Upstream(PeerOutbox peer) {
+    this.peer = peer;
+  }
+}
