@@ -1,0 +1,52 @@
+package io.bumpless.sdk;
+
+import java.util.List;
+import java.util.function.Function;
+
+/** A component's definition, and its declarations. Valid only in {@link ComponentType#create}. */
+public interface Setup {
+
+  /** Returns the component's name in the network. */
+  String getName();
+
+  String getVersion();
+
+  /** Returns the parameters. One that {@link ComponentType#create} does not read is refused. */
+  Parameters getParameters();
+
+  /** Returns the names of {@code inputs}, then of {@code delayed_inputs}, in file order. */
+  List<String> getInputNames();
+
+  /** Returns how many of the last {@linkplain #getInputNames inputs} are delayed. */
+  int getDelayedInputCount();
+
+  /**
+   * Names the meaning of the bytes in the tables; empty by default. State with another name, or
+   * with other tables, goes through {@link Component#planMigration}.
+   */
+  void setStateFormat(String format);
+
+  /** Declares a table of {@code recordCount} records that are initially zero. */
+  Table declareTable(String name, int recordBytes, long recordCount);
+
+  /** Declares a table of {@code recordCount} records that {@code initializer} fills. */
+  Table declareTable(String name, int recordBytes, long recordCount, RecordInitializer initializer);
+
+  /** Declares an initially empty table that steps can {@linkplain Table#grow grow}. */
+  Table declareGrowableTable(String name, int recordBytes, long maxRecordCount);
+
+  /**
+   * Declares a cache of the latest result of {@code derivation}, which must be a pure function of
+   * its key and the parameters. It cannot access tables.
+   */
+  <T> DerivedCache<T> declareCache(Function<long[], T> derivation);
+
+  /** Declares a number that operators can monitor. */
+  Metric declareMetric(String name);
+
+  /** Names the payload type of the output. A consumer that expects another type is refused. */
+  void setOutputType(String payloadType);
+
+  /** Names the payload type that one input must have. By default an input accepts any type. */
+  void setInputType(int inputIndex, String payloadType);
+}
