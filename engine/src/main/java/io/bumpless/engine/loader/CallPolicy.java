@@ -1,0 +1,132 @@
+package io.bumpless.engine.loader;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which JDK methods component code may call: those that only compute. It guards against mistakes,
+ * not against a hostile author. Class names are in internal form, such as {@code java/lang/Math}.
+ *
+ * <p>Clocks and random numbers are allowed, because they neither block nor have side effects.
+ * Rehearsal rejects a component whose output or state depends on them.
+ */
+final class CallPolicy {
+  static final String METER = Meter.class.getName().replace('.', '/');
+
+  private static final Set<String> PACKAGES =
+      splitWords(
+          """
+          java/lang java/lang/runtime java/math java/nio java/nio/charset java/text java/time
+          java/time/format java/time/temporal java/util java/util/concurrent/atomic
+          java/util/function java/util/random java/util/regex java/util/stream
+          """);
+
+  /** Allowed classes of other packages. */
+  private static final Set<String> CLASSES =
+      splitWords(
+          """
+          java/io/BufferedReader java/io/ByteArrayInputStream java/io/ByteArrayOutputStream
+          java/io/Closeable java/io/DataInput java/io/DataInputStream java/io/DataOutput
+          java/io/DataOutputStream java/io/InputStream java/io/InputStreamReader
+          java/io/OutputStream java/io/Reader java/io/StreamTokenizer java/io/StringReader
+          java/io/StringWriter java/io/Writer java/lang/foreign/MemorySegment
+          java/lang/invoke/LambdaMetafactory java/lang/invoke/StringConcatFactory
+          java/lang/invoke/VarHandle java/security/MessageDigest
+          java/util/concurrent/Callable java/util/concurrent/ConcurrentHashMap
+          java/util/concurrent/ConcurrentMap java/util/concurrent/TimeUnit
+          java/lang/foreign/ValueLayout java/util/zip/Adler32 java/util/zip/CRC32
+          java/util/zip/CRC32C java/util/zip/Checksum
+          """);
+
+  /** Forbidden classes of the allowed packages. */
+  private static final Set<String> FORBIDDEN_CLASSES =
+      splitWords(
+          """
+          java/lang/IO java/lang/InheritableThreadLocal java/lang/Module java/lang/ModuleLayer
+          java/lang/Process java/lang/ProcessBuilder java/lang/ProcessHandle java/lang/Runtime
+          java/lang/StackWalker java/lang/Thread java/lang/ThreadGroup java/lang/ThreadLocal
+          java/util/ResourceBundle java/util/ServiceLoader java/util/Timer
+          """);
+
+  /** Classes of which only the listed methods are allowed. */
+  private static final Map<String, Set<String>> RESTRICTED_CLASSES =
+      Map.of(
+          "java/lang/System",
+          splitWords("arraycopy currentTimeMillis identityHashCode lineSeparator nanoTime"),
+          "java/lang/Class",
+          splitWords(
+              """
+              cast desiredAssertionStatus equals getCanonicalName getComponentType getEnumConstants
+              getName getResourceAsStream getSimpleName isArray isAssignableFrom isInstance toString
+              """),
+          "java/lang/ClassLoader",
+          Set.of(),
+          "java/lang/reflect/Array",
+          splitWords("getLength newInstance"),
+          "java/lang/invoke/MethodHandles",
+          splitWords("byteArrayViewVarHandle byteBufferViewVarHandle"));
+
+  private static final Set<String> FORBIDDEN_JDK_METHODS =
+      splitWords(
+          "allocateDirect parallel reinterpret setDefault sleep timedJoin timedWait parallelPrefix"
+              + " parallelSetAll parallelSort");
+
+  /** Forbidden on every class, because component classes inherit them. */
+  private static final Set<String> FORBIDDEN_SIGNATURES =
+      splitWords(
+          "wait()V wait(J)V wait(JI)V printStackTrace()V"
+              + " parallelStream()Ljava/util/stream/Stream;");
+
+  /** The loop over an infinite stream is inside the JDK, where the budget does not count it. */
+  private static final Set<String> INFINITE_STREAM_METHODS = splitWords("generate iterate");
+
+  /** The methods of {@link Math} whose results may differ between machines and compiler tiers. */
+  private static final Set<String> INEXACT_MATH_METHODS =
+      splitWords(
+          "acos asin atan atan2 cbrt cos cosh exp expm1 hypot log log10 log1p pow sin sinh"
+              + " tan tanh");
+
+  private CallPolicy() {}
+
+  static boolean isJdkClass(String className) {
+    return className.startsWith("java/")
+        || className.startsWith("javax/")
+        || className.startsWith("jdk/")
+        || className.startsWith("sun/")
+        || className.startsWith("com/sun/");
+  }
+
+  /** Returns true if components share {@code className} with the runtime, uninstrumented. */
+  static boolean isSharedClass(String className) {
+    return isJdkClass(className)
+        || className.startsWith("io/bumpless/sdk/")
+        || className.equals(METER);
+  }
+
+  static boolean isForbidden(String owner, String name, String descriptor) {
+    if (owner.equals(METER) || FORBIDDEN_SIGNATURES.contains(name + descriptor)) {
+      return true;
+    }
+    if (!isJdkClass(owner) || owner.endsWith("Exception")) {
+      return false;
+    }
+    String topLevelClass = owner.contains("$") ? owner.substring(0, owner.indexOf('$')) : owner;
+    Set<String> allowedMethods = RESTRICTED_CLASSES.get(topLevelClass);
+    if (allowedMethods != null) {
+      return !allowedMethods.contains(name);
+    }
+    String packageName = owner.substring(0, owner.lastIndexOf('/'));
+    return !(PACKAGES.contains(packageName) || CLASSES.contains(topLevelClass))
+        || FORBIDDEN_CLASSES.contains(topLevelClass)
+        || FORBIDDEN_JDK_METHODS.contains(name)
+        || (packageName.equals("java/util/stream") && INFINITE_STREAM_METHODS.contains(name));
+  }
+
+  static boolean isInexactMath(String owner, String name) {
+    return owner.equals("java/lang/Math") && INEXACT_MATH_METHODS.contains(name);
+  }
+
+  private static Set<String> splitWords(String text) {
+    return Set.of(text.strip().replace('\n', ' ').split(" ", -1));
+  }
+}

@@ -1,0 +1,122 @@
+package io.bumpless.engine.loader;
+
+import io.bumpless.sdk.ComponentType;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The component types of one JAR, in a class loader of their own. It holds no file, so the garbage
+ * collector unloads the classes once this object and its components are unreachable. Thread-safe.
+ */
+public final class ComponentCode {
+  private static final String SERVICE_PATH = "META-INF/services/" + ComponentType.class.getName();
+  private static final ComponentCode BUILT_IN =
+      new ComponentCode(CodeArchive.openClassPath(), "the built-in types");
+
+  private final CodeArchive archive;
+  private final String description;
+  private final Map<String, ComponentType> checkedTypes = new ConcurrentHashMap<>();
+  private @Nullable SortedMap<String, ComponentType> declaredTypes;
+
+  private ComponentCode(CodeArchive archive, String description) {
+    this.archive = archive;
+    this.description = description;
+  }
+
+  /**
+   * Unpacks {@code jar}, without running any of its code.
+   *
+   * @throws CodeRefusedException if it is not a JAR or is too large
+   */
+  public static ComponentCode loadJar(byte[] jar) {
+    return new ComponentCode(CodeArchive.unpackJar(jar), "the types of the JAR");
+  }
+
+  /** Returns the types on the runtime's class path, isolated and instrumented like any others. */
+  public static ComponentCode getBuiltIn() {
+    return BUILT_IN;
+  }
+
+  /**
+   * Returns the type named {@code typeName}. The first call checks and loads every class that the
+   * type can use, so that no step has to; make it off the cycle path.
+   *
+   * @throws CodeRefusedException if there is no such type, or its code is not allowed
+   */
+  public ComponentType getType(String typeName) {
+    ComponentType type = checkedTypes.get(typeName);
+    return type != null ? type : checkType(typeName);
+  }
+
+  private synchronized ComponentType checkType(String typeName) {
+    if (declaredTypes == null) {
+      declaredTypes = instantiateTypes();
+    }
+    ComponentType type = declaredTypes.get(typeName);
+    if (type == null) {
+      throw new CodeRefusedException(
+          "unknown component type \"%s\"; %s are: %s"
+              .formatted(typeName, description, String.join(", ", declaredTypes.keySet())));
+    }
+    try {
+      for (String name :
+          ReachableCode.findClasses(archive, type.getClass().getName().replace('.', '/'))) {
+        type.getClass().getClassLoader().loadClass(name.replace('/', '.'));
+      }
+    } catch (ClassNotFoundException | LinkageError | IllegalArgumentException e) {
+      throw new CodeRefusedException("cannot load the code of type " + typeName, e);
+    }
+    checkedTypes.put(typeName, type);
+    return type;
+  }
+
+  private SortedMap<String, ComponentType> instantiateTypes() {
+    byte[] serviceFile = archive.readEntry(SERVICE_PATH);
+    if (serviceFile == null) {
+      throw new CodeRefusedException("the JAR has no " + SERVICE_PATH + " that lists its types");
+    }
+    ClassLoader loader = new InstrumentingClassLoader(archive);
+    SortedMap<String, ComponentType> types = new TreeMap<>();
+    new String(serviceFile, StandardCharsets.UTF_8)
+        .lines()
+        .map(line -> line.replaceAll("\uFEFF|#.*", "").strip())
+        .filter(className -> !className.isEmpty())
+        .distinct()
+        .forEach(
+            className -> {
+              Map.Entry<String, ComponentType> entry =
+                  ExecutionBudget.callWithOwnBudget(
+                      ExecutionBudget.SETUP_US, () -> instantiateType(loader, className));
+              if (types.put(entry.getKey(), entry.getValue()) != null) {
+                throw new CodeRefusedException("the JAR has two types named " + entry.getKey());
+              }
+            });
+    return types;
+  }
+
+  private static Map.Entry<String, ComponentType> instantiateType(
+      ClassLoader loader, String className) {
+    try {
+      ComponentType type =
+          loader
+              .loadClass(className)
+              .asSubclass(ComponentType.class)
+              .getConstructor()
+              .newInstance();
+      return Map.entry(type.getName(), type);
+    } catch (InvocationTargetException e) {
+      throw new CodeRefusedException(
+          "the constructor of " + className + " failed", e.getTargetException());
+    } catch (ReflectiveOperationException
+        | RuntimeException
+        | LinkageError
+        | ComponentAbortedError e) {
+      throw new CodeRefusedException("cannot instantiate the component type " + className, e);
+    }
+  }
+}

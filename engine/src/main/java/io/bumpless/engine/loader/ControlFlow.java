@@ -1,0 +1,47 @@
+package io.bumpless.engine.loader;
+
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the backward branches of a method. Every loop has one, or an exception handler. */
+final class ControlFlow {
+  private final Set<Label> precedingLabels = new HashSet<>();
+
+  static boolean hasLoop(CodeModel code) {
+    ControlFlow flow = new ControlFlow();
+    for (CodeElement element : code) {
+      if (flow.visitElement(element)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Visits the method's next element, and returns true if it can branch backward. */
+  boolean visitElement(CodeElement element) {
+    return switch (element) {
+      case LabelTarget target -> {
+        precedingLabels.add(target.label());
+        yield false;
+      }
+      case BranchInstruction branch -> precedingLabels.contains(branch.target());
+      case TableSwitchInstruction table -> isAnyBackward(table.defaultTarget(), table.cases());
+      case LookupSwitchInstruction table -> isAnyBackward(table.defaultTarget(), table.cases());
+      default -> false;
+    };
+  }
+
+  private boolean isAnyBackward(Label defaultTarget, List<SwitchCase> cases) {
+    return precedingLabels.contains(defaultTarget)
+        || cases.stream().map(SwitchCase::target).anyMatch(precedingLabels::contains);
+  }
+}

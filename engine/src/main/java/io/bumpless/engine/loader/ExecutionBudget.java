@@ -1,0 +1,79 @@
+package io.bumpless.engine.loader;
+
+import java.util.function.Supplier;
+
+/**
+ * Bounds one call into component code on the current thread. The budget counts work instead of
+ * time, so that every replica fails the same step. Exhaustion throws {@link ComponentAbortedError}.
+ *
+ * <pre>{@code
+ * ExecutionBudget.arm(wcetUs);
+ * try {
+ *   component.step(context);
+ * } finally {
+ *   ExecutionBudget.disarm();
+ * }
+ * }</pre>
+ */
+public final class ExecutionBudget {
+  /** The {@code wcetUs} of calls without a declared time: creation, initialization, migration. */
+  public static final long SETUP_US = 10_000;
+
+  static final int MAX_CALL_DEPTH = 1024;
+
+  private static final long BASE_ITERATIONS = 1_000_000;
+
+  /** More than a core completes: the fastest scalar loop takes one clock cycle per iteration. */
+  private static final long ITERATIONS_PER_US = 10_000;
+
+  private static final long BASE_ALLOCATION_BYTES = 8 << 20;
+  private static final long ALLOCATION_BYTES_PER_US = 16 << 10;
+
+  /** Below a worker's heap size, because running out of memory is not deterministic. */
+  private static final long MAX_ALLOCATION_BYTES = 128 << 20;
+
+  private final Meter meter;
+
+  private ExecutionBudget(Meter meter) {
+    this.meter = meter;
+  }
+
+  /** Returns the budget that the current thread has armed. */
+  public static ExecutionBudget getCurrent() {
+    return new ExecutionBudget(Meter.getCurrent());
+  }
+
+  /** Restores the armed limits. It is cheap enough to call before each record of a migration. */
+  public void refill() {
+    meter.refill();
+  }
+
+  /**
+   * Runs {@code call} without charging the armed budget. Work that only some replicas do, such as
+   * filling a cache, must run this way.
+   */
+  public static <T> T callWithOwnBudget(long wcetUs, Supplier<T> call) {
+    Meter nested = Meter.enterInitializer();
+    try {
+      arm(wcetUs);
+      return call.get();
+    } finally {
+      nested.exitInitializer();
+    }
+  }
+
+  /** Starts a budget for a call whose declared worst-case execution time is {@code wcetUs}. */
+  public static void arm(long wcetUs) {
+    long boundedUs = Math.min(wcetUs, Integer.MAX_VALUE);
+    Meter.getCurrent()
+        .reset(
+            BASE_ITERATIONS + ITERATIONS_PER_US * boundedUs,
+            Math.min(
+                BASE_ALLOCATION_BYTES + ALLOCATION_BYTES_PER_US * boundedUs, MAX_ALLOCATION_BYTES));
+  }
+
+  /** Ends the current thread's budget. */
+  public static void disarm() {
+    Meter.getCurrent().reset(Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,135 @@
+package io.bumpless.engine.loader;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's counters for the {@link ExecutionBudget}. It is public only because the code that
+ * {@link MeteringTransform} inserts calls it; a component that calls it directly is refused.
+ */
+public final class Meter {
+  private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(() -> new Meter(null));
+  private static final int ARRAY_HEADER_BYTES = 16;
+  private static final int COPIED_ELEMENTS_PER_ITERATION = 16;
+
+  /** The meter of the call that triggered the running class initializer. */
+  private final @Nullable Meter suspended;
+
+  private long iterationLimit = Long.MAX_VALUE;
+  private long remainingIterations = Long.MAX_VALUE;
+  private long allocationLimitBytes = Long.MAX_VALUE;
+  private long remainingBytes = Long.MAX_VALUE;
+  private int callDepth;
+
+  private Meter(@Nullable Meter suspended) {
+    this.suspended = suspended;
+  }
+
+  static Meter getCurrent() {
+    return CURRENT.get();
+  }
+
+  void reset(long iterationLimit, long allocationLimitBytes) {
+    this.iterationLimit = iterationLimit;
+    this.allocationLimitBytes = allocationLimitBytes;
+    refill();
+  }
+
+  void refill() {
+    remainingIterations = iterationLimit;
+    remainingBytes = allocationLimitBytes;
+    callDepth = 0;
+  }
+
+  public static Meter enterMethod() {
+    Meter meter = CURRENT.get();
+    if (++meter.callDepth > ExecutionBudget.MAX_CALL_DEPTH) {
+      throw createError("call depth exceeds " + ExecutionBudget.MAX_CALL_DEPTH);
+    }
+    return meter;
+  }
+
+  /** Charges the method's loop iterations, and one more for the call, which bounds recursion. */
+  public void exitMethod(int iterationCount) {
+    callDepth--;
+    remainingIterations--;
+    chargeIterations(iterationCount);
+  }
+
+  /**
+   * Gives a class initializer its own budget. Which call triggers an initializer differs between
+   * machines, so its work must not count against that call.
+   */
+  public static Meter enterInitializer() {
+    Meter meter = new Meter(CURRENT.get());
+    CURRENT.set(meter);
+    ExecutionBudget.arm(ExecutionBudget.SETUP_US);
+    return meter;
+  }
+
+  public void exitInitializer() {
+    CURRENT.set(requireNonNull(suspended));
+  }
+
+  public int getCallDepth() {
+    return callDepth;
+  }
+
+  /** Runs before each catch or finally block, and rethrows what a component must not handle. */
+  public void enterHandler(Throwable caught, int handlerCallDepth) {
+    if (caught instanceof ComponentAbortedError
+        || caught instanceof VirtualMachineError
+        || caught instanceof LinkageError) {
+      throw (Error) caught;
+    }
+    callDepth = handlerCallDepth;
+    chargeIterations(CallCosts.EXCEPTION_ITERATIONS);
+  }
+
+  /** Returns the initial value of a method's local loop counter. */
+  public int getRemainingIterations() {
+    return (int) Math.min(remainingIterations, Integer.MAX_VALUE - 1);
+  }
+
+  public void chargeIterations(int iterationCount) {
+    remainingIterations -= iterationCount;
+    if (remainingIterations < 0) {
+      throw createIterationError();
+    }
+  }
+
+  public Error createIterationError() {
+    return createError("more than " + iterationLimit + " loop iterations and calls");
+  }
+
+  public static void chargeCopy(int elementCount) {
+    CURRENT.get().chargeIterations(Math.max(elementCount, 0) / COPIED_ELEMENTS_PER_ITERATION);
+  }
+
+  public static void chargeArray(int length, int elementBytes) {
+    chargeAllocation(getArrayBytes(elementBytes, length));
+  }
+
+  /** Returns the size of an array, saturated so that nested dimensions cannot overflow. */
+  public static int getArrayBytes(int elementBytes, int length) {
+    return Math.clamp(ARRAY_HEADER_BYTES + (long) length * elementBytes, 0, Integer.MAX_VALUE);
+  }
+
+  public static void chargeAllocation(int sizeBytes) {
+    Meter meter = CURRENT.get();
+    meter.remainingBytes -= sizeBytes;
+    if (meter.remainingBytes < 0) {
+      throw createError("more than " + meter.allocationLimitBytes + " bytes allocated");
+    }
+  }
+
+  /** Runs before a forbidden call. */
+  public static void abortCall(String message) {
+    throw new ComponentAbortedError(message);
+  }
+
+  private static Error createError(String cause) {
+    return new ComponentAbortedError("execution budget exhausted: " + cause);
+  }
+}

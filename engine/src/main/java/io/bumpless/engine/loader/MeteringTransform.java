@@ -1,0 +1,145 @@
+package io.bumpless.engine.loader;
+
+import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one method count its call depth and loop iterations, then applies a {@link CallTransform}.
+ *
+ * <p>Loops count down in a local variable, which is charged to the {@link Meter} when the method
+ * exits. A loop therefore gains no store and no call, only a comparison that the JIT compiler can
+ * hoist like an array bounds check. See journal/execution-budget.md.
+ */
+final class MeteringTransform implements CodeTransform {
+  private static final ClassDesc METER = ClassDesc.ofInternalName(CallPolicy.METER);
+  private static final MethodTypeDesc RETURNS_INT = MethodTypeDesc.of(CD_int);
+  private static final MethodTypeDesc RETURNS_ERROR =
+      MethodTypeDesc.of(ClassDesc.of(Error.class.getName()));
+  private static final MethodTypeDesc INT_TO_VOID = MethodTypeDesc.of(CD_void, CD_int);
+
+  private final CallTransform callTransform;
+  private final boolean isInitializer;
+  private final boolean hasHandlers;
+  private final boolean hasLocalCounter;
+  private final ControlFlow controlFlow = new ControlFlow();
+  private final Map<Label, Label> trampolinesByHandler = new LinkedHashMap<>();
+
+  private @Nullable Label bodyStart;
+  private int meterSlot;
+  private int depthSlot;
+  private int initialCounterSlot;
+  private int counterSlot;
+
+  MeteringTransform(MethodReference method, CodeModel code) {
+    callTransform = new CallTransform(method);
+    isInitializer = method.name().equals(ConstantDescs.CLASS_INIT_NAME);
+    hasHandlers = !code.exceptionHandlers().isEmpty();
+    // A local counter needs a handler around the body, which the verifier forbids in a constructor.
+    hasLocalCounter = ControlFlow.hasLoop(code) && !method.name().equals(ConstantDescs.INIT_NAME);
+  }
+
+  @Override
+  public void atStart(CodeBuilder code) {
+    meterSlot = code.allocateLocal(TypeKind.REFERENCE);
+    code.invokestatic(
+            METER, isInitializer ? "enterInitializer" : "enterMethod", MethodTypeDesc.of(METER))
+        .astore(meterSlot);
+    if (hasHandlers) {
+      depthSlot = code.allocateLocal(TypeKind.INT);
+      code.aload(meterSlot).invokevirtual(METER, "getCallDepth", RETURNS_INT).istore(depthSlot);
+    }
+    if (hasLocalCounter) {
+      initialCounterSlot = code.allocateLocal(TypeKind.INT);
+      counterSlot = code.allocateLocal(TypeKind.INT);
+      code.aload(meterSlot)
+          .invokevirtual(METER, "getRemainingIterations", RETURNS_INT)
+          .dup()
+          .istore(initialCounterSlot)
+          .istore(counterSlot);
+    }
+    bodyStart = code.newBoundLabel();
+  }
+
+  @Override
+  public void accept(CodeBuilder code, CodeElement element) {
+    if (element instanceof ExceptionCatch entry) {
+      Label trampoline =
+          trampolinesByHandler.computeIfAbsent(entry.handler(), _ -> code.newLabel());
+      code.exceptionCatch(entry.tryStart(), entry.tryEnd(), trampoline, entry.catchType());
+      return;
+    }
+    if (controlFlow.visitElement(element)) {
+      emitIteration(code);
+    } else if (element instanceof ReturnInstruction) {
+      emitExit(code);
+    }
+    callTransform.accept(code, element);
+  }
+
+  @Override
+  public void atEnd(CodeBuilder code) {
+    // Trampolines lie outside the method's own try ranges, so no handler sees what they rethrow.
+    trampolinesByHandler.forEach(
+        (handler, trampoline) ->
+            code.labelBinding(trampoline)
+                .dup()
+                .aload(meterSlot)
+                .swap()
+                .iload(depthSlot)
+                .invokevirtual(
+                    METER, "enterHandler", MethodTypeDesc.of(CD_void, CD_Throwable, CD_int))
+                .goto_(handler));
+    if (hasLocalCounter || isInitializer) {
+      Label bodyEnd = code.newBoundLabel();
+      code.exceptionCatchAll(requireNonNull(bodyStart), bodyEnd, bodyEnd);
+      emitExit(code);
+      code.athrow();
+    }
+  }
+
+  private void emitIteration(CodeBuilder code) {
+    if (!hasLocalCounter) {
+      code.aload(meterSlot).iconst_1().invokevirtual(METER, "chargeIterations", INT_TO_VOID);
+      return;
+    }
+    Label withinBudget = code.newLabel();
+    code.iinc(counterSlot, -1)
+        .iload(counterSlot)
+        .ifge(withinBudget)
+        .aload(meterSlot)
+        .invokevirtual(METER, "createIterationError", RETURNS_ERROR)
+        .athrow()
+        .labelBinding(withinBudget);
+  }
+
+  private void emitExit(CodeBuilder code) {
+    code.aload(meterSlot);
+    if (isInitializer) {
+      code.invokevirtual(METER, "exitInitializer", ConstantDescs.MTD_void);
+      return;
+    }
+    if (hasLocalCounter) {
+      code.iload(initialCounterSlot).iload(counterSlot).isub();
+    } else {
+      code.iconst_0();
+    }
+    code.invokevirtual(METER, "exitMethod", INT_TO_VOID);
+  }
+}

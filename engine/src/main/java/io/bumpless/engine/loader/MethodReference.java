@@ -1,0 +1,77 @@
+package io.bumpless.engine.loader;
+
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A method as bytecode names it. */
+record MethodReference(String owner, String name, String descriptor) {
+
+  static MethodReference of(MethodModel method) {
+    return new MethodReference(
+        method.parent().orElseThrow().thisClass().asInternalName(),
+        method.methodName().stringValue(),
+        method.methodType().stringValue());
+  }
+
+  static MethodReference of(InvokeInstruction call) {
+    return new MethodReference(
+        call.owner().asInternalName(), call.name().stringValue(), call.type().stringValue());
+  }
+
+  static MethodReference of(DirectMethodHandleDesc handle) {
+    return new MethodReference(
+        getInternalName(handle.owner()), handle.methodName(), handle.lookupDescriptor());
+  }
+
+  /** Returns the methods that {@code element} calls, directly or as a lambda's implementation. */
+  static List<MethodReference> findCallees(CodeElement element) {
+    if (element instanceof InvokeInstruction call) {
+      return List.of(of(call));
+    }
+    if (!(element instanceof InvokeDynamicInstruction call)) {
+      return List.of();
+    }
+    List<MethodReference> callees = new ArrayList<>(List.of(of(call.bootstrapMethod())));
+    for (ConstantDesc argument : call.bootstrapArgs()) {
+      if (argument instanceof DirectMethodHandleDesc handle) {
+        callees.add(of(handle));
+      }
+    }
+    return List.copyOf(callees);
+  }
+
+  static String getInternalName(ClassDesc type) {
+    String descriptor = type.descriptorString();
+    return type.isClassOrInterface()
+        ? descriptor.substring(1, descriptor.length() - 1)
+        : descriptor;
+  }
+
+  String getSignature() {
+    return name + descriptor;
+  }
+
+  boolean isForbidden() {
+    return CallPolicy.isForbidden(owner, name, descriptor);
+  }
+
+  /** Returns the message that refuses this method because it does {@code action}. */
+  String describeViolation(String action) {
+    return this
+        + " "
+        + action
+        + ", but component code must not block, do I/O, use threads or reflection, or exit";
+  }
+
+  @Override
+  public String toString() {
+    return owner.replace('/', '.') + "." + name;
+  }
+}

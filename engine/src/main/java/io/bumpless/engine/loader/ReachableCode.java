@@ -1,0 +1,172 @@
+package io.bumpless.engine.loader;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the code that a component type can run: the static methods and constructors that it calls,
+ * and all instance methods of the classes that it instantiates.
+ *
+ * <p>A violation in the author's own classes refuses the type. A library such as EJML also has
+ * diagnostics that print and solvers that start threads, which the author can avoid but not remove.
+ * There, only reaching the call at run time fails, by {@link CallTransform}.
+ */
+final class ReachableCode {
+  private static final int MAX_REPORTED_VIOLATIONS = 5;
+
+  private final CodeArchive archive;
+  private final String authorDomain;
+  private final Map<String, ClassModel> classes = new LinkedHashMap<>();
+  private final Set<String> visitedMethods = new HashSet<>();
+  private final Deque<MethodModel> pendingMethods = new ArrayDeque<>();
+  private final Set<String> violations = new LinkedHashSet<>();
+
+  private ReachableCode(CodeArchive archive, String rootClass) {
+    this.archive = archive;
+    authorDomain = getDomain(rootClass);
+  }
+
+  /**
+   * Returns the internal names of the classes that an instance of {@code rootClass} can use.
+   *
+   * @throws CodeRefusedException if the author's own code violates the {@link CallPolicy}
+   */
+  static Set<String> findClasses(CodeArchive archive, String rootClass) {
+    ReachableCode search = new ReachableCode(archive, rootClass);
+    search.addCallee(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V"));
+    while (!search.pendingMethods.isEmpty()) {
+      search.scanMethod(search.pendingMethods.remove());
+    }
+    if (!search.violations.isEmpty()) {
+      throw new CodeRefusedException(
+          search.violations.stream()
+              .limit(MAX_REPORTED_VIOLATIONS)
+              .collect(Collectors.joining("; ")));
+    }
+    return search.classes.keySet();
+  }
+
+  /** Returns the first two package segments, such as {@code com/example}. */
+  private static String getDomain(String className) {
+    int firstEnd = className.indexOf('/');
+    int secondEnd = className.indexOf('/', firstEnd + 1);
+    return className.substring(0, Math.max(0, Math.max(firstEnd, secondEnd)));
+  }
+
+  private void scanMethod(MethodModel method) {
+    MethodReference caller = MethodReference.of(method);
+    if (method.flags().has(AccessFlag.NATIVE)) {
+      addViolation(caller, caller.describeViolation("is native"));
+    }
+    if (method.flags().has(AccessFlag.SYNCHRONIZED)) {
+      addViolation(caller, caller.describeViolation("is synchronized"));
+    }
+    if (method.code().isEmpty()) {
+      return;
+    }
+    for (CodeElement element : method.code().get()) {
+      if (element instanceof MonitorInstruction) {
+        addViolation(caller, caller.describeViolation("has a synchronized block"));
+      } else if (element instanceof FieldInstruction field) {
+        addClass(field.owner().asInternalName());
+      }
+      for (MethodReference callee : MethodReference.findCallees(element)) {
+        if (callee.isForbidden()) {
+          addViolation(caller, caller.describeViolation("calls " + callee));
+        } else if (isMissing(callee.owner())) {
+          addViolation(caller, caller + " calls " + callee + ", whose class is not in the JAR");
+        }
+        addCallee(callee);
+      }
+    }
+  }
+
+  private void addViolation(MethodReference caller, String message) {
+    if (getDomain(caller.owner()).equals(authorDomain)) {
+      violations.add(message);
+    }
+  }
+
+  private boolean isMissing(String className) {
+    return isExpectedInArchive(className) && addClass(className) == null;
+  }
+
+  private static boolean isExpectedInArchive(String className) {
+    return !className.startsWith("[") && !CallPolicy.isSharedClass(className);
+  }
+
+  private @Nullable ClassModel addClass(String className) {
+    ClassModel model = classes.get(className);
+    if (model != null || !isExpectedInArchive(className)) {
+      return model;
+    }
+    byte[] content = archive.readEntry(className + ".class");
+    if (content == null) {
+      return null;
+    }
+    model = ClassFile.of().parse(content);
+    classes.put(className, model);
+    addCallee(new MethodReference(className, ConstantDescs.CLASS_INIT_NAME, "()V"));
+    getSupertypes(model).forEach(this::addClass);
+    return model;
+  }
+
+  private void addCallee(MethodReference callee) {
+    ClassModel model = addClass(callee.owner());
+    if (model == null || !visitedMethods.add(callee.owner() + "." + callee.getSignature())) {
+      return;
+    }
+    if (callee.name().equals(ConstantDescs.INIT_NAME)) {
+      addInstanceMethods(callee.owner());
+    }
+    for (MethodModel method : model.methods()) {
+      if (method.methodName().equalsString(callee.name())
+          && method.methodType().equalsString(callee.descriptor())) {
+        pendingMethods.add(method);
+        return;
+      }
+    }
+    for (String supertype : getSupertypes(model)) {
+      addCallee(new MethodReference(supertype, callee.name(), callee.descriptor()));
+    }
+  }
+
+  private void addInstanceMethods(String className) {
+    ClassModel model = addClass(className);
+    if (model == null || !visitedMethods.add(className + ".*")) {
+      return;
+    }
+    for (MethodModel method : model.methods()) {
+      if (!method.flags().has(AccessFlag.STATIC)
+          && !method.flags().has(AccessFlag.PRIVATE)
+          && !method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+        addCallee(MethodReference.of(method));
+      }
+    }
+    getSupertypes(model).forEach(this::addInstanceMethods);
+  }
+
+  private static List<String> getSupertypes(ClassModel model) {
+    return Stream.concat(model.superclass().stream(), model.interfaces().stream())
+        .map(ClassEntry::asInternalName)
+        .toList();
+  }
+}

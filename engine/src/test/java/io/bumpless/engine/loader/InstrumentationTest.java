@@ -1,0 +1,134 @@
+package io.bumpless.engine.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InstrumentationTest {
+  private final ClassLoader loader = new InstrumentingClassLoader(CodeArchive.openClassPath());
+
+  @ParameterizedTest
+  @CsvSource({
+    "Loop, 1000000, 9223372036854775807, loop iterations",
+    "NestedLoops, 900, 100000, loop iterations",
+    "LoopEndedByException, 500, 5000, loop iterations",
+    "ConstructorLoop, 1000, 9223372036854775807, loop iterations",
+    "CatchesThrowable, 1000, 9223372036854775807, loop iterations",
+    "ReturnsFromFinally, 1000, 9223372036854775807, loop iterations",
+    "Fibonacci, 20, 90, loop iterations",
+    "Recursion, 1024, 1025, call depth",
+    "CatchesFromRecursion, 100, 1000000000, loop iterations",
+    "ArrayAllocation, 100000, 2000000000, bytes allocated",
+    "MatrixAllocation, 100, 2000000000, bytes allocated",
+    "ArrayGrowth, 100000, 2000000000, bytes allocated",
+  })
+  void keepsResultWithinBudgetAndAbortsBeyondIt(
+      String fixture, long smallArgument, long largeArgument, String expectedCause)
+      throws Exception {
+    LongUnaryOperator original = (LongUnaryOperator) createFixture(loader.getParent(), fixture);
+    LongUnaryOperator instrumented = loadOperator(fixture);
+
+    assertThatThrownBy(() -> callWithBudget(instrumented, largeArgument))
+        .isInstanceOf(ComponentAbortedError.class)
+        .hasMessageContaining(expectedCause);
+    assertThat(callWithBudget(instrumented, smallArgument))
+        .isEqualTo(original.applyAsLong(smallArgument));
+  }
+
+  @Test
+  void abortsAtTheSameIterationBeforeAndAfterInitializationAndCompilation() throws Exception {
+    LongUnaryOperator operator = loadOperator("ExpensiveInitializer");
+    long largestCount = 1_010_000 - 2;
+
+    for (int round = 0; round < 50; round++) {
+      assertThat(callWithBudget(operator, largestCount)).isPositive();
+      assertThatThrownBy(() -> callWithBudget(operator, largestCount + 1))
+          .isInstanceOf(ComponentAbortedError.class);
+    }
+  }
+
+  @Test
+  void keepsOneBudgetPerThread() throws Exception {
+    LongUnaryOperator loop = loadOperator("Loop");
+    ExecutionBudget.arm(1);
+    try {
+      long expectedSum = loop.applyAsLong(600_000);
+      assertThat(CompletableFuture.supplyAsync(() -> callWithBudget(loop, 600_000)).join())
+          .isEqualTo(expectedSum);
+      assertThatThrownBy(() -> loop.applyAsLong(600_000)).isInstanceOf(ComponentAbortedError.class);
+    } finally {
+      ExecutionBudget.disarm();
+    }
+  }
+
+  @Test
+  void abortsAtForbiddenCallOnlyWhenItIsReached() throws Exception {
+    LongUnaryOperator sleep = loadOperator("Sleep");
+
+    assertThat(callWithBudget(sleep, 0)).isZero();
+    assertThatThrownBy(() -> callWithBudget(sleep, 1))
+        .isInstanceOf(ComponentAbortedError.class)
+        .hasMessageContainingAll("Fixtures$Sleep.applyAsLong", "LockSupport.parkNanos");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Sleep, LockSupport.parkNanos",
+    "ExitByMethodReference, System.exit",
+    "StartsThread, Thread.<init>",
+    "ReadsFile, Files.readString"
+  })
+  void refusesReachableForbiddenCall(String fixture, String expectedCall) {
+    assertThatThrownBy(() -> findClasses(fixture))
+        .isInstanceOf(CodeRefusedException.class)
+        .hasMessageContainingAll(fixture, expectedCall);
+  }
+
+  @Test
+  void acceptsUnreachableForbiddenCall() {
+    assertThat(findClasses("UnreachablePrint")).hasSize(1);
+  }
+
+  @Test
+  void redirectsMathToStrictMath() throws Exception {
+    DoubleUnaryOperator operator = (DoubleUnaryOperator) createFixture(loader, "Transcendental");
+
+    for (double value : new SplittableRandom(1).doubles(1000, 0, 10).toArray()) {
+      assertThat(operator.applyAsDouble(value)).isEqualTo(StrictMath.sin(StrictMath.exp(value)));
+    }
+  }
+
+  private static Set<String> findClasses(String fixture) {
+    return ReachableCode.findClasses(
+        CodeArchive.openClassPath(), getClassName(fixture).replace('.', '/'));
+  }
+
+  private LongUnaryOperator loadOperator(String fixture) throws Exception {
+    return (LongUnaryOperator) createFixture(loader, fixture);
+  }
+
+  private static Object createFixture(ClassLoader loader, String fixture) throws Exception {
+    return loader.loadClass(getClassName(fixture)).getConstructor().newInstance();
+  }
+
+  private static String getClassName(String fixture) {
+    return Fixtures.class.getName() + "$" + fixture;
+  }
+
+  private static long callWithBudget(LongUnaryOperator operator, long argument) {
+    ExecutionBudget.arm(1);
+    try {
+      return operator.applyAsLong(argument);
+    } finally {
+      ExecutionBudget.disarm();
+    }
+  }
+}
