@@ -1,0 +1,176 @@
+package io.bumpless.engine;
+
+import io.bumpless.engine.binding.BoundComponent;
+import io.bumpless.engine.binding.Failures;
+import io.bumpless.engine.loader.ComponentAbortedError;
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.engine.state.Backoff;
+import io.bumpless.engine.state.StateLayout;
+import io.bumpless.engine.state.TableSet;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.sdk.ComponentType;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+
+/**
+ * One loaded component definition. It holds no state: a swap passes the same {@link State} to the
+ * next instance. Construct it off the event loop; afterwards one thread at a time steps it.
+ */
+public final class Instance {
+  private final Supplier<ComponentType> type;
+  private final ComponentDefinition definition;
+  private final BoundComponent component;
+  private final ComponentProfile profile;
+  private final long definitionHash;
+  private @Nullable State lastSteppedState;
+private @Nullable Throwable lastFailure;
+  private @Nullable StateLayout refusedLayout;
+
+  /**
+   * Loads {@code definition} from {@code code}.
+   *
+   * @throws ComponentException if the type is unknown or refuses the definition
+   */
+  public Instance(ComponentCode code, ComponentDefinition definition) {
+    this(() -> code.getType(definition.type()), definition);
+  }
+
+  private Instance(Supplier<ComponentType> type, ComponentDefinition definition) {
+    this.type = type;
+    this.definition = definition;
+    component = new BoundComponent(type, definition);
+    component.enableLog();
+    profile = component.createProfile();
+    definitionHash = computeHash(definition);
+  }
+
+  /** Returns an instance of an ordinary class, for tests: its code has no execution budget. */
+  public static Instance createUninstrumented(ComponentType type, ComponentDefinition definition) {
+    return new Instance(() -> type, definition);
+  }
+
+  public ComponentDefinition getDefinition() {
+    return definition;
+  }
+
+  public ComponentProfile getProfile() {
+    return profile;
+  }
+
+  /** Returns the current value of each metric that the component declared. */
+  public SortedMap<String, Double> getMetrics() {
+    return component.readMetrics();
+  }
+
+  /**
+   * Asks the component whether it may take over from {@code previous}.
+   *
+   * @throws ComponentException if it refuses
+   */
+  public void checkSuccessorOf(ComponentDefinition previous) {
+    component.checkSuccessorOf(previous);
+  }
+
+  /** Returns true if {@code state} has this instance's format, and so needs no migration. */
+  public boolean canRunOn(State state) {
+    return component.getLayout().equals(state.getTables().getLayout());
+  }
+
+  /** Returns a builder of the initial state. All work happens in {@link StateBuilder#advance}. */
+  public StateBuilder createState() {
+    return new InitialStateBuilder(this);
+  }
+
+  /** Starts to convert {@code state}, which keeps running, to this instance's format. */
+  public Migration startMigration(State state) {
+    return new Migration(this, state.getTables());
+  }
+
+  /**
+   * Computes the output of {@code tick}. A step that fails leaves the tables unchanged.
+   *
+   * @param inputs the inputs, then the delayed inputs
+   * @param output becomes a view that is valid until the next step of this instance
+   * @throws VirtualMachineError if the machine fails; the replica must stop without an output
+   */
+  public void step(State state, long tick, Value[] inputs, Value output) {
+    if (state.getBackoff().isActive() && state.getBackoff().definitionHash() != definitionHash) {
+      state.setBackoff(Backoff.NONE);
+    }
+    ValueKind kind = component.classifyInputs(inputs);
+    if (kind != ValueKind.PRESENT) {
+      output.setMarker(kind);
+    } else if (state != lastSteppedState && !canRunOn(state)) {
+      refusedLayout = state.getTables().getLayout();
+      output.setMarker(ValueKind.FAILED);
+    } else if (tick < state.getBackoff().resumeTick()) {
+      output.setMarker(ValueKind.FAILED);
+    } else {
+      runStep(state, tick, inputs, output);
+    }
+  }
+
+  /** Returns why a step of this instance last failed by itself, or null if none has. */
+  public @Nullable String getLastFailure() {
+    if (refusedLayout != null) {
+      return "the state has format \"%s\" and was not migrated to \"%s\""
+          .formatted(refusedLayout, component.getLayout());
+    }
+    return lastFailure == null ? null : Failures.describe(lastFailure);
+  }
+
+  /** Returns another component object of this definition, for another thread or a fork. */
+  BoundComponent createComponent() {
+    return new BoundComponent(type, definition);
+  }
+
+  StateLayout getLayout() {
+    return component.getLayout();
+  }
+
+  private void runStep(State state, long tick, Value[] inputs, Value output) {
+    lastSteppedState = state;
+TableSet tables = state.getTables(); Throwable failure;
+    boolean isCommitted = false;
+    tables.beginStep();
+    try {
+      failure = component.tryStep(tables, tick, inputs, output);
+      isCommitted = failure == null;
+    } finally {
+      tables.endStep(isCommitted);
+    }
+    if (failure != null) {
+      lastFailure = failure;
+      refusedLayout = null;
+    }
+    if (failure instanceof ComponentAbortedError) {
+      state.setBackoff(state.getBackoff().addExhaustion(definitionHash, tick));
+    } else if (state.getBackoff().isActive()) {
+      state.setBackoff(Backoff.NONE);
+    }
+  }
+
+  /** Returns a hash that is the same on every machine, unlike {@code hashCode} of a record. */
+  private static long computeHash(ComponentDefinition definition) {
+    List<Object> fields =
+        List.of(
+            definition.type(),
+            String.valueOf(definition.artifactSha256()),
+            definition.version(),
+            definition.inputs(),
+            definition.delayedInputs(),
+            definition.wcetUs(),
+            definition.params(),
+            definition.onFailedInput(),
+            definition.stepWhenAbsent());
+    byte[] text = fields.toString().getBytes(StandardCharsets.UTF_8);
+    return UUID.nameUUIDFromBytes(text).getLeastSignificantBits();
+  }
+}

@@ -1,0 +1,87 @@
+package io.bumpless.engine;
+
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.engine.memory.ReferenceCounted;
+import io.bumpless.engine.state.FrozenTables;
+import io.bumpless.engine.state.SnapshotPolicy;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.Value;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tries a new definition on forks of the running state, with no effect on any output. Open it
+ * between steps on the stepping thread, and {@link #run} it once on any other.
+ */
+public final class Rehearsal extends ReferenceCounted {
+  /** A rehearsal adds steps on sample inputs until this many have succeeded. */
+  public static final int MIN_STEP_COUNT = 4;
+
+  /** The inputs, then the delayed inputs, of the new definition. Nothing may overwrite them. */
+  public record TickInputs(long tick, Value[] inputs) {}
+
+  /**
+   * The verdict.
+   *
+   * @param outputs one for each given tick, unless the rehearsal failed
+   * @param differingStepCount steps whose output differs from the running version's
+   * @param stepTimeNs CPU time of the slowest step
+   * @param failure why the definition must not be committed, or null
+   */
+  public record Result(
+      List<Value> outputs,
+      int stepCount,
+      int differingStepCount,
+      long stepTimeNs,
+      @Nullable String failure) {}
+
+  private final ComponentCode code;
+  private final ComponentDefinition definition;
+  private final @Nullable Instance running;
+  private final @Nullable FrozenTables base;
+
+  /**
+   * Captures the current content of {@code state}.
+   *
+   * @param running the instance that steps {@code state}, to compare outputs with; null for none
+   * @param state null to rehearse on the initial state
+   */
+  public Rehearsal(
+      ComponentCode code,
+      ComponentDefinition definition,
+      @Nullable Instance running,
+      @Nullable State state) {
+    this.code = code;
+    this.definition = definition;
+    this.running = running != null && state != null && running.canRunOn(state) ? running : null;
+    base = state == null ? null : state.getTables().freeze(SnapshotPolicy.OVERWRITE_LOG);
+  }
+
+  /**
+   * Steps through {@code ticks}, in ascending order, and closes this rehearsal. A tick at which the
+   * component would not step runs on the author's samples.
+   *
+   * @param threadCpuNs the CPU time of the calling thread
+   */
+  public Result run(List<TickInputs> ticks, LongSupplier threadCpuNs) {
+    if (!tryAddReference()) {
+      return new Result(List.of(), 0, 0, 0, "the rehearsal was cancelled");
+    }
+    try {
+      return RehearsalRun.rehearse(new Instance(code, definition), running, base, ticks, threadCpuNs);
+    } catch (ComponentException e) {
+      return new Result(List.of(), 0, 0, 0, e.getMessage());
+    } finally {
+      close();
+      dropReference();
+    }
+  }
+
+  @Override
+  protected void deallocate() {
+    if (base != null) {
+      base.close();
+    }
+  }
+}

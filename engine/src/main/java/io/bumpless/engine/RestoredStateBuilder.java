@@ -1,0 +1,72 @@
+package io.bumpless.engine;
+
+import io.bumpless.engine.state.ImageHeader;
+import io.bumpless.engine.state.StoredTable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
+import java.nio.BufferUnderflowException;
+
+/** Fills a new state from an image that arrives in parts of any size. */
+final class RestoredStateBuilder extends StateBuilder {
+  private static final int MAX_COPY_BYTES = 64 << 10;
+
+  private byte[] header = new byte[ImageHeader.PREFIX_BYTES];
+  private int tableIndex;
+  private long tableOffset;
+
+  RestoredStateBuilder(long imageBytes) {
+    super(imageBytes);
+  }
+
+  @Override
+  public void write(ByteBuffer bytes) {
+    if (!tryAddReference()) {
+      return;
+    }
+    try {
+      if (bytes.remaining() > getTotalBytes() - getCompletedBytes()) {
+        throw new IllegalArgumentException("it is longer than " + getTotalBytes() + " bytes");
+      }
+      while (bytes.hasRemaining()) {
+        addCompletedBytes(isAllocated() ? writeRecords(bytes) : writeHeader(bytes));
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
+      throw new ComponentException("invalid state image: " + e.getMessage(), e);
+    } finally {
+      dropReference();
+    }
+  }
+
+  private int writeHeader(ByteBuffer bytes) {
+    int offset = (int) getCompletedBytes();
+    int sizeBytes = Math.min(bytes.remaining(), header.length - offset);
+    bytes.get(header, offset, sizeBytes);
+    if (offset + sizeBytes == ImageHeader.PREFIX_BYTES) {
+      header = Arrays.copyOf(header, ImageHeader.decodeSize(header));
+    } else if (offset + sizeBytes == header.length) {
+      ImageHeader decoded = ImageHeader.decode(header);
+      long describedBytes = header.length + decoded.getBodyBytes();
+      if (describedBytes != getTotalBytes()) {
+        throw new IllegalArgumentException(
+            "it has " + getTotalBytes() + " bytes, and its header describes " + describedBytes);
+      }
+      allocateTables(decoded);
+    }
+    return sizeBytes;
+  }
+
+  private int writeRecords(ByteBuffer bytes) {
+    StoredTable table = getTable(tableIndex);
+    int availableBytes = Math.min(bytes.remaining(), MAX_COPY_BYTES);
+    int sizeBytes = (int) Math.min(availableBytes, table.getSizeBytes() - tableOffset);
+    table.getNativeWords().fill(tableOffset, MemorySegment.ofBuffer(bytes).asSlice(0, sizeBytes));
+    bytes.position(bytes.position() + sizeBytes);
+    tableOffset += sizeBytes;
+    if (tableOffset == table.getSizeBytes()) {
+      tableIndex++;
+      tableOffset = 0;
+    }
+    return sizeBytes;
+  }
+}

@@ -1,0 +1,83 @@
+package io.bumpless.engine;
+
+import io.bumpless.engine.state.FrozenTables;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * An exact image of a {@link State} as of its opening: an {@link ImageHeader}, then the records.
+ * Equal states have equal images. Any thread may read it while steps go on. The files and transfers
+ * that carry an image add the checksums of its records.
+ */
+public final class Snapshot implements AutoCloseable {
+  /** A copy cannot be interrupted by a safepoint, so it must be short. */
+  private static final int MAX_COPY_BYTES = 256 << 10;
+
+  private final byte[] header;
+  private final FrozenTables tables;
+
+  /** The image offset of each table, then the size of the image. */
+  private final long[] offsets;
+
+  Snapshot(byte[] header, FrozenTables tables) {
+    this.header = header;
+    this.tables = tables;
+    offsets = new long[tables.getLayout().getTables().size() + 1];
+    offsets[0] = header.length;
+    for (int i = 1; i < offsets.length; i++) {
+      offsets[i] = offsets[i - 1] + tables.getTable(i - 1).getSizeBytes();
+    }
+  }
+
+  public long getSizeBytes() {
+    return offsets[offsets.length - 1];
+  }
+
+  /** Returns the memory that preserves overwritten data. Call it from the stepping thread. */
+  public long getExtraBytes() {
+    return tables.getExtraBytes();
+  }
+
+  /**
+   * Copies the bytes at {@code offset} until {@code target} is full or the image ends.
+   *
+   * @return the count of bytes, or -1 if the snapshot is closed
+   */
+  public int read(long offset, ByteBuffer target) {
+    Objects.checkIndex(offset, getSizeBytes() + 1);
+    if (!tables.tryAddReference()) {
+      return -1;
+    }
+    try {
+      long end = Math.min(getSizeBytes(), offset + target.remaining());
+      if (offset < header.length) {
+        target.put(header, (int) offset, (int) (Math.min(end, header.length) - offset));
+      }
+      for (int i = 0; i < offsets.length - 1; i++) {
+        long tableEnd = Math.min(end, offsets[i + 1]);
+        for (long start = Math.max(offset, offsets[i]); start < tableEnd; start += MAX_COPY_BYTES) {
+          int sizeBytes = (int) Math.min(tableEnd - start, MAX_COPY_BYTES);
+          MemorySegment part = MemorySegment.ofBuffer(target).asSlice(0, sizeBytes);
+          tables.getTable(i).read(start - offsets[i], part);
+          target.position(target.position() + sizeBytes);
+        }
+      }
+      return (int) (end - offset);
+    } finally {
+      tables.dropReference();
+    }
+  }
+
+  /** Promises that no read below {@code offset} runs now or later, which saves memory. */
+  public void release(long offset) {
+    for (int i = 0; i < offsets.length - 1 && offsets[i] < offset; i++) {
+      tables.getTable(i).release(offset - offsets[i]);
+    }
+  }
+
+  @Override
+  public void close() {
+    tables.close();
+  }
+}

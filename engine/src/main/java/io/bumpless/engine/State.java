@@ -1,0 +1,62 @@
+package io.bumpless.engine;
+
+import io.bumpless.engine.state.Backoff;
+import io.bumpless.engine.state.ImageHeader;
+import io.bumpless.engine.state.SnapshotPolicy;
+import io.bumpless.engine.state.TableSet;
+
+/**
+ * The off-heap state of one replica. It outlives the instances that step it. Only the stepping
+ * thread uses it, except for {@link #close}.
+ */
+public final class State implements AutoCloseable {
+  private final TableSet tables;
+  private Backoff backoff;
+
+  State(TableSet tables, Backoff backoff) {
+    this.tables = tables;
+    this.backoff = backoff;
+  }
+
+  /** Returns a builder that takes the {@code imageBytes} bytes of a {@link Snapshot}. */
+  public static StateBuilder restore(long imageBytes) {
+    return new RestoredStateBuilder(imageBytes);
+  }
+
+  public long getSizeBytes() {
+    return tables.getSizeBytes();
+  }
+
+  /** Returns the format, as in the profile of an instance. */
+  public String getFormat() {
+    return tables.getLayout().toString();
+  }
+
+  /** Returns an image of the current content, without copying it. Call it between steps. */
+  public Snapshot openSnapshot() {
+    return openSnapshot(SnapshotPolicy.OVERWRITE_LOG);
+  }
+
+  public Snapshot openSnapshot(SnapshotPolicy policy) {
+    ImageHeader header = new ImageHeader(tables.getLayout(), tables.getRecordCounts(), backoff);
+    return new Snapshot(header.encode(), tables.freeze(policy));
+  }
+
+  /** Frees the memory once no snapshot, migration or rehearsal reads it. */
+  @Override
+  public void close() {
+    tables.close();
+  }
+
+  TableSet getTables() {
+    return tables;
+  }
+
+  Backoff getBackoff() {
+    return backoff;
+  }
+
+  void setBackoff(Backoff backoff) {
+    this.backoff = backoff;
+  }
+}

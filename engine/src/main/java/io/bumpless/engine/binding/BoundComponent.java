@@ -1,0 +1,180 @@
+package io.bumpless.engine.binding;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.state.StateLayout;
+import io.bumpless.engine.state.TableSet;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Parameters;
+import io.bumpless.sdk.Predecessor;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One component object and the SDK objects around it. Every call into the component runs under an
+ * execution budget. One thread at a time may use it.
+ */
+public final class BoundComponent {
+  private static final StateLayout NO_STATE = new StateLayout("", List.of());
+
+  private final ComponentDefinition definition;
+  private final Declarations declarations;
+  private final Component component;
+  private final StateLayout layout;
+  private final StepContext context;
+  private final int sameTickInputCount;
+  private @Nullable TableSet boundTables;
+
+  /**
+   * Creates the component.
+   *
+   * @throws ComponentException if the type is unknown or refuses the definition
+   */
+  public BoundComponent(Supplier<ComponentType> type, ComponentDefinition definition) {
+    this.definition = definition;
+    sameTickInputCount = definition.inputs().size();
+    declarations = new Declarations(this, definition);
+    context = new StepContext(definition.name(), declarations.getInputNames().size());
+    component = callWithSetupBudget("", () -> type.get().create(declarations));
+    layout = callWithSetupBudget("", declarations::finish);
+  }
+
+  public ComponentDefinition getDefinition() {
+ return definition;
+}
+
+public StateLayout getLayout() {
+    return layout;
+  }
+
+  public ComponentProfile createProfile() {
+    return declarations.createProfile(layout);
+  }
+
+  public SortedMap<String, Double> readMetrics() {
+    return declarations.readMetrics();
+  }
+
+  /** Sends the component's log lines to the process log; a rehearsal's are dropped. */
+  public void enableLog() {
+    context.enableLog();
+  }
+
+  public void checkSuccessorOf(ComponentDefinition previous) {
+    Predecessor predecessor =
+        new Predecessor(previous.type(), previous.version(), new Parameters(previous.params()));
+    runWithSetupBudget("", () -> component.checkSuccessorOf(predecessor));
+  }
+
+  /** Returns the origin of each table of the initial state. */
+  public List<TableOrigin> planInitialState() {
+    return new MigrationPlanner(NO_STATE, layout).finish(declarations);
+  }
+
+  /**
+   * Returns the origin of each table in a state of layout {@code source}.
+   *
+   * @throws ComponentException if the component refuses that layout
+   */
+  public List<TableOrigin> planMigration(StateLayout source) {
+    MigrationPlanner planner = new MigrationPlanner(source, layout);
+    return callWithSetupBudget(
+        "no migration from state format \"" + source + "\" to \"" + layout + "\": ",
+        () -> {
+          if (!source.equals(layout) && !source.getTables().isEmpty()) {
+            component.planMigration(planner);
+          }
+          return planner.finish(declarations);
+        });
+  }
+
+  public Value createSampleInput(int inputIndex, long tick) {
+    OutputBuffer sample = new OutputBuffer();
+    runWithSetupBudget(
+        "writeSampleInput failed: ", () -> component.writeSampleInput(inputIndex, tick, sample));
+    Value value = new Value();
+    sample.exposeAs(value);
+    return value;
+  }
+
+  /** Returns the marker that replaces a step with {@code inputs}, or PRESENT if the step runs. */
+  public ValueKind classifyInputs(Value[] inputs) {
+    boolean isStepping = definition.stepWhenAbsent();
+    for (int i = 0; i < sameTickInputCount; i++) {
+      ValueKind kind = inputs[i].kind();
+      if (kind == ValueKind.FAILED
+          && definition.onFailedInput() == ComponentDefinition.FailedInputPolicy.FAIL) {
+        return ValueKind.FAILED;
+      }
+      isStepping |= kind == ValueKind.PRESENT;
+    }
+    return isStepping ? ValueKind.PRESENT : ValueKind.ABSENT;
+  }
+
+  /**
+   * Calls the component's step, inside a step of {@code tables} that the caller begins and ends.
+   *
+   * @return null if it wrote {@code output}, otherwise what the component threw
+   */
+  public @Nullable Throwable tryStep(TableSet tables, long tick, Value[] inputs, Value output) {
+    context.reset(tick, inputs);
+    boundTables = tables;
+    ExecutionBudget.arm(definition.wcetUs());
+    try {
+      component.step(context);
+    } catch (Throwable e) {
+      Failures.rethrowIfFatal(e);
+      output.setMarker(ValueKind.FAILED);
+      return e;
+    } finally {
+      ExecutionBudget.disarm();
+      boundTables = null;
+    }
+    context.getOutput().exposeAs(output);
+    return null;
+  }
+
+  TableSet getBoundTables() {
+    if (boundTables == null) {
+      throw new IllegalStateException("a table is accessible only in Component.step");
+    }
+    return boundTables;
+  }
+
+  /** Runs {@code call} without access to the tables, and without charging the current step. */
+  <T> T callIsolated(Supplier<T> call) {
+    TableSet suspendedTables = boundTables;
+    boundTables = null;
+    try {
+      return ExecutionBudget.callWithOwnBudget(definition.wcetUs(), call);
+    } finally {
+      boundTables = suspendedTables;
+    }
+  }
+
+  private static void runWithSetupBudget(String failurePrefix, Runnable call) {
+    callWithSetupBudget(
+        failurePrefix,
+        () -> {
+          call.run();
+          return call;
+        });
+  }
+
+  private static <T> T callWithSetupBudget(String failurePrefix, Supplier<T> call) {
+    try {
+      return requireNonNull(
+          ExecutionBudget.callWithOwnBudget(ExecutionBudget.SETUP_US, call),
+          "the component returned null");
+    } catch (Throwable e) {
+      throw Failures.toRefusal(failurePrefix, e);
+    }
+  }
+}

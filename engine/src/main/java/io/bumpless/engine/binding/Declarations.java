@@ -1,0 +1,183 @@
+package io.bumpless.engine.binding;
+
+import java.util.regex.Pattern;
+import static java.util.Objects.requireNonNull;
+import io.bumpless.engine.state.StateLayout;
+import io.bumpless.engine.state.TableLayout;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.sdk.DerivedCache;
+import io.bumpless.sdk.Metric;
+import io.bumpless.sdk.Parameters;
+import io.bumpless.sdk.RecordInitializer;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Setup} of one component object, and what the component declared through it. */
+final class Declarations implements Setup {
+  private static final int MAX_METRIC_COUNT = 64;
+  private static final Pattern METRIC_NAME =
+      Pattern.compile("[a-z][a-z0-9_]{0,63}");
+
+  private final BoundComponent owner;
+  private final ComponentDefinition definition;
+  private final Parameters parameters;
+  private final List<String> inputNames;
+  private final String[] inputTypes;
+  private final List<TableLayout> tables = new ArrayList<>();
+  private final Map<String, RecordInitializer> initializers = new HashMap<>();
+  private final SortedMap<String, Gauge> metrics = new TreeMap<>();
+  private String stateFormat = "";
+  private String outputType = "";
+  private boolean isFinished;
+
+  /** Only the stepping thread writes the value. */
+  private static final class Gauge implements Metric {
+    private volatile double value;
+
+    @Override
+    public void set(double value) {
+      this.value = value;
+    }
+
+    @Override
+    public void add(double increment) {
+      set(value + increment);
+    }
+  }
+
+  Declarations(BoundComponent owner, ComponentDefinition definition) {
+    this.owner = owner;
+    this.definition = definition;
+    parameters = new Parameters(definition.params());
+    List<String> names = new ArrayList<>(definition.inputs());
+    names.addAll(definition.delayedInputs());
+    inputNames = List.copyOf(names);
+    inputTypes = new String[names.size()];
+    Arrays.fill(inputTypes, "");
+  }
+
+  /** Ends the declarations, and returns the declared state layout. */
+  StateLayout finish() {
+    isFinished = true;
+    parameters.checkAllKnown();
+    return new StateLayout(stateFormat, tables);
+  }
+
+  ComponentProfile createProfile(StateLayout layout) {
+    return new ComponentProfile(
+        layout.getInitialSizeBytes(), layout.toString(), outputType, List.of(inputTypes));
+  }
+
+  @Nullable RecordInitializer getInitializer(String tableName) {
+    return initializers.get(tableName);
+  }
+
+  SortedMap<String, Double> readMetrics() {
+    SortedMap<String, Double> values = new TreeMap<>();
+    for (Map.Entry<String, Gauge> metric : metrics.entrySet()) {
+      values.put(metric.getKey(), metric.getValue().value);
+    }
+    return values;
+  }
+
+  @Override
+  public String getName() {
+    return definition.name();
+  }
+
+  @Override
+  public String getVersion() {
+    return definition.version();
+  }
+
+  @Override
+  public Parameters getParameters() {
+    return parameters;
+  }
+
+  @Override
+  public List<String> getInputNames() {
+    return inputNames;
+  }
+
+  @Override
+  public int getDelayedInputCount() {
+    return definition.delayedInputs().size();
+  }
+
+  @Override
+  public void setStateFormat(String format) {
+    checkNotFinished();
+    stateFormat = requireNonNull(format, "format");
+  }
+
+  @Override
+  public Table declareTable(String name, int recordBytes, long recordCount) {
+    return addTable(new TableLayout(name, recordBytes, recordCount, false));
+  }
+
+  @Override
+  public Table declareTable(
+      String name, int recordBytes, long recordCount, RecordInitializer initializer) {
+    Table table = declareTable(name, recordBytes, recordCount);
+    initializers.put(name, requireNonNull(initializer, "initializer"));
+    return table;
+  }
+
+  @Override
+  public Table declareGrowableTable(String name, int recordBytes, long maxRecordCount) {
+    return addTable(new TableLayout(name, recordBytes, maxRecordCount, true));
+  }
+
+  @Override
+  public <T> DerivedCache<T> declareCache(Function<long[], T> derivation) {
+    checkNotFinished();
+    return new LatestValueCache<>(owner, derivation);
+  }
+
+  @Override
+  public Metric declareMetric(String name) {
+    checkNotFinished();
+    if (!METRIC_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("metric name \"" + name + "\" must match " + METRIC_NAME);
+    }
+    if (metrics.size() == MAX_METRIC_COUNT) {
+      throw new IllegalArgumentException("more than " + MAX_METRIC_COUNT + " metrics are declared");
+    }
+    return metrics.computeIfAbsent(name, _ -> new Gauge());
+  }
+
+  @Override
+  public void setOutputType(String payloadType) {
+    checkNotFinished();
+    outputType = requireNonNull(payloadType, "payloadType");
+  }
+
+  @Override
+  public void setInputType(int inputIndex, String payloadType) {
+    checkNotFinished();
+    inputTypes[inputIndex] = requireNonNull(payloadType, "payloadType");
+  }
+
+  private Table addTable(TableLayout layout) {
+    checkNotFinished();
+    tables.add(layout);
+    return new TableHandle(owner, tables.size() - 1, layout);
+  }
+
+  private void checkNotFinished() {
+    if (isFinished) {
+      throw new IllegalStateException("Setup is valid only in ComponentType.create");
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.bumpless.engine.binding;
+
+import io.bumpless.engine.ComponentException;
+import io.bumpless.engine.loader.CodeRefusedException;
+import io.bumpless.engine.loader.ComponentAbortedError;
+import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.Meter;
+
+/** Describes what component code threw, for an operator. */
+public final class Failures {
+  private static final int MAX_FRAME_COUNT = 8;
+  private static final int MAX_CAUSE_COUNT = 3;
+  private static final int MAX_LENGTH = 4000;
+
+  private Failures() {}
+
+  /** Rethrows a failure of the machine, which other replicas do not share. */
+  static void rethrowIfFatal(Throwable thrown) {
+    if (thrown instanceof VirtualMachineError error) {
+      throw error;
+    }
+  }
+
+  /** Returns the message of a deliberate refusal, or the stack trace of anything else. */
+  static ComponentException toRefusal(String prefix, Throwable thrown) {
+    rethrowIfFatal(thrown);
+    boolean isDeliberate =
+        thrown.getClass() == IllegalArgumentException.class
+            || thrown instanceof CodeRefusedException;
+    String reason = isDeliberate ? thrown.getMessage() : null;
+    return new ComponentException(prefix + (reason != null ? truncate(reason) : describe(thrown)));
+  }
+
+  /** Returns the exception and its causes, each with the stack frames of the component. */
+  public static String describe(Throwable thrown) {
+    try {
+      // A component's exception class can override getMessage.
+      return ExecutionBudget.callWithOwnBudget(0, () -> truncate(formatTrace(thrown)));
+    } catch (Throwable e) {
+      rethrowIfFatal(e);
+      return thrown.getClass().getName();
+    }
+  }
+
+  private static String formatTrace(Throwable thrown) {
+    StringBuilder text = new StringBuilder();
+    Throwable cause = thrown;
+    for (int depth = 0; cause != null && depth < MAX_CAUSE_COUNT; depth++) {
+      text.append(depth == 0 ? "" : "\ncaused by ");
+      text.append(cause instanceof ComponentAbortedError ? cause.getMessage() : cause.toString());
+      appendFrames(text, cause.getStackTrace());
+      cause = cause.getCause();
+    }
+    return text.toString();
+  }
+
+  private static void appendFrames(StringBuilder text, StackTraceElement[] frames) {
+    int frameCount = 0;
+    for (StackTraceElement frame : frames) {
+      String className = frame.getClassName();
+      boolean isCaller =
+          className.equals(BoundComponent.class.getName())
+              || className.startsWith(ComputedRecords.class.getName());
+      if (frameCount == MAX_FRAME_COUNT || (isCaller && frameCount > 0)) {
+        return;
+      }
+      if (!isCaller && !className.equals(Meter.class.getName())) {
+        text.append("\n  at ").append(className).append('.').append(frame.getMethodName());
+        text.append('(').append(frame.getFileName()).append(':').append(frame.getLineNumber());
+        text.append(')');
+        frameCount++;
+      }
+    }
+  }
+
+  private static String truncate(String text) {
+    return text.length() <= MAX_LENGTH ? text : text.substring(0, MAX_LENGTH) + "...";
+  }
+}

@@ -1,0 +1,39 @@
+package io.bumpless.engine.binding;
+
+import io.bumpless.engine.loader.Meter;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.sdk.Output;
+import io.bumpless.sdk.WritableBytes;
+import java.util.Arrays;
+
+/** A reusable payload that a component writes. */
+final class OutputBuffer implements Output {
+  private final WritableByteView view = new WritableByteView();
+  private byte[] array = new byte[0];
+
+  @Override
+  public WritableBytes allocate(int sizeBytes) {
+    if (sizeBytes < 0 || sizeBytes > Value.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "output sizeBytes=" + sizeBytes + "; expected 0 to " + Value.MAX_PAYLOAD_BYTES);
+    }
+    Meter.chargeCopy(sizeBytes);
+    if (sizeBytes > array.length) {
+      array = new byte[Math.clamp(2L * array.length, sizeBytes, Value.MAX_PAYLOAD_BYTES)];
+    } else {
+      Arrays.fill(array, 0, sizeBytes, (byte) 0);
+    }
+    view.wrap(array, 0, sizeBytes);
+    return view;
+  }
+
+  void clear() {
+    view.wrap(array, 0, 0);
+  }
+
+  /** Makes {@code value} a view of the payload. */
+  void exposeAs(Value value) {
+    value.wrap(ValueKind.PRESENT, array, 0, view.getSizeBytes());
+  }
+}

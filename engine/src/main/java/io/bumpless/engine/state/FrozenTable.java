@@ -1,0 +1,132 @@
+package io.bumpless.engine.state;
+
+import io.bumpless.engine.memory.NativeWords;
+import io.bumpless.engine.memory.SlabAllocator;
+import io.bumpless.engine.memory.Words;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * One table of a snapshot: the live memory, plus the words overwritten since the snapshot.
+ *
+ * <p>The stepping thread publishes old words before it overwrites them. A reader copies the live
+ * memory first and then applies the published entries, newest first, so the oldest value of each
+ * word remains. Whichever new word the reader saw, it also sees that word's entry. Neither thread
+ * ever waits for the other.
+ *
+ * <p>The entries of each chunk form a linked list. When a list grows too long, one last entry
+ * preserves the whole chunk, which bounds memory and the reader's work.
+ */
+public final class FrozenTable implements RecordSource {
+  // The head of a chunk is the position of its newest entry, then its count of logged words.
+  // The header of an entry is the position of the previous one, its start, then its word count - 1.
+  private static final int FIELD_BITS = 13;
+  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+  private static final int POSITION_SHIFT = 2 * FIELD_BITS;
+  private static final int COPIED = FIELD_MASK;
+
+  private final MemorySegment live;
+  private final int recordBytes;
+  private final long recordCount;
+  private final long wordCount;
+  private final SlabAllocator log;
+  private final int chunkShift;
+  private final int maxLoggedWords;
+  private final AtomicLongArray heads;
+  private volatile long releasedWordCount;
+
+  FrozenTable(StoredTable table, SlabAllocator log, SnapshotPolicy policy) {
+    this.log = log;
+    live = table.getNativeWords().getSegment();
+    recordBytes = table.getLayout().recordBytes();
+    recordCount = table.getRecordCount();
+    wordCount = Words.countWords(table.getSizeBytes());
+    chunkShift = policy.chunkShift;
+    maxLoggedWords = (int) Math.min(policy.maxLoggedWords, wordCount / 2);
+    heads = new AtomicLongArray((int) (wordCount >>> chunkShift) + 1);
+  }
+
+  public long getRecordCount() {
+    return recordCount;
+  }
+
+  public long getSizeBytes() {
+    return recordCount * recordBytes;
+  }
+
+  /** Stops preserving the bytes below {@code offset}, which must not be read again. */
+  public void release(long offset) {
+    releasedWordCount = offset / Long.BYTES;
+  }
+
+  /** Fills {@code target} with the bytes at {@code offset}. Any thread may call it. */
+  public void read(long offset, MemorySegment target) {
+    MemorySegment.copy(live, offset, target, 0, target.byteSize());
+    VarHandle.loadLoadFence();
+    long endWord = Words.countWords(offset + target.byteSize());
+    for (long chunk = (offset / Long.BYTES) >>> chunkShift; chunk << chunkShift < endWord; chunk++) {
+      applyEntries((int) chunk, offset, target);
+    }
+  }
+
+  @Override
+  public void readRecords(long firstIndex, int count, byte[] target) {
+    long sizeBytes = (long) count * recordBytes;
+    read(firstIndex * recordBytes, MemorySegment.ofArray(target).asSlice(0, sizeBytes));
+  }
+
+  void preserve(long wordIndex, long count) {
+    long endWord = Math.min(wordIndex + count, wordCount);
+    long startWord = Math.max(wordIndex, releasedWordCount);
+    while (startWord < endWord) {
+      int chunk = (int) (startWord >>> chunkShift);
+      long chunkEnd = Math.min((chunk + 1L) << chunkShift, wordCount);
+      int loggedWords = (int) (heads.get(chunk) & FIELD_MASK);
+      if (loggedWords != COPIED) {
+        long entryEnd = Math.min(endWord, chunkEnd);
+        loggedWords += 1 + (int) (entryEnd - startWord);
+        if (loggedWords <= maxLoggedWords) {
+          appendEntry(chunk, startWord, entryEnd, loggedWords);
+        } else {
+          appendEntry(chunk, (long) chunk << chunkShift, chunkEnd, COPIED);
+        }
+      }
+      startWord = chunkEnd;
+    }
+  }
+
+  private void appendEntry(int chunk, long startWord, long endWord, int loggedWords) {
+    int count = (int) (endWord - startWord);
+    long position = log.allocate(1 + count);
+    MemorySegment slab = log.getSlab(position);
+    long slabOffset = log.getOffset(position);
+    long previous = heads.get(chunk) >>> POSITION_SHIFT;
+    long start = startWord - ((long) chunk << chunkShift);
+    long header = (previous << POSITION_SHIFT) | (start << FIELD_BITS) | (count - 1);
+    slab.set(NativeWords.WORD, slabOffset, header);
+    MemorySegment.copy(
+        live, startWord * Long.BYTES, slab, slabOffset + Long.BYTES, (long) count * Long.BYTES);
+    heads.setRelease(chunk, (position << POSITION_SHIFT) | loggedWords);
+    VarHandle.storeStoreFence();
+  }
+
+  private void applyEntries(int chunk, long targetStart, MemorySegment target) {
+    long position = heads.get(chunk) >>> POSITION_SHIFT;
+    while (position != 0) {
+      MemorySegment slab = log.getSlab(position);
+      long slabOffset = log.getOffset(position);
+      long header = slab.get(NativeWords.WORD, slabOffset);
+      long startWord = ((long) chunk << chunkShift) + ((header >>> FIELD_BITS) & FIELD_MASK);
+      long entryStart = startWord * Long.BYTES;
+      long entryEnd = entryStart + ((header & FIELD_MASK) + 1) * Long.BYTES;
+      long start = Math.max(entryStart, targetStart);
+      long end = Math.min(entryEnd, targetStart + target.byteSize());
+      if (start < end) {
+        long sourceOffset = slabOffset + Long.BYTES + start - entryStart;
+        MemorySegment.copy(slab, sourceOffset, target, start - targetStart, end - start);
+      }
+      position = header >>> POSITION_SHIFT;
+    }
+  }
+}

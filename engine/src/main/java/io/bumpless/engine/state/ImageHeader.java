@@ -1,0 +1,110 @@
+package io.bumpless.engine.state;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+
+/**
+ * The start of a state image. The records of each table follow it, in order and without padding.
+ * It holds a magic number, a version, its own size, the fields below and a CRC-32C, big-endian.
+ */
+public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backoff) {
+  /** The bytes that {@link #decodeSize} needs. */
+  public static final int PREFIX_BYTES = 3 * Integer.BYTES;
+
+  private static final int MAGIC = 0x42535441; // "BSTA"
+  private static final int VERSION = 1;
+  private static final int MAX_SIZE_BYTES = 256 << 10;
+  private static final int MAX_FIXED_FIELD_BYTES = 48;
+  private static final int MAX_BYTES_PER_CHARACTER = 3;
+
+  public byte[] encode() {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            MAX_FIXED_FIELD_BYTES * (1 + recordCounts.length)
+                + MAX_BYTES_PER_CHARACTER * layout.toString().length());
+    buffer.putInt(MAGIC).putInt(VERSION).putInt(0);
+    buffer.putLong(backoff.definitionHash()).putInt(backoff.exhaustionCount());
+    buffer.putLong(backoff.resumeTick());
+    putString(buffer, layout.getFormat());
+    buffer.putInt(recordCounts.length);
+    for (int i = 0; i < recordCounts.length; i++) {
+      TableLayout table = layout.getTables().get(i);
+      putString(buffer, table.name());
+      buffer.putInt(table.recordBytes()).putLong(table.maxRecordCount());
+      buffer.put((byte) (table.isGrowable() ? 1 : 0)).putLong(recordCounts[i]);
+    }
+    buffer.putInt(PREFIX_BYTES - Integer.BYTES, buffer.position() + Integer.BYTES);
+    byte[] bytes = new byte[buffer.position() + Integer.BYTES];
+    buffer.get(0, bytes);
+    ByteBuffer.wrap(bytes).putInt(buffer.position(), computeChecksum(bytes));
+    return bytes;
+  }
+
+  /** Returns the size of the header that starts with {@code prefix}. */
+  public static int decodeSize(byte[] prefix) {
+    ByteBuffer buffer = ByteBuffer.wrap(prefix);
+    if (buffer.getInt() != MAGIC) {
+      throw new IllegalArgumentException("the magic number is wrong");
+    }
+    int version = buffer.getInt();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "it has version " + version + ", and this node reads version " + VERSION);
+    }
+    int sizeBytes = buffer.getInt();
+    if (sizeBytes <= PREFIX_BYTES || sizeBytes > MAX_SIZE_BYTES) {
+      throw new IllegalArgumentException("the header size " + sizeBytes + " is out of range");
+    }
+    return sizeBytes;
+  }
+
+  public static ImageHeader decode(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(PREFIX_BYTES);
+    if (buffer.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
+      throw new IllegalArgumentException("the header checksum is wrong");
+    }
+    Backoff backoff = new Backoff(buffer.getLong(), buffer.getInt(), buffer.getLong());
+    String format = getString(buffer);
+    long[] recordCounts = new long[Objects.checkIndex(buffer.getInt(), bytes.length)];
+    List<TableLayout> tables = new ArrayList<>();
+    for (int i = 0; i < recordCounts.length; i++) {
+      TableLayout table =
+          new TableLayout(getString(buffer), buffer.getInt(), buffer.getLong(), buffer.get() != 0);
+      tables.add(table);
+      recordCounts[i] = buffer.getLong();
+      Objects.checkFromToIndex(
+          table.getInitialRecordCount(), recordCounts[i], table.maxRecordCount());
+    }
+    return new ImageHeader(new StateLayout(format, tables), recordCounts, backoff);
+  }
+
+  /** Returns the size of the records that follow the header. */
+  public long getBodyBytes() {
+    long sizeBytes = 0;
+    for (int i = 0; i < recordCounts.length; i++) {
+      sizeBytes += recordCounts[i] * layout.getTables().get(i).recordBytes();
+    }
+    return sizeBytes;
+  }
+
+  private static int computeChecksum(byte[] header) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header, 0, header.length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+
+  private static void putString(ByteBuffer buffer, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    buffer.putShort((short) bytes.length).put(bytes);
+  }
+
+  private static String getString(ByteBuffer buffer) {
+    byte[] bytes = new byte[Short.toUnsignedInt(buffer.getShort())];
+    buffer.get(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+}
