@@ -1,7 +1,62 @@
 package io.bumpless.protocol;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** From a gateway to a substation client. */
 public sealed interface SubstationReply extends Message {
+
   /** A request that the gateway will not serve, and the cause. */
   record Rejected(String reason) implements SubstationReply {}
+
+  /**
+   * The answer to a {@link SubstationRequest.Locate}.
+   *
+   * @param version an answer with a higher version is newer, whichever gateway sent it
+   * @param groups each lists the requested substations only
+   */
+  record Locations(
+      long version, List<GatewayAssignment.GroupLocation> groups, List<String> unknownSubstations)
+      implements SubstationReply {}
+
+  /**
+   * The answer to a heartbeat or to inputs without a session; also sent when locations change.
+   *
+   * @param generation of the bindings in effect; 0 if the gateway does not know the session
+   * @param directoryVersion locations with a lower version may be out of date
+   * @param rateHz the cluster's tick rate; 0 if this gateway hosts no group
+   */
+  record SessionStatus(long sessionId, long generation, long directoryVersion, int rateHz)
+      implements SubstationReply {}
+
+  /** Answers and commands, packed by {@link io.bumpless.protocol.substation.ResultEntry}. */
+  record Results(long sessionId, byte[] batch) implements SubstationReply {}
+
+  /** A delayed input that {@code consumer} received as absent at {@code tick}. */
+  record AbsentLink(long tick, String producer, String consumer) {}
+
+  /**
+   * Every absent link of a group from {@code firstTick} until before {@code endTick}, which may be
+   * less than the requested range, or empty.
+   */
+  record AbsentLinks(int groupId, long firstTick, long endTick, List<AbsentLink> links)
+      implements SubstationReply {}
+
+  /** The logged cycle; {@code cycle} is null if this gateway's result log does not have it. */
+  record Explanation(String substation, long tick, @Nullable LoggedCycle cycle)
+      implements SubstationReply {}
+
+  /**
+   * One cycle, and what else its group sealed at that tick.
+   *
+   * @param epoch the group's epoch at that tick
+   * @param record a packed {@link io.bumpless.protocol.substation.CycleRecord}
+   * @param presentInputs the group's substations whose input was accepted
+   */
+  record LoggedCycle(
+      long epoch,
+      byte[] record,
+      List<String> presentInputs,
+      List<String> absentInputs,
+      List<AbsentLink> absentLinks) {}
 }

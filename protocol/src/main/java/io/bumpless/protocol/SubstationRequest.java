@@ -4,6 +4,53 @@ import java.util.List;
 
 /** From a substation client to a gateway. */
 public sealed interface SubstationRequest extends Message {
-  /** Asks which gateways serve each substation. */
+
+  /** The largest sensor payload. */
+  int MAX_INPUT_BYTES = 64 * 1024;
+
+  /** The most substations that one client serves. */
+  int MAX_SUBSTATION_COUNT = 16_384;
+
+  /**
+   * Gives a substation of an input group a number that packed batches use instead of its name. A
+   * client never gives one handle two meanings within a session.
+   */
+  record Binding(int handle, int groupId, String substation) {}
+
+  /** Asks any gateway for the {@link SubstationReply.Locations} of {@code substations}. */
   record Locate(List<String> substations) implements SubstationRequest {}
+
+  /**
+   * Opens a session or replaces its bindings. The gateway then sends the answer and the command of
+   * each bound substation at every tick.
+   *
+   * @param sessionId random, and different after each restart of the client
+   * @param generation positive; grows with each change of {@code bindings}
+   */
+  record Attach(long sessionId, long generation, List<Binding> bindings)
+      implements SubstationRequest {}
+
+  /** Keeps the session open, and asks for a {@link SubstationReply.SessionStatus}. */
+  record Heartbeat(long sessionId) implements SubstationRequest {}
+
+  /** Sensor inputs, packed by {@link io.bumpless.protocol.substation.InputEntry}. */
+  record Inputs(long sessionId, byte[] batch) implements SubstationRequest {}
+
+  /** Tells operators of late cycles: one handle per cycle. */
+  record ReportLate(long sessionId, int[] handles) implements SubstationRequest {}
+
+  /**
+   * Asks for the {@link SubstationReply.Results} of past ticks. It needs no open session.
+   *
+   * @param endTick the tick after the last one
+   * @param bindings substations of one group
+   */
+  record ReadCycles(long sessionId, long firstTick, long endTick, List<Binding> bindings)
+      implements SubstationRequest {}
+
+  /** Asks for a group's {@link SubstationReply.AbsentLinks} before {@code endTick}. */
+  record ReadAbsentLinks(int groupId, long firstTick, long endTick) implements SubstationRequest {}
+
+  /** Asks for the {@link SubstationReply.Explanation} of one cycle. */
+  record Explain(String substation, long tick) implements SubstationRequest {}
 }

@@ -1,0 +1,58 @@
+package io.bumpless.client.substation;
+
+import io.bumpless.client.substation.SubstationListener.WithholdReason;
+
+/** Keeps unsafe commands from one substation's actuators, and decides when it is in fail-safe. */
+final class ActuatorGuard {
+  private final String substation;
+  private final SubstationListener listener;
+  private final int failSafeMissCount;
+  private long executedTick = -1;
+  private long onTimeTick = -1;
+  private long missCount;
+
+  ActuatorGuard(String substation, SubstationListener listener, int failSafeMissCount) {
+    this.substation = substation;
+    this.listener = listener;
+    this.failSafeMissCount = failSafeMissCount;
+  }
+
+  /** Hands over the first copy of a command, or reports why not. */
+  void offerCommand(Command command, long deadlineUs) {
+    if (command.receivedUs() > deadlineUs) {
+      listener.handleWithheldCommand(command, WithholdReason.LATE);
+    } else if (command.tick() < executedTick) {
+      listener.handleWithheldCommand(command, WithholdReason.OUT_OF_ORDER);
+    } else if (command.tick() == executedTick) {
+      reportDuplicate(command);
+    } else {
+      executedTick = command.tick();
+      listener.executeCommand(command);
+    }
+  }
+
+  void reportDuplicate(Command command) {
+    listener.handleWithheldCommand(command, WithholdReason.DUPLICATE);
+  }
+
+  /**
+   * Reports a cycle's status. A deadline can be longer than the period, so a miss may be reported
+   * after a later cycle was on time; it is then not part of the current run of misses.
+   */
+  void reportStatus(long tick, CycleStatus status) {
+    listener.handleStatus(substation, tick, status);
+    if (tick < onTimeTick) {
+      return;
+    }
+    if (status == CycleStatus.ON_TIME) {
+      boolean wasInFailSafe = missCount >= failSafeMissCount;
+      onTimeTick = tick;
+      missCount = 0;
+      if (wasInFailSafe) {
+        listener.leaveFailSafe(substation);
+      }
+    } else if (++missCount == failSafeMissCount) {
+      listener.enterFailSafe(substation);
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.bumpless.client.substation;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.substation.CycleRecord;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the client knows of one substation and tick. Gateways answer every tick, so the answer can
+ * arrive before the application's input. Times count from the start of the tick.
+ */
+final class Cycle {
+  final Substation substation;
+  final long tick;
+
+  /** The group that decides this cycle: where the input went, or where the answer came from. */
+  private Substation.@Nullable Route route;
+
+  /** The input, while sending it can still have an effect. */
+  private byte @Nullable [] payload;
+
+  private long sentDigest = CycleRecord.NO_INPUT;
+  private long sentUs;
+  private boolean isAnswered;
+  private long sealedDigest = CycleRecord.NO_INPUT;
+  private @Nullable ValueKind commandKind;
+  private @Nullable Command command;
+  private CycleStatus status = CycleStatus.UNSENT;
+  private long reportedUs;
+  private int conflictCount;
+  private boolean isFinished;
+
+  Cycle(Substation substation, long tick) {
+    this.substation = substation;
+    this.tick = tick;
+  }
+
+  boolean isSent() {
+    return sentDigest != CycleRecord.NO_INPUT;
+  }
+
+  /** Returns true if the answer to a sent input is unknown, or the command of an accepted one. */
+  boolean isUnresolved() {
+    return isSent() && !isFinished && (!isAnswered || (isAccepted() && commandKind == null));
+  }
+
+  Substation.Route getRoute() {
+    return requireNonNull(route);
+  }
+
+  /** Takes the application's input. Returns false if the cycle already has a different one. */
+  boolean setInput(byte[] input, long digest, long elapsedUs) {
+    if (!isSent()) {
+      sentDigest = digest;
+      sentUs = elapsedUs;
+    }
+    if (sentDigest == digest && !isAnswered) {
+      payload = input;
+    }
+    return sentDigest == digest;
+  }
+
+  /** Sends an unanswered input to every gateway of its group, if the substation is located. */
+  void transmitInput() {
+    if (payload == null) {
+      return;
+    }
+    if (route == null) {
+      route = substation.route;
+    }
+    if (route != null) {
+      for (GatewaySession session : route.group().sessions()) {
+        session.addInput(route.binding().handle(), tick, payload);
+      }
+    }
+  }
+
+  /** Takes one gateway's copy of the answer, and of the command unless that is pending. */
+  void handleRecord(Substation.Route source, CycleRecord record, long elapsedUs, long deadlineUs) {
+    if (route == null) {
+      route = source;
+    } else if (route.group().groupId() != source.group().groupId()) {
+      return;
+    }
+    if (!isAnswered) {
+      isAnswered = true;
+      sealedDigest = record.inputDigest();
+      payload = null;
+    }
+    if (record.inputDigest() != sealedDigest || hasDifferentCommand(record)) {
+      conflictCount++;
+      if (record.command().kind() == ValueKind.PRESENT) {
+        substation.guard.reportDuplicate(copyCommand(record, elapsedUs));
+      }
+    } else if (commandKind == null && !record.isPending()) {
+      commandKind = record.command().kind();
+      if (commandKind == ValueKind.PRESENT) {
+        command = copyCommand(record, elapsedUs);
+        substation.guard.offerCommand(command, deadlineUs);
+      }
+    }
+    updateStatus(elapsedUs, deadlineUs);
+  }
+
+  /** Reports the status of a sent cycle if it has become known. */
+  void updateStatus(long elapsedUs, long deadlineUs) {
+    boolean isOverdue = elapsedUs > deadlineUs;
+    if (isOverdue && payload != null) {
+      payload = null;
+      // An input that never left this client is applied nowhere.
+      isAnswered |= route == null;
+    }
+    if (!isSent() || status != CycleStatus.UNSENT) {
+      return;
+    }
+    if (isAnswered && !isAccepted()) {
+      status = CycleStatus.REFUSED;
+    } else if (commandKind == ValueKind.FAILED) {
+      status = CycleStatus.FAILED;
+    } else if (command != null && command.receivedUs() <= deadlineUs) {
+      status = CycleStatus.ON_TIME;
+    } else if (isOverdue) {
+      status = CycleStatus.LATE;
+      for (GatewaySession session : getRoute().group().sessions()) {
+        session.addLateCycle(getRoute().binding().handle());
+      }
+    } else {
+      return;
+    }
+    reportedUs = elapsedUs;
+    substation.guard.reportStatus(tick, status);
+  }
+
+  /** Ends the cycle, resolved or not. */
+  CycleResult finish() {
+    isFinished = true;
+    return new CycleResult(
+        substation.name,
+        tick,
+        getAnswer(),
+        isSent() ? CycleRecord.getInputCrc(sentDigest) : 0,
+        sentUs,
+        status,
+        reportedUs,
+        command,
+        commandKind == ValueKind.FAILED,
+        conflictCount);
+  }
+
+  private boolean isAccepted() {
+    return isSent() && sealedDigest == sentDigest;
+  }
+
+  private InputAnswer getAnswer() {
+    if (!isSent()) {
+      return InputAnswer.UNSENT;
+    }
+    if (!isAnswered) {
+      return InputAnswer.UNKNOWN;
+    }
+    return isAccepted() ? InputAnswer.ACCEPTED : InputAnswer.REFUSED;
+  }
+
+  private boolean hasDifferentCommand(CycleRecord record) {
+    if (commandKind == null || record.isPending()) {
+      return false;
+    }
+    Value value = record.command();
+    if (command == null || value.kind() != commandKind) {
+      return value.kind() != commandKind;
+    }
+    byte[] first = command.payload();
+    int endOffset = value.offset() + value.length();
+    return command.epoch() != record.epoch()
+        || command.provenance() != record.provenance()
+        || !Arrays.equals(first, 0, first.length, value.array(), value.offset(), endOffset);
+  }
+
+  private Command copyCommand(CycleRecord record, long elapsedUs) {
+    byte[] bytes = record.command().copyPayload();
+    return new Command(substation.name, tick, record.epoch(), record.provenance(), bytes, elapsedUs);
+  }
+}

@@ -1,0 +1,214 @@
+package io.bumpless.client.substation;
+
+import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.ResultEntry;
+import io.bumpless.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Follows each cycle from its input or first answer, through its deadline, to its final result. */
+final class CycleTracker {
+
+  /** Bounds memory in a long outage: beyond it, the oldest cycles end unresolved. */
+  private static final int MAX_CYCLE_COUNT = 4_000_000;
+
+  /** The cycles of one tick, which share a deadline. */
+  private static final class TickCycles {
+    final long tick;
+    final long startUs;
+    final Int2ObjectHashMap<Cycle> cyclesByIndex = new Int2ObjectHashMap<>();
+    long deadlineUs;
+    boolean isOverdue;
+
+    /** False while every remaining cycle is known to be unresolved. */
+    boolean mayHaveResults;
+
+    TickCycles(long tick, long startUs, long deadlineUs) {
+      this.tick = tick;
+      this.startUs = startUs;
+      this.deadlineUs = deadlineUs;
+    }
+
+    /** Returns a copy, because a listener may add a cycle while the caller iterates. */
+    List<Cycle> copyCycles() {
+      return new ArrayList<>(cyclesByIndex.values());
+    }
+  }
+
+  private final Environment environment;
+  private final SubstationOptions options;
+  private final SubstationListener listener;
+  private final CycleResolver resolver;
+  private final NavigableMap<Long, TickCycles> ticks = new TreeMap<>();
+  private final CRC32 crc = new CRC32();
+  private long newestAnsweredTick;
+  private long newestDeadlineUs;
+  private int cycleCount;
+  private int outstandingCount;
+
+  CycleTracker(
+      Environment environment,
+      SubstationOptions options,
+      SubstationListener listener,
+      CycleResolver resolver) {
+    this.environment = environment;
+    this.options = options;
+    this.listener = listener;
+    this.resolver = resolver;
+    this.newestDeadlineUs = options.timing().deadlineUs();
+  }
+
+  /** Returns the count of sent cycles whose final result has not been reported. */
+  int getOutstandingCount() {
+    return outstandingCount;
+  }
+
+  /** Sends an input. Returns false if its cycle already has a different one. */
+  boolean sendInput(Substation substation, long tick, byte[] payload) {
+    TickCycles cycles = getTickCycles(tick);
+    Cycle cycle = getCycle(cycles, substation);
+    long elapsedUs = environment.clock().getUnixUs() - cycles.startUs;
+    boolean isDuplicate = cycle.isSent();
+    long digest = CycleRecord.computeInputDigest(crc, payload, 0, payload.length);
+    if (!cycle.setInput(payload, digest, elapsedUs)) {
+      return false;
+    }
+    cycle.transmitInput();
+    if (!isDuplicate) {
+      outstandingCount++;
+      if (cycles.isOverdue) {
+        expireCycle(cycles, cycle, elapsedUs);
+      }
+    }
+    cycle.updateStatus(elapsedUs, cycles.deadlineUs);
+    return true;
+  }
+
+  /** Sends the unanswered inputs again, after a substation was located or a session reopened. */
+  void retransmitInputs() {
+    long firstTick = options.timing().getTickAt(environment.clock().getUnixUs() - newestDeadlineUs);
+    for (TickCycles cycles : ticks.tailMap(firstTick).values()) {
+      for (Cycle cycle : cycles.cyclesByIndex.values()) {
+        cycle.transmitInput();
+      }
+    }
+  }
+
+  /** Takes one entry of a result batch that arrived at {@code unixUs}. */
+  void handleEntry(Substation.Route route, ResultEntry entry, long unixUs) {
+    if (entry.tick() > newestAnsweredTick && entry.deadlineUs() != 0) {
+      newestAnsweredTick = entry.tick();
+      newestDeadlineUs = entry.deadlineUs();
+    }
+    TickCycles cycles = getTickCycles(entry.tick());
+    if (entry.deadlineUs() != 0 && entry.deadlineUs() != cycles.deadlineUs) {
+      cycles.deadlineUs = entry.deadlineUs();
+      scheduleDeadline(cycles);
+    }
+    // After the comparison window, a missing cycle may have been reported already.
+    Cycle cycle =
+        isComparisonOver(cycles, unixUs)
+            ? cycles.cyclesByIndex.get(route.substation().index)
+            : getCycle(cycles, route.substation());
+    if (cycle != null) {
+      cycles.mayHaveResults = true;
+      cycle.handleRecord(route, entry.record(), unixUs - cycles.startUs, cycles.deadlineUs);
+    }
+  }
+
+  /** Reports and forgets the resolved cycles whose comparison window has ended. */
+  void reportResults() {
+    long unixUs = environment.clock().getUnixUs();
+    for (var entry = ticks.firstEntry(); entry != null; entry = ticks.higherEntry(entry.getKey())) {
+      TickCycles cycles = entry.getValue();
+      if (!isComparisonOver(cycles, unixUs)) {
+        return;
+      }
+      checkDeadline(cycles);
+      boolean isAbandoned =
+          cycleCount > MAX_CYCLE_COUNT || unixUs - cycles.startUs > options.resolutionTimeoutUs();
+      if (cycles.mayHaveResults || isAbandoned) {
+        cycles.mayHaveResults = false;
+        for (Cycle cycle : cycles.copyCycles()) {
+          if (isAbandoned || !cycle.isUnresolved()) {
+            finishCycle(cycles, cycle);
+          }
+        }
+      }
+      if (cycles.cyclesByIndex.isEmpty()) {
+        ticks.remove(cycles.tick);
+      }
+    }
+  }
+
+  private void finishCycle(TickCycles cycles, Cycle cycle) {
+    cycles.cyclesByIndex.remove(cycle.substation.index);
+    cycleCount--;
+    if (cycle.isSent()) {
+      outstandingCount--;
+    }
+    listener.handleResult(cycle.finish());
+  }
+
+  private boolean isComparisonOver(TickCycles cycles, long unixUs) {
+    return unixUs - cycles.startUs > cycles.deadlineUs + options.comparisonWindowUs();
+  }
+
+  private TickCycles getTickCycles(long tick) {
+    TickCycles cycles = ticks.get(tick);
+    if (cycles == null) {
+      cycles = new TickCycles(tick, options.timing().getStartUs(tick), newestDeadlineUs);
+      ticks.put(tick, cycles);
+      scheduleDeadline(cycles);
+    }
+    return cycles;
+  }
+
+  private Cycle getCycle(TickCycles cycles, Substation substation) {
+    Cycle cycle = cycles.cyclesByIndex.get(substation.index);
+    if (cycle == null) {
+      cycle = new Cycle(substation, cycles.tick);
+      cycles.cyclesByIndex.put(substation.index, cycle);
+      cycles.mayHaveResults = true;
+      cycleCount++;
+    }
+    return cycle;
+  }
+
+  private void scheduleDeadline(TickCycles cycles) {
+    long remainingUs = cycles.startUs + cycles.deadlineUs + 1 - environment.clock().getUnixUs();
+    long delayUs = Math.clamp(remainingUs, 0, TimeUnit.SECONDS.toMicros(1));
+    environment
+        .scheduler()
+        .schedule(TimeUnit.MICROSECONDS.toNanos(delayUs), () -> checkDeadline(cycles));
+  }
+
+  /** Timers follow the monotonic clock and deadlines the wall clock, so this checks again. */
+  private void checkDeadline(TickCycles cycles) {
+    if (cycles.isOverdue) {
+      return;
+    }
+    long elapsedUs = environment.clock().getUnixUs() - cycles.startUs;
+    if (elapsedUs <= cycles.deadlineUs) {
+      scheduleDeadline(cycles);
+      return;
+    }
+    cycles.isOverdue = true;
+    for (Cycle cycle : cycles.copyCycles()) {
+      expireCycle(cycles, cycle, elapsedUs);
+    }
+  }
+
+  private void expireCycle(TickCycles cycles, Cycle cycle, long elapsedUs) {
+    // The tick stays overdue even if the wall clock has stepped back since.
+    cycle.updateStatus(Math.max(elapsedUs, cycles.deadlineUs + 1), cycles.deadlineUs);
+    if (cycle.isUnresolved()) {
+      resolver.addCycle(cycle);
+    }
+  }
+}

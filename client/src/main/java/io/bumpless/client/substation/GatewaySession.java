@@ -1,0 +1,100 @@
+package io.bumpless.client.substation;
+
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.InputEntry;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
+
+/** The client's side of its session with one gateway. It sends one batch per turn. */
+final class GatewaySession {
+  private static final int MAX_BATCH_BYTES = 512 * 1024;
+
+  /** A gateway without the session says so once per batch, but one attach repairs it. */
+  private static final long ATTACH_INTERVAL_NS = 200_000_000;
+
+  private final Environment environment;
+  private final String gateway;
+  private final long sessionId;
+  private final Map<Integer, SubstationRequest.Binding> bindingsByHandle = new TreeMap<>();
+  private final BatchBuffer inputs = new BatchBuffer();
+  private final IntArrayList lateHandles = new IntArrayList();
+  private long generation = 1;
+  private boolean isAttachDue = true;
+  private long nextAttachNs;
+
+  GatewaySession(Environment environment, String gateway, long sessionId) {
+    this.environment = environment;
+    this.gateway = gateway;
+    this.sessionId = sessionId;
+  }
+
+  void addBinding(SubstationRequest.Binding binding) {
+    bindingsByHandle.put(binding.handle(), binding);
+    generation++;
+    isAttachDue = true;
+  }
+
+  void removeBinding(SubstationRequest.Binding binding) {
+    bindingsByHandle.remove(binding.handle());
+    generation++;
+    isAttachDue = true;
+  }
+
+  /** Takes the generation that the gateway has. Returns true if the session is attached again. */
+  boolean checkGeneration(long gatewayGeneration) {
+    if (gatewayGeneration == generation || environment.clock().getMonotonicNs() < nextAttachNs) {
+      return false;
+    }
+    sendAttach();
+    return true;
+  }
+
+  void addInput(int handle, long tick, byte[] payload) {
+    InputEntry.writeEntry(inputs, handle, tick, payload);
+    if (inputs.getSizeBytes() >= MAX_BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  void addLateCycle(int handle) {
+    lateHandles.addInt(handle);
+  }
+
+  void sendHeartbeat() {
+    sendRequest(new SubstationRequest.Heartbeat(sessionId));
+  }
+
+  void sendRequest(SubstationRequest request) {
+    environment.transport().send(gateway, request);
+  }
+
+  /** Sends a request for logged results, whose reply must not queue ahead of live commands. */
+  void sendQuery(SubstationRequest request) {
+    environment.transport().send(gateway, Transport.TrafficClass.BULK, request);
+  }
+
+  void flush() {
+    if (isAttachDue) {
+      sendAttach();
+    }
+    if (inputs.getSizeBytes() > 0) {
+      sendRequest(new SubstationRequest.Inputs(sessionId, inputs.takeBytes()));
+    }
+    if (!lateHandles.isEmpty()) {
+      sendRequest(new SubstationRequest.ReportLate(sessionId, lateHandles.toIntArray()));
+      lateHandles.clear();
+    }
+  }
+
+  private void sendAttach() {
+    isAttachDue = false;
+    nextAttachNs = environment.clock().getMonotonicNs() + ATTACH_INTERVAL_NS;
+    sendRequest(
+        new SubstationRequest.Attach(sessionId, generation, List.copyOf(bindingsByHandle.values())));
+  }
+}

@@ -1,0 +1,147 @@
+package io.bumpless.client.substation;
+
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.runtime.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import io.bumpless.client.substation.Substation.Group;
+import io.bumpless.client.substation.Substation.Route;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
+
+/** The client's substations, the groups that serve them, and its sessions with their gateways. */
+final class RouteTable {
+  private final Environment environment;
+  private final SubstationOptions options;
+  private final SubstationListener listener;
+  private final long sessionId;
+  private final Map<String, Substation> substations = new LinkedHashMap<>();
+  private final Map<String, GatewaySession> sessions = new LinkedHashMap<>();
+  private final Map<Integer, Group> groupsById = new TreeMap<>();
+
+  /** Indexed by handle. Former routes stay, because their cycles may be unresolved. */
+  private final List<Route> routes = new ArrayList<>();
+
+  private final List<String> addedNames = new ArrayList<>();
+
+  RouteTable(
+      Environment environment,
+      SubstationOptions options,
+      SubstationListener listener,
+      long sessionId) {
+    this.environment = environment;
+    this.options = options;
+    this.listener = listener;
+    this.sessionId = sessionId;
+    options.gateways().forEach(this::getSession);
+  }
+
+  /** Returns the substation {@code name}, which is added and located if it is new. */
+  Substation getSubstation(String name) {
+    Substation substation = substations.get(name);
+    if (substation == null) {
+      if (substations.size() == SubstationRequest.MAX_SUBSTATION_COUNT) {
+        throw new IllegalArgumentException(
+            "substation=%s exceeds the limit of %d substations per client"
+                .formatted(name, SubstationRequest.MAX_SUBSTATION_COUNT));
+      }
+      ActuatorGuard guard = new ActuatorGuard(name, listener, options.failSafeMissCount());
+      substation = new Substation(name, substations.size(), guard);
+      substations.put(name, substation);
+      addedNames.add(name);
+    }
+    return substation;
+  }
+
+  @Nullable Route findRoute(int handle) {
+    return handle >= 0 && handle < routes.size() ? routes.get(handle) : null;
+  }
+
+  /** Returns every group that has served one of the substations. */
+  List<Group> getGroups() {
+    return List.copyOf(groupsById.values());
+  }
+
+  GatewaySession getSession(String gateway) {
+    return sessions.computeIfAbsent(
+        gateway, _ -> new GatewaySession(environment, gateway, sessionId));
+  }
+
+  /** Asks {@code session} for the locations that are older than its {@code directoryVersion}. */
+  void refreshLocations(GatewaySession session, long directoryVersion) {
+    List<String> names = new ArrayList<>();
+    for (Substation substation : substations.values()) {
+      if (substation.locationVersion < directoryVersion) {
+        names.add(substation.name);
+      }
+    }
+    if (!names.isEmpty()) {
+      session.sendRequest(new SubstationRequest.Locate(names));
+    }
+  }
+
+  /** Applies the locations that are newer than the known ones. Returns true if a route was added. */
+  boolean applyLocations(SubstationReply.Locations locations) {
+    int routeCount = routes.size();
+    for (GroupLocation location : locations.groups()) {
+      for (String name : location.substations()) {
+        setLocation(name, locations.version(), location);
+      }
+    }
+    for (String name : locations.unknownSubstations()) {
+      setLocation(name, locations.version(), null);
+    }
+    return routes.size() > routeCount;
+  }
+
+  void sendHeartbeats() {
+    sessions.values().forEach(GatewaySession::sendHeartbeat);
+  }
+
+  void flush() {
+    for (GatewaySession session : sessions.values()) {
+      session.flush();
+      if (!addedNames.isEmpty()) {
+        session.sendRequest(new SubstationRequest.Locate(List.copyOf(addedNames)));
+      }
+    }
+    addedNames.clear();
+  }
+
+  private void setLocation(String name, long version, @Nullable GroupLocation location) {
+    Substation substation = substations.get(name);
+    if (substation == null || version <= substation.locationVersion) {
+      return;
+    }
+    substation.locationVersion = version;
+    Route route = substation.route;
+    if (route != null && (location == null || location.groupId() != route.group().groupId())) {
+      for (GatewaySession session : route.group().sessions()) {
+        session.removeBinding(route.binding());
+      }
+      substation.route = null;
+    }
+    if (substation.route == null && location != null) {
+      substation.route = addRoute(substation, getGroup(location));
+    }
+  }
+
+  private Route addRoute(Substation substation, Group group) {
+    var binding = new SubstationRequest.Binding(routes.size(), group.groupId(), substation.name);
+    for (GatewaySession session : group.sessions()) {
+      session.addBinding(binding);
+    }
+    routes.add(new Route(substation, binding, group));
+    return routes.getLast();
+  }
+
+  private Group getGroup(GroupLocation location) {
+    return groupsById.computeIfAbsent(
+        location.groupId(),
+        groupId -> new Group(groupId, location.gateways().stream().map(this::getSession).toList()));
+  }
+}

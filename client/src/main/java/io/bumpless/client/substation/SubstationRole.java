@@ -1,0 +1,173 @@
+package io.bumpless.client.substation;
+
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.ResultEntry;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logic of a substation client, for one substation or thousands. Call it on its event loop; an
+ * application on other threads uses {@code SubstationClient}.
+ */
+public final class SubstationRole implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubstationRole.class);
+  private static final long HEARTBEAT_INTERVAL_NS = 1_000_000_000;
+  private static final long QUERY_INTERVAL_NS = 250_000_000;
+  private static final long REPORT_INTERVAL_NS = 100_000_000;
+
+  private final Environment environment;
+  private final SubstationOptions options;
+  private final SubstationListener listener;
+  private final long sessionId;
+  private final RouteTable routes;
+  private final CycleResolver resolver;
+  private final CycleTracker tracker;
+  private final List<AbsentLinkQuery> linkQueries = new ArrayList<>();
+  private final ResultEntry entry = new ResultEntry();
+  private long rejectionCount;
+
+  public SubstationRole(
+      Environment environment, SubstationOptions options, SubstationListener listener) {
+    this.environment = environment;
+    this.options = options;
+    this.listener = listener;
+    this.sessionId = environment.random().nextLong();
+    this.routes = new RouteTable(environment, options, listener, sessionId);
+    this.resolver = new CycleResolver(sessionId, environment.random());
+    this.tracker = new CycleTracker(environment, options, listener, resolver);
+  }
+
+  @Override
+  public void start() {
+    Scheduler scheduler = environment.scheduler();
+    scheduler.scheduleRepeating(HEARTBEAT_INTERVAL_NS, routes::sendHeartbeats);
+    scheduler.scheduleRepeating(QUERY_INTERVAL_NS, this::sendQueries);
+    scheduler.scheduleRepeating(REPORT_INTERVAL_NS, tracker::reportResults);
+  }
+
+  /**
+   * Locates {@code substation} and receives its commands, from now or from when a change adds it.
+   * The first input does this too, but may then reach the gateways too late.
+   */
+  public void addSubstation(String substation) {
+    routes.getSubstation(substation);
+  }
+
+  /** Adds {@code substation}, and returns true if the client knows the gateways that serve it. */
+  public boolean isLocated(String substation) {
+    return routes.getSubstation(substation).route != null;
+  }
+
+  /**
+   * Sends {@code input} to every gateway of its group at the end of this turn. Sending an equal
+   * input again only repeats the transmission; a different one for the same tick is rejected.
+   */
+  public void sendInput(SensorInput input) {
+    Substation substation = routes.getSubstation(input.substation());
+    if (!tracker.sendInput(substation, input.tick(), input.payload())) {
+      reportRejection(
+          environment.nodeName(),
+          "substation=%s already has a different input for tick=%d"
+              .formatted(input.substation(), input.tick()));
+    }
+  }
+
+  /** Returns the count of sent cycles whose final result has not been reported. */
+  public int getOutstandingCount() {
+    return tracker.getOutstandingCount();
+  }
+
+  /**
+   * Reads the absent delayed links from {@code firstTick} until before {@code endTick}, in every
+   * group that has served one of this client's substations. It retries until it has them all.
+   */
+  public void readAbsentLinks(
+      long firstTick, long endTick, Consumer<List<SubstationReply.AbsentLink>> onCompletion) {
+    linkQueries.add(new AbsentLinkQuery(routes.getGroups(), firstTick, endTick, onCompletion));
+  }
+
+  @Override
+  public void handleMessage(String sender, Message message) {
+    if (!(message instanceof SubstationReply reply)) {
+      return;
+    }
+    switch (reply) {
+      case SubstationReply.Results results -> handleResults(results);
+      case SubstationReply.SessionStatus status -> handleStatus(sender, status);
+      case SubstationReply.Locations locations -> {
+        if (routes.applyLocations(locations)) {
+          tracker.retransmitInputs();
+        }
+      }
+      case SubstationReply.AbsentLinks page -> linkQueries.forEach(query -> query.handlePage(page));
+      case SubstationReply.Rejected(String reason) -> reportRejection(sender, reason);
+      case SubstationReply.Explanation _ -> {}
+    }
+  }
+
+  @Override
+  public boolean finishTurn() {
+    routes.flush();
+    return false;
+  }
+
+  private void handleResults(SubstationReply.Results results) {
+    if (results.sessionId() != sessionId) {
+      return;
+    }
+    ByteBuffer batch = BatchBuffer.wrap(results.batch());
+    while (batch.hasRemaining()) {
+      entry.readFrom(batch);
+      Substation.Route route = routes.findRoute(entry.handle());
+      if (route != null) {
+        // The clock is read per entry, so that a slow listener cannot make a late command pass.
+        tracker.handleEntry(route, entry, environment.clock().getUnixUs());
+      }
+    }
+  }
+
+  private void handleStatus(String gateway, SubstationReply.SessionStatus status) {
+    if (status.sessionId() != sessionId) {
+      return;
+    }
+    if (status.rateHz() != 0 && status.rateHz() != options.timing().rateHz()) {
+      reportRejection(
+          gateway,
+          "client rateHz=%d differs from the cluster's rateHz=%d"
+              .formatted(options.timing().rateHz(), status.rateHz()));
+    }
+    GatewaySession session = routes.getSession(gateway);
+    if (session.checkGeneration(status.generation())) {
+      tracker.retransmitInputs();
+    }
+    routes.refreshLocations(session, status.directoryVersion());
+  }
+
+  private void sendQueries() {
+    resolver.sendRequests();
+    for (AbsentLinkQuery query : List.copyOf(linkQueries)) {
+      if (query.isComplete()) {
+        linkQueries.remove(query);
+        query.reportLinks();
+      } else {
+        query.retryRequests();
+      }
+    }
+  }
+
+  private void reportRejection(String gateway, String reason) {
+    if (Long.bitCount(++rejectionCount) == 1) {
+      LOGGER.warn("Request rejected by {}: {} (count={})", gateway, reason, rejectionCount);
+    }
+    listener.handleRejection(gateway, reason);
+  }
+}
