@@ -93,7 +93,9 @@ final class InstrumentingClassLoader extends ClassLoader {
             }
           });
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw new LinkageError("cannot instrument class " + name + ": " + e.getMessage(), e);
+      // Further lines of the message are a disassembly.
+      String cause = e.toString().lines().findFirst().orElseThrow();
+      throw new LinkageError("cannot instrument class " + name + ": " + cause, e);
     }
   }
 

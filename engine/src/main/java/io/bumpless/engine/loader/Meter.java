@@ -92,6 +92,12 @@ public final class Meter {
     return (int) Math.min(remainingIterations, Integer.MAX_VALUE - 1);
   }
 
+  /** Returns a local loop counter after a loop from {@code index} to {@code limit}, or -1. */
+  public static int subtractIterations(int counter, int index, int limit) {
+    long remaining = index < limit ? counter - ((long) limit - index) : counter;
+    return remaining < 0 ? -1 : (int) remaining;
+  }
+
   public void chargeIterations(int iterationCount) {
     remainingIterations -= iterationCount;
     if (remainingIterations < 0) {

@@ -10,8 +10,11 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -41,7 +44,10 @@ final class MeteringTransform implements CodeTransform {
   private final ControlFlow controlFlow = new ControlFlow();
   private final Map<Label, Label> trampolinesByHandler = new LinkedHashMap<>();
 
+  private final Map<Label, CountedLoop> countedLoops;
+
   private @Nullable Label bodyStart;
+  private @Nullable Label countedLoopStart;
   private int meterSlot;
   private int depthSlot;
   private int initialCounterSlot;
@@ -53,6 +59,7 @@ final class MeteringTransform implements CodeTransform {
     hasHandlers = !code.exceptionHandlers().isEmpty();
     // A local counter needs a handler around the body, which the verifier forbids in a constructor.
     hasLocalCounter = ControlFlow.hasLoop(code) && !method.name().equals(ConstantDescs.INIT_NAME);
+    countedLoops = hasLocalCounter ? CountedLoop.findAll(code) : Map.of();
   }
 
   @Override
@@ -86,11 +93,22 @@ final class MeteringTransform implements CodeTransform {
       return;
     }
     if (controlFlow.visitElement(element)) {
+      // A counted loop's exit branch is also backward if it continues an enclosing loop.
+      if (countedLoopStart != null
+          && element instanceof BranchInstruction branch
+          && branch.opcode() == Opcode.GOTO) {
+        code.goto_(countedLoopStart);
+        countedLoopStart = null;
+        return;
+      }
       emitIteration(code);
     } else if (element instanceof ReturnInstruction) {
       emitExit(code);
     }
     callTransform.accept(code, element);
+    if (element instanceof LabelTarget target && countedLoops.containsKey(target.label())) {
+      emitCountedLoopEntry(code, countedLoops.get(target.label()));
+    }
   }
 
   @Override
@@ -119,9 +137,23 @@ final class MeteringTransform implements CodeTransform {
       code.aload(meterSlot).iconst_1().invokevirtual(METER, "chargeIterations", INT_TO_VOID);
       return;
     }
+    code.iinc(counterSlot, -1);
+    emitCounterCheck(code);
+  }
+
+  private void emitCountedLoopEntry(CodeBuilder code, CountedLoop loop) {
+    code.iload(counterSlot);
+    loop.operands().forEach(code);
+    code.invokestatic(
+            METER, "subtractIterations", MethodTypeDesc.of(CD_int, CD_int, CD_int, CD_int))
+        .istore(counterSlot);
+    emitCounterCheck(code);
+    countedLoopStart = code.newBoundLabel();
+  }
+
+  private void emitCounterCheck(CodeBuilder code) {
     Label withinBudget = code.newLabel();
-    code.iinc(counterSlot, -1)
-        .iload(counterSlot)
+    code.iload(counterSlot)
         .ifge(withinBudget)
         .aload(meterSlot)
         .invokevirtual(METER, "createIterationError", RETURNS_ERROR)

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.ejml.data.DMatrixRMaj;
+import org.ejml.dense.row.CommonOps_DDRM;
+import org.ejml.dense.row.RandomMatrices_DDRM;
 
 /** Code that the tests load through the instrumenting class loader. */
 final class Fixtures {
@@ -25,6 +29,30 @@ final class Fixtures {
     @Override
     public long applyAsLong(long count) {
       return sumTo(count);
+    }
+  }
+
+  public static final class IntLoop implements LongUnaryOperator {
+    @Override
+    public long applyAsLong(long count) {
+      int limit = (int) count;
+      long sum = 0;
+      for (int index = -limit; index < limit; index++) {
+        sum = 31 * sum + index;
+      }
+      return sum;
+    }
+  }
+
+  /** Resembles a counted loop, but its limit can grow as fast as its index. */
+  public static final class GrowingLimit implements LongUnaryOperator {
+    @Override
+    public long applyAsLong(long increment) {
+      int limit = 10;
+      for (int index = 0; index < limit; index++) {
+        limit += (int) increment;
+      }
+      return limit;
     }
   }
 
@@ -167,6 +195,16 @@ final class Fixtures {
     @Override
     public long applyAsLong(long count) {
       return Constants.SUM + sumTo(count);
+    }
+  }
+
+  public static final class MatrixInversion implements LongUnaryOperator {
+    @Override
+    public long applyAsLong(long size) {
+      DMatrixRMaj matrix = RandomMatrices_DDRM.rectangle((int) size, (int) size, new Random(1));
+      DMatrixRMaj square = CommonOps_DDRM.mult(matrix, matrix, null);
+      CommonOps_DDRM.invert(square);
+      return Double.doubleToLongBits(CommonOps_DDRM.elementSum(square));
     }
   }
 

@@ -18,6 +18,9 @@ class InstrumentationTest {
   @ParameterizedTest
   @CsvSource({
     "Loop, 1000000, 9223372036854775807, loop iterations",
+    "IntLoop, 500000, 2147483647, loop iterations",
+    "GrowingLimit, 0, 1, loop iterations",
+    "MatrixInversion, 40, 200, loop iterations",
     "NestedLoops, 900, 100000, loop iterations",
     "LoopEndedByException, 500, 5000, loop iterations",
     "ConstructorLoop, 1000, 9223372036854775807, loop iterations",

@@ -1,0 +1,61 @@
+# A deterministic execution budget that numeric code can afford
+
+## Problem
+
+Java cannot stop a thread, and a timeout would fail a step on one replica but not on another. The loader must count work.
+The target is under 20% overhead on numeric loops, with rehearsal and live steps running the same classes on different threads.
+
+## Where the counter lives
+
+| option | verdict |
+| --- | --- |
+| A static field | Wrong with two threads. Not built |
+| A field of a per-thread object, decremented in each iteration | A store in every loop. Used only in constructors, where the verifier forbids the handler that the next option needs. Not measured |
+| A local variable, checked at each backward branch and charged when the method exits | Built first |
+| The same, but a branch-free counted loop is charged once, on entry | Chosen |
+
+The guess was that C2 would remove the local check like an array bounds check, at no cost. Short vectorized loops still
+paid for it. Time against the same class without instrumentation, as the minimum of alternating calls over 2 s, on JDK 25 and a
+2-core VM that was also running builds:
+
+| kernel | check at each backward branch | counted loops charged on entry (two runs) |
+| --- | --- | --- |
+| `a[i] += s * b[i]`, 1,000 doubles a call | 1.53 | 1.12, 1.07 |
+| Dot product, 1,000 doubles a call | 1.05 | 1.01, 1.01 |
+| EJML 64 × 64 matrix product | 1.25 | 1.20, 1.19 |
+| EJML Cholesky solve, 236 unknowns | 1.05 | 0.94, 0.95 |
+
+A ratio under 1 is a difference in what the JIT compiler chose, not a gain. The matrix product is at the limit; its inner
+loops have only 64 iterations.
+
+The first counted-loop version passed the unit tests and then failed on EJML. javac compiles the exit of an inner loop that ends
+its outer loop's body as a backward branch, which the transform took for the inner loop's own. EJML is now part of the tests.
+
+A method without loops, handlers or calls that could recurse is not instrumented, so accessors stay inlinable.
+
+## Scale
+
+The limit is 1,000,000 iterations plus 10,000 per declared microsecond. An infinite multiply-and-shift loop with `wcet_us: 25`
+was cut off after 10 to 13 ms in its first call, which includes on-stack compilation, and usually after 2.7 to 4 ms later on. Two of
+15 later calls took 19 and 28 ms on the shared machine.
+
+A frame compares its counter with the budget that remained at its entry, and charges it at exit. A recursion in which every
+frame loops can therefore overshoot by up to the call depth. That is still bounded and deterministic.
+
+## Determinism
+
+- Which step triggers a class initializer differs between workers, so an initializer gets its own meter.
+- A failed initializer throws one error the first time and another afterwards. So handlers never see a `LinkageError`, a
+  `VirtualMachineError` or the budget's error.
+- javac emits `finally` ranges that cover their own handler. A check inside the handler would loop forever, so exception
+  tables point to trampolines outside every range.
+
+## Refusing calls
+
+Refusing every class that names a forbidden method would refuse EJML, whose matrix classes have `print` methods and which has
+a thread pool. So only reachable code in the author's own packages refuses a type, and elsewhere the call aborts when reached.
+The reachability search also gives the list of classes to load in advance: 89 for a Cholesky solver, 0.8 to 0.9 s in a cold JVM.
+Loading `probe` took 126 to 165 ms, once per process.
+
+Clocks are allowed. `probe` needs one for `busy_us` and for its `nondeterministic` fault, and gets no exemption. A calibrated
+loop would have burnt a different time in the interpreter than in compiled code.
