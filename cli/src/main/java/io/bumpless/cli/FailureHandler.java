@@ -1,0 +1,35 @@
+package io.bumpless.cli;
+
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.IExecutionExceptionHandler;
+import picocli.CommandLine.ParseResult;
+
+/** Maps the exception that ended a command to a message on stderr and an {@link ExitCode}. */
+final class FailureHandler implements IExecutionExceptionHandler {
+  @Override
+  public int handleExecutionException(Exception failure, CommandLine command, ParseResult parsed) {
+    PrintWriter stderr = command.getErr();
+    return switch (failure) {
+      case CommandException e -> printError(stderr, e.getMessage(), e.getExitCode());
+      case UncheckedIOException e -> handleExecutionException(requireNonNull(e.getCause()), command, parsed);
+      // The message of a FileSystemException may be only a path; its class names the cause.
+      case FileSystemException e -> printError(stderr, e.toString(), ExitCode.UNAVAILABLE);
+      case IOException e -> printError(stderr, e.getMessage(), ExitCode.UNAVAILABLE);
+      default -> {
+        failure.printStackTrace(stderr);
+        yield ExitCode.INTERNAL_ERROR;
+      }
+    };
+  }
+
+  private static int printError(PrintWriter stderr, @Nullable String message, int exitCode) {
+    stderr.println(message);
+    return exitCode;
+  }
+}
