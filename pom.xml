@@ -17,6 +17,7 @@
     <module>stream</module>
     <module>components</module>
     <module>engine</module>
+    <module>testkit</module>
     <module>gateway</module>
     <module>worker</module>
     <module>manager</module>
@@ -25,6 +26,7 @@
     <module>simulator</module>
     <module>rig</module>
     <module>cli</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

@@ -15,9 +15,9 @@ import io.bumpless.sdk.ComponentType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 
 /**
  * One loaded component definition. It holds no state: a swap passes the same {@link State} to the
@@ -30,7 +30,7 @@ public final class Instance {
   private final ComponentProfile profile;
   private final long definitionHash;
   private @Nullable State lastSteppedState;
-private @Nullable Throwable lastFailure;
+  private @Nullable Throwable lastFailure;
   private @Nullable StateLayout refusedLayout;
 
   /**
@@ -54,6 +54,11 @@ private @Nullable Throwable lastFailure;
   /** Returns an instance of an ordinary class, for tests: its code has no execution budget. */
   public static Instance createUninstrumented(ComponentType type, ComponentDefinition definition) {
     return new Instance(() -> type, definition);
+  }
+
+  /** Returns another instance of this definition, as a restarted replica would load it. */
+  public Instance createSibling() {
+    return new Instance(type, definition);
   }
 
   public ComponentDefinition getDefinition() {
@@ -137,7 +142,8 @@ private @Nullable Throwable lastFailure;
 
   private void runStep(State state, long tick, Value[] inputs, Value output) {
     lastSteppedState = state;
-TableSet tables = state.getTables(); Throwable failure;
+    TableSet tables = state.getTables();
+    Throwable failure;
     boolean isCommitted = false;
     tables.beginStep();
     try {

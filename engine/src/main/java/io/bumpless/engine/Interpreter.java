@@ -1,6 +1,7 @@
 package io.bumpless.engine;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.ComponentDefinition;
@@ -47,10 +48,7 @@ public final class Interpreter implements AutoCloseable {
 
     Node(Instance instance) {
       this.instance = instance;
-      try (StateBuilder builder = instance.createState()) {
-        builder.advance(Long.MAX_VALUE);
-        state = builder.finish();
-      }
+      state = instance.createState().runToCompletion();
     }
 
     void swapInstance(Instance successor) {

@@ -1,7 +1,7 @@
 package io.bumpless.engine;
 
-import java.lang.invoke.VarHandle;
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.binding.RecordException;
 import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.memory.ReferenceCounted;
@@ -10,6 +10,7 @@ import io.bumpless.engine.migration.TableConverter;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableSet;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

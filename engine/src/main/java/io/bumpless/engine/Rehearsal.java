@@ -8,6 +8,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Value;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,16 @@ public final class Rehearsal extends ReferenceCounted {
       long stepTimeNs,
       @Nullable String failure) {}
 
-  private final ComponentCode code;
-  private final ComponentDefinition definition;
+  /** Not a lambda, whose first use would link it on the event loop. */
+  private record Loader(ComponentCode code, ComponentDefinition definition)
+      implements Supplier<Instance> {
+    @Override
+    public Instance get() {
+      return new Instance(code, definition);
+    }
+  }
+
+  private final Supplier<Instance> candidate;
   private final @Nullable Instance running;
   private final @Nullable FrozenTables base;
 
@@ -52,8 +61,13 @@ public final class Rehearsal extends ReferenceCounted {
       ComponentDefinition definition,
       @Nullable Instance running,
       @Nullable State state) {
-    this.code = code;
-    this.definition = definition;
+    this(new Loader(code, definition), running, state);
+  }
+
+  /** Like the other constructor, for an instance that {@link #run} gets from {@code candidate}. */
+  public Rehearsal(
+      Supplier<Instance> candidate, @Nullable Instance running, @Nullable State state) {
+    this.candidate = candidate;
     this.running = running != null && state != null && running.canRunOn(state) ? running : null;
     base = state == null ? null : state.getTables().freeze(SnapshotPolicy.OVERWRITE_LOG);
   }
@@ -69,7 +83,7 @@ public final class Rehearsal extends ReferenceCounted {
       return new Result(List.of(), 0, 0, 0, "the rehearsal was cancelled");
     }
     try {
-      return RehearsalRun.rehearse(new Instance(code, definition), running, base, ticks, threadCpuNs);
+      return RehearsalRun.rehearse(candidate.get(), running, base, ticks, threadCpuNs);
     } catch (ComponentException e) {
       return new Result(List.of(), 0, 0, 0, e.getMessage());
     } finally {

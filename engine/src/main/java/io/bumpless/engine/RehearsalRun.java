@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the inputs of each rehearsed step, and compares its output with the running version's. */
+/**
+ * Chooses the inputs of each rehearsed step, and compares its output with the running version's.
+ */
 final class RehearsalRun {
   private final ComponentDefinition definition;
   private final BoundComponent sampler;

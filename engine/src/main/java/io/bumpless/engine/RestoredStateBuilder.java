@@ -2,10 +2,10 @@ package io.bumpless.engine;
 
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.StoredTable;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Fills a new state from an image that arrives in parts of any size. */
 final class RestoredStateBuilder extends StateBuilder {

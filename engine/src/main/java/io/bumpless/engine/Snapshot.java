@@ -1,9 +1,9 @@
 package io.bumpless.engine;
 
 import io.bumpless.engine.state.FrozenTables;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import java.lang.foreign.MemorySegment;
 
 /**
  * An exact image of a {@link State} as of its opening: an {@link ImageHeader}, then the records.

@@ -1,6 +1,7 @@
 package io.bumpless.engine;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.memory.ReferenceCounted;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.StoredTable;
@@ -70,6 +71,16 @@ public abstract sealed class StateBuilder extends ReferenceCounted
     close();
     dropReference();
     return new State(tableSet, completeHeader.backoff());
+  }
+
+  /** Builds all of an initial state on the calling thread, and then does {@link #finish}. */
+  public final State runToCompletion() {
+    try {
+      advance(Long.MAX_VALUE);
+      return finish();
+    } finally {
+      close();
+    }
   }
 
   final boolean isAllocated() {

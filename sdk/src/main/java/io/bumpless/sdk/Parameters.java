@@ -1,5 +1,6 @@
 package io.bumpless.sdk;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +11,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.math.BigDecimal;
 
 /**
  * The {@code params} of a component. A getter without a default refuses a missing parameter, and

@@ -1,6 +1,7 @@
 package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.loader.ExecutionBudget;
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableSet;
@@ -47,10 +48,10 @@ public final class BoundComponent {
   }
 
   public ComponentDefinition getDefinition() {
- return definition;
-}
+    return definition;
+  }
 
-public StateLayout getLayout() {
+  public StateLayout getLayout() {
     return layout;
   }
 

@@ -2,13 +2,11 @@ package io.bumpless.engine.binding;
 
 import io.bumpless.engine.loader.Meter;
 import io.bumpless.sdk.Input;
-import io.bumpless.sdk.ReadableBytes;
-import io.bumpless.sdk.WritableBytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.zip.CRC32;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /** A reusable read-only view of part of an array, as an input or a record. */
 sealed class ByteView implements Input permits WritableByteView {

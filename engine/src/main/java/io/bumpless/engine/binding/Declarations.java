@@ -1,7 +1,7 @@
 package io.bumpless.engine.binding;
 
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableLayout;
 import io.bumpless.model.ComponentDefinition;
@@ -20,13 +20,13 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Setup} of one component object, and what the component declared through it. */
 final class Declarations implements Setup {
   private static final int MAX_METRIC_COUNT = 64;
-  private static final Pattern METRIC_NAME =
-      Pattern.compile("[a-z][a-z0-9_]{0,63}");
+  private static final Pattern METRIC_NAME = Pattern.compile("[a-z][a-z0-9_]{0,63}");
 
   private final BoundComponent owner;
   private final ComponentDefinition definition;

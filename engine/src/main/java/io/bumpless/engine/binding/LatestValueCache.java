@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link DerivedCache} whose hits and misses a step cannot tell apart, not even by its budget. */
+/**
+ * A {@link DerivedCache} whose hits and misses a step cannot tell apart, not even by its budget.
+ */
 final class LatestValueCache<T> implements DerivedCache<T> {
   private record Entry<T>(long[] key, T value) {}
 

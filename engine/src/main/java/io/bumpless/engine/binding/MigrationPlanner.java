@@ -1,6 +1,7 @@
 package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableLayout;
 import io.bumpless.sdk.MigrationPlan;
@@ -44,7 +45,8 @@ final class MigrationPlanner implements MigrationPlan {
     if (target.findTable(targetName) < 0) {
       throw new IllegalArgumentException("the component declares no table " + targetName);
     }
-    conversions.put(targetName, new Conversion(sourceIndex, requireNonNull(converter, "converter")));
+    conversions.put(
+        targetName, new Conversion(sourceIndex, requireNonNull(converter, "converter")));
   }
 
   List<TableOrigin> finish(Declarations declarations) {

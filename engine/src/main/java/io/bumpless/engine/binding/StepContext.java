@@ -1,6 +1,7 @@
 package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Input;

@@ -3,7 +3,10 @@ package io.bumpless.engine.binding;
 import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.WritableBytes;
 
-/** A view of an output or a new record. It is a separate class so that no cast makes an input writable. */
+/**
+ * A view of an output or a new record. It is a separate class so that no cast makes an input
+ * writable.
+ */
 final class WritableByteView extends ByteView implements WritableBytes {
 
   @Override
@@ -54,5 +57,4 @@ final class WritableByteView extends ByteView implements WritableBytes {
       LONGS.set(array, arrayIndex + i * Double.BYTES, bits);
     }
   }
-
 }

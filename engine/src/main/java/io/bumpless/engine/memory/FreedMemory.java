@@ -1,7 +1,7 @@
 package io.bumpless.engine.memory;
 
-import java.util.Deque;
 import java.lang.foreign.MemorySegment;
+import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**

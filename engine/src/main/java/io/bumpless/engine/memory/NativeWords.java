@@ -1,8 +1,8 @@
 package io.bumpless.engine.memory;
 
-import java.nio.ByteOrder;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 
 /** Contiguous off-heap words, initially zero. */
 public final class NativeWords implements Words {

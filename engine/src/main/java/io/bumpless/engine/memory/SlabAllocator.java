@@ -1,7 +1,7 @@
 package io.bumpless.engine.memory;
 
-import java.util.Arrays;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * Append-only off-heap space that one thread allocates and any thread reads. A position counts

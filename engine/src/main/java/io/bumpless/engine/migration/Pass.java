@@ -1,13 +1,13 @@
 package io.bumpless.engine.migration;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.binding.RecordException;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.engine.state.UndoLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
 
 /**
  * One attempt to convert every record of a running state.

@@ -1,14 +1,16 @@
 package io.bumpless.engine.migration;
 
-import java.lang.invoke.VarHandle;
 import io.bumpless.engine.binding.RecordException;
 import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
+import java.lang.invoke.VarHandle;
 
-/** Converts one table: in bulk on the background thread, and after writes on the stepping thread. */
+/**
+ * Converts one table: in bulk on the background thread, and after writes on the stepping thread.
+ */
 public final class TableConverter {
   private final TableOrigin origin;
   private final StoredTable target;

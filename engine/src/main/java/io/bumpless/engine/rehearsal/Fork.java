@@ -59,7 +59,7 @@ public final class Fork implements AutoCloseable {
       for (TableOrigin origin : origins) {
         int sourceIndex = origin.getSourceIndex();
         FrozenTable source = base == null || sourceIndex < 0 ? null : base.getTable(sourceIndex);
-forked.add(forkTable(origin, source));
+        forked.add(forkTable(origin, source));
       }
     } catch (ComponentException e) {
       forked.forEach(table -> table.getWords().free());

@@ -5,9 +5,9 @@ import io.bumpless.engine.memory.NativeWords;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.TableLayout;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
-import java.lang.foreign.MemorySegment;
 
 /** A private copy of a large table that loads each small block of records at its first access. */
 final class OverlayWords implements Words {
@@ -34,7 +34,8 @@ final class OverlayWords implements Words {
     blockRecordCount = blockBytes / layout.recordBytes();
     blockWordCount = blockBytes / Long.BYTES;
     block = new byte[blockBytes];
-    pool = new NativeWords(MAX_LOADED_BYTES / Long.BYTES);
+    long maxWordCount = layout.getMaxWordCount() + blockWordCount;
+    pool = new NativeWords(Math.min(maxWordCount, MAX_LOADED_BYTES / Long.BYTES));
   }
 
   long getAccessCount() {
@@ -79,7 +80,8 @@ final class OverlayWords implements Words {
     if (recordCount > 0) {
       source.readRecords(firstIndex, recordCount, block);
     }
-    MemorySegment.copy(MemorySegment.ofArray(block), 0, pool.getSegment(), poolOffset, block.length);
+    MemorySegment.copy(
+        MemorySegment.ofArray(block), 0, pool.getSegment(), poolOffset, block.length);
     poolIndexes.put(blockIndex, poolOffset / Long.BYTES);
     return poolOffset / Long.BYTES;
   }

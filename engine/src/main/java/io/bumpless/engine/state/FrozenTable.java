@@ -65,7 +65,9 @@ public final class FrozenTable implements RecordSource {
     MemorySegment.copy(live, offset, target, 0, target.byteSize());
     VarHandle.loadLoadFence();
     long endWord = Words.countWords(offset + target.byteSize());
-    for (long chunk = (offset / Long.BYTES) >>> chunkShift; chunk << chunkShift < endWord; chunk++) {
+    for (long chunk = (offset / Long.BYTES) >>> chunkShift;
+        chunk << chunkShift < endWord;
+        chunk++) {
       applyEntries((int) chunk, offset, target);
     }
   }

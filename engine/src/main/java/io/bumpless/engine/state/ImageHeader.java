@@ -8,8 +8,8 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
- * The start of a state image. The records of each table follow it, in order and without padding.
- * It holds a magic number, a version, its own size, the fields below and a CRC-32C, big-endian.
+ * The start of a state image. The records of each table follow it, in order and without padding. It
+ * holds a magic number, a version, its own size, the fields below and a CRC-32C, big-endian.
  */
 public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backoff) {
   /** The bytes that {@link #decodeSize} needs. */

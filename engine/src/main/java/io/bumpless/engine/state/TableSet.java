@@ -119,11 +119,13 @@ public final class TableSet extends ReferenceCounted {
   }
 
   private void copyRecordCounts(long[] target) {
-for (int i = 0; i < tables.length; i++) { target[i] = tables[i].getRecordCount(); }
-}
+    for (int i = 0; i < tables.length; i++) {
+      target[i] = tables[i].getRecordCount();
+    }
+  }
 
-@Override
-protected void deallocate() {
+  @Override
+  protected void deallocate() {
     for (StoredTable table : tables) {
       table.getWords().free();
     }

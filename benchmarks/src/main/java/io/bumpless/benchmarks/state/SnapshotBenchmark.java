@@ -1,0 +1,86 @@
+package io.bumpless.benchmarks.state;
+
+import io.bumpless.engine.Snapshot;
+import io.bumpless.engine.memory.FreedMemory;
+import io.bumpless.engine.state.SnapshotPolicy;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
+
+/** Both snapshot designs, while a reader copies the image at an even pace over 90 s of ticks. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.SingleShotTime)
+@OutputTimeUnit(TimeUnit.MILLISECONDS)
+@Warmup(iterations = 1)
+@Measurement(iterations = 3)
+@Fork(1)
+@SuppressWarnings("NullAway.Init") // JMH sets the parameters and calls the setup methods.
+public class SnapshotBenchmark {
+  private static final int TICK_COUNT = 1800;
+  private static final int WRITES_PER_TICK = 4000;
+
+  /** The writes are dense in 16 MiB, over 3 for each word, and sparse in 2 GiB. */
+  @Param({"16", "2048"})
+  public long stateMib;
+
+  @Param public SnapshotPolicy policy;
+
+  private RunningProbe probe;
+  private final long[] stepNs = new long[TICK_COUNT];
+  private long openNs;
+  private long extraBytes;
+
+  @Setup(Level.Trial)
+  public void createState() {
+    probe = new RunningProbe(stateMib, WRITES_PER_TICK);
+  }
+
+  @Benchmark
+  public void copyWhileStepping() {
+    long openStartNs = System.nanoTime();
+    try (Snapshot snapshot = probe.getState().openSnapshot(policy)) {
+      openNs = System.nanoTime() - openStartNs;
+      ByteBuffer part =
+          ByteBuffer.allocate((int) Math.ceilDiv(snapshot.getSizeBytes(), TICK_COUNT));
+      long offset = 0;
+      for (int tick = 0; tick < TICK_COUNT; tick++) {
+        long startNs = System.nanoTime();
+        probe.runSteps(1);
+        stepNs[tick] = System.nanoTime() - startNs;
+        offset += snapshot.read(offset, part.clear());
+        snapshot.release(offset);
+      }
+      extraBytes = snapshot.getExtraBytes();
+    }
+  }
+
+  @TearDown(Level.Iteration)
+  public void printCosts() {
+    Arrays.sort(stepNs);
+    System.out.printf(
+        "open %d us, median step %d us, slowest step %d us, extra memory %.1f%%, total ",
+        openNs / 1000,
+        stepNs[TICK_COUNT / 2] / 1000,
+        stepNs[TICK_COUNT - 1] / 1000,
+        100.0 * extraBytes / (stateMib << 20));
+    FreedMemory.release(Long.MAX_VALUE);
+  }
+
+  @TearDown(Level.Trial)
+  public void closeState() {
+    probe.close();
+  }
+}

@@ -1,0 +1,257 @@
+package io.bumpless.engine;
+
+import static io.bumpless.engine.TestComponents.copyRecords;
+import static io.bumpless.engine.TestComponents.createInstance;
+import static io.bumpless.engine.TestComponents.createMigrating;
+import static io.bumpless.engine.TestComponents.createState;
+import static io.bumpless.engine.TestComponents.createValue;
+import static io.bumpless.engine.TestComponents.runStep;
+import static io.bumpless.engine.TestComponents.wrap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bumpless.model.ValueKind;
+import io.bumpless.sdk.RecordConverter;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Table;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+class MigrationTest {
+  private static final int RECORD_COUNT = 5000;
+  private static final long INVALID = -1;
+
+  /** Its input is an index and the value to store there. */
+  private final Instance setter =
+      createInstance(
+          setup -> {
+            Table table = setup.declareTable("values", Long.BYTES, RECORD_COUNT);
+            return step ->
+                table.setLong(step.getInput(0).getLong(0), 0, step.getInput(0).getLong(8));
+          });
+
+  private final State state = createState(setter);
+
+  @AfterEach
+  void closeState() {
+    state.close();
+  }
+
+  @RepeatedTest(40)
+  void resultIsTheConversionOfTheStateAtTheSwitch(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    try (RandomWriter writer = new RandomWriter(seed)) {
+      writer.step();
+      Instance successor = createChecksumSuccessor(writer);
+      Migration migration = successor.startMigration(writer.state);
+      do {
+        CompletableFuture<Void> slice = CompletableFuture.runAsync(() -> migration.advance(30_000));
+        writer.step();
+        writer.step();
+        slice.join();
+      } while (!migration.isReady());
+      writer.step();
+
+      try (State converted = migration.finish()) {
+        assertThat(successor.canRunOn(converted)).isTrue();
+        ByteBuffer actual = wrap(copyRecords(converted));
+        assertChecksums(actual, writer.getExpectedTable(0), writer.recordBytes);
+        assertThat(actual.getInt()).isEqualTo(writer.fixedCount);
+        assertChecksums(actual, writer.getExpectedTable(1), writer.recordBytes);
+        assertThat(actual.getInt()).isEqualTo(77);
+        assertThat(actual).isEqualTo(wrap(writer.getExpectedTable(1)));
+      }
+    }
+  }
+
+  @Test
+  void convertsAgainWhatAStepWritesInsideTheClaimedBatch() {
+    CompletableFuture<Void> claimed = new CompletableFuture<>();
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    Migration migration =
+        startIncrement(
+            () -> {
+              if (claimed.complete(null)) {
+                written.join();
+              }
+            });
+    CompletableFuture<Void> background =
+        CompletableFuture.runAsync(() -> migration.advance(Long.MAX_VALUE));
+    claimed.join();
+    setValue(7, 41);
+    assertThat(migration.isReady()).isFalse();
+    written.complete(null);
+    background.join();
+
+    assertIncremented(migration.finish());
+  }
+
+  @Test
+  void failureOnAValueThatIsOverwrittenMeanwhileIsIgnored() {
+    setValue(9, INVALID);
+    boolean[] isFirstCall = {true};
+    Migration migration =
+        startIncrement(
+            () -> {
+              if (isFirstCall[0]) {
+                isFirstCall[0] = false;
+                setValue(9, 3);
+              }
+            });
+    migration.advance(Long.MAX_VALUE);
+
+    assertThat(migration.getCompletedBytes()).isEqualTo(9 * Long.BYTES);
+    assertThat(migration.getFailure()).isNull();
+    assertIncremented(migration.runToCompletion());
+  }
+
+  @Test
+  void failsExactlyWhileTheStateHoldsAnInvalidRecord() {
+    Migration migration = startIncrement(() -> {});
+    migration.advance(Long.MAX_VALUE);
+    setValue(4000, INVALID);
+    setValue(10, 5);
+    setValue(20, INVALID);
+    assertThat(migration.isReady()).isTrue();
+    assertThat(migration.getFailure()).contains("record 4000 of table values", "invalid value");
+
+    setValue(4000, 6);
+    assertThat(migration.isReady()).isFalse();
+    migration.advance(Long.MAX_VALUE);
+    assertThat(migration.getFailure()).contains("record 20 ");
+
+    setValue(20, 7);
+    assertIncremented(migration.runToCompletion());
+  }
+
+  @Test
+  void invalidRecordOfTheLastStepFailsTheSwitch() {
+    Migration migration = startIncrement(() -> {});
+    migration.advance(Long.MAX_VALUE);
+    assertThat(migration.getFailure()).isNull();
+    setValue(1, INVALID);
+
+    assertThatThrownBy(migration::finish).isInstanceOf(ComponentException.class);
+    assertThat(wrap(copyRecords(state)).getLong(8)).isEqualTo(INVALID);
+  }
+
+  @Test
+  void switchConvertsOnlyTheWritesOfOneStep() {
+    int[] callCount = {0};
+    Migration migration = startIncrement(() -> callCount[0]++);
+    migration.advance(Long.MAX_VALUE);
+    setValue(1, 1);
+    setValue(2, 2);
+    callCount[0] = 0;
+
+    assertIncremented(migration.finish());
+    assertThat(callCount[0]).isEqualTo(1);
+  }
+
+  @Test
+  void refusesPlansThatWouldLoseOrMisreadData() {
+    assertRefused(setup -> setup.declareTable("values", 8, 10), "would shrink from 5000 to 10");
+    assertRefused(setup -> setup.declareTable("values", 4, RECORD_COUNT), "without a converter");
+    assertRefused(setup -> setup.setStateFormat("other"), "does not override planMigration");
+  }
+
+  @Test
+  void failsWhenAGrowableTableExceedsItsNewMaximum() {
+    IntFunction<Instance> grower =
+        maxCount ->
+            createInstance(
+                setup -> {
+                  Table table = setup.declareGrowableTable("values", 8, maxCount);
+                  return _ -> table.grow(2);
+                });
+    Instance running = grower.apply(10);
+    try (State grown = createState(running);
+        Migration migration = grower.apply(3).startMigration(grown)) {
+      runStep(running, grown, 0, createValue());
+      migration.advance(Long.MAX_VALUE);
+      assertThat(migration.getFailure()).isNull();
+      runStep(running, grown, 1, createValue());
+      assertThat(migration.getFailure()).contains("holds at most 3 records");
+      assertThatThrownBy(grower.apply(3).startMigration(grown)::runToCompletion)
+          .hasMessage(migration.getFailure());
+    }
+  }
+
+  private static Instance createChecksumSuccessor(RandomWriter writer) {
+    RecordConverter checksum =
+        (index, source, target) -> target.setInt(0, (int) (source.computeCrc32() + index));
+    return createInstance(
+        setup -> {
+          setup.declareTable(
+              "fixed", 4, writer.fixedCount + 1L, (index, record) -> record.setInt(0, (int) index));
+          setup.declareGrowableTable("renamed", 4, RandomWriter.MAX_GROWN_COUNT);
+          setup.declareTable("added", 4, 1, (_, record) -> record.setInt(0, 77));
+          setup.declareGrowableTable("grown", writer.recordBytes, 2 * RandomWriter.MAX_GROWN_COUNT);
+          return createMigrating(
+              plan -> {
+                plan.convertTable("fixed", checksum);
+                plan.convertTable("grown", "renamed", checksum);
+              });
+        });
+  }
+
+  private static void assertChecksums(ByteBuffer actual, byte[] source, int recordBytes) {
+    for (int index = 0; index < source.length / recordBytes; index++) {
+      CRC32 crc = new CRC32();
+      crc.update(source, index * recordBytes, recordBytes);
+      assertThat(actual.getInt()).isEqualTo((int) (crc.getValue() + index));
+    }
+  }
+
+  private Migration startIncrement(Runnable onConvert) {
+    RecordConverter increment =
+        (_, source, target) -> {
+          onConvert.run();
+          if (source.getLong(0) == INVALID) {
+            throw new IllegalStateException("invalid value");
+          }
+          target.setLong(0, source.getLong(0) + 1);
+        };
+    Instance successor =
+        createInstance(
+            setup -> {
+              setup.setStateFormat("incremented");
+              setup.declareTable("values", Long.BYTES, RECORD_COUNT);
+              return createMigrating(plan -> plan.convertTable("values", increment));
+            });
+    return successor.startMigration(state);
+  }
+
+  private void setValue(long index, long value) {
+    assertThat(runStep(setter, state, 0, createValue(index, value)).kind())
+        .isEqualTo(ValueKind.PRESENT);
+  }
+
+  private void assertIncremented(State converted) {
+    try (converted) {
+      ByteBuffer source = wrap(copyRecords(state));
+      ByteBuffer actual = wrap(copyRecords(converted));
+      while (source.hasRemaining()) {
+        assertThat(actual.getLong()).isEqualTo(source.getLong() + 1);
+      }
+    }
+  }
+
+  private void assertRefused(Consumer<Setup> declarations, String cause) {
+    Instance successor =
+        createInstance(
+            setup -> {
+              declarations.accept(setup);
+              return _ -> {};
+            });
+    assertThatThrownBy(successor.startMigration(state)::runToCompletion)
+        .hasMessageContaining(cause);
+  }
+}

@@ -1,0 +1,140 @@
+package io.bumpless.testkit;
+
+import io.bumpless.engine.Instance;
+import io.bumpless.engine.Rehearsal;
+import io.bumpless.engine.State;
+import io.bumpless.engine.StateImages;
+import io.bumpless.engine.memory.FreedMemory;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one component in a unit test, on the engine of a worker. A failed check throws {@link
+ * AssertionError}, and a refused definition throws {@link ComponentException}.
+ *
+ * <p>Each step also runs on a new component object with state restored from a snapshot, as on a
+ * replica that has just restarted. The two must agree in their output and state. So a step costs
+ * time in proportion to the state size: test with small tables.
+ */
+public final class ComponentHarness implements AutoCloseable {
+  private static final int MAX_RETAINED_TICKS = 16;
+
+  private final Deque<Rehearsal.TickInputs> recentTicks = new ArrayDeque<>();
+  private Instance instance;
+  private State state;
+  private long nextTick;
+
+  /** Creates the component with its initial state. The first tick is 0. */
+  public ComponentHarness(TestDefinition definition) {
+    instance = definition.loadInstance();
+    state = instance.createState().runToCompletion();
+  }
+
+  public void setNextTick(long tick) {
+    nextTick = tick;
+  }
+
+  public SortedMap<String, Double> getMetrics() {
+    return instance.getMetrics();
+  }
+
+  /**
+   * Runs the next tick, which must not fail.
+   *
+   * @param payloads each input, then each delayed input; null for an absent one
+   * @return the output, or null if the component did not step because its inputs were absent
+   */
+  public byte @Nullable [] step(byte[] @Nullable ... payloads) {
+    Value[] inputs = toValues(payloads == null ? new byte[1][] : payloads);
+    long tick = nextTick++;
+    Value output = new Value();
+    try (State restored = StateImages.restoreState(StateImages.copyImage(state))) {
+      Value restoredOutput = new Value();
+      instance.step(state, tick, inputs, output);
+      instance.createSibling().step(restored, tick, inputs, restoredOutput);
+      if (!output.hasSameContent(restoredOutput)
+          || !Arrays.equals(StateImages.copyImage(state), StateImages.copyImage(restored))) {
+        throw new AssertionError(
+            "a restarted replica diverges at tick "
+                + tick
+                + ": the step depends on something other than its tick, inputs and tables");
+      }
+    }
+    if (output.kind() == ValueKind.FAILED) {
+      throw new AssertionError(
+          "the step at tick " + tick + " failed: " + instance.getLastFailure());
+    }
+    if (recentTicks.size() == MAX_RETAINED_TICKS) {
+      recentTicks.removeFirst();
+    }
+    recentTicks.addLast(new Rehearsal.TickInputs(tick, inputs));
+    return output.kind() == ValueKind.PRESENT ? output.copyPayload() : null;
+  }
+
+  /** Hands the state to {@code definition}, and migrates it if the format differs. */
+  public void swapTo(TestDefinition definition) {
+    Instance successor = definition.loadInstance();
+    successor.checkSuccessorOf(instance.getDefinition());
+    if (!successor.canRunOn(state)) {
+      State converted = successor.startMigration(state).runToCompletion();
+      try (State repeated = successor.startMigration(state).runToCompletion()) {
+        if (!Arrays.equals(StateImages.copyImage(converted), StateImages.copyImage(repeated))) {
+          converted.close();
+          throw new AssertionError("two migrations of one state have different results");
+        }
+      }
+      state.close();
+      state = converted;
+    }
+    instance = successor;
+    recentTicks.clear();
+  }
+
+  /**
+   * Checks the component as a worker does before a commit, including its execution time against
+   * {@code wcet_us}: on the inputs of the last steps, or else on its samples.
+   *
+   * @return the CPU time of the slowest step
+   */
+  public Duration assertRehearsalPasses() {
+    Rehearsal.Result result =
+        new Rehearsal(() -> instance, null, state)
+            .run(
+                List.copyOf(recentTicks),
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    if (result.failure() != null) {
+      throw new AssertionError(result.failure());
+    }
+    return Duration.ofNanos(result.stepTimeNs());
+  }
+
+  @Override
+  public void close() {
+    state.close();
+    FreedMemory.release(Long.MAX_VALUE);
+  }
+
+  private Value[] toValues(byte[][] payloads) {
+    int inputCount = instance.getProfile().inputTypes().size();
+    if (payloads.length != inputCount) {
+      throw new IllegalArgumentException(
+          payloads.length + " payloads are given for " + inputCount + " inputs");
+    }
+    Value[] inputs = new Value[inputCount];
+    for (int i = 0; i < inputCount; i++) {
+      inputs[i] = new Value();
+      if (payloads[i] != null) {
+        inputs[i].wrap(ValueKind.PRESENT, payloads[i].clone(), 0, payloads[i].length);
+      }
+    }
+    return inputs;
+  }
+}
