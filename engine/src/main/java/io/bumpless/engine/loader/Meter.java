@@ -57,6 +57,11 @@ public final class Meter {
     chargeIterations(iterationCount);
   }
 
+  /** Charges the loop iterations of a method that throws, without replacing what it throws. */
+  public void unwindMethod(int iterationCount) {
+    remainingIterations -= iterationCount;
+  }
+
   /**
    * Gives a class initializer its own budget. Which call triggers an initializer differs between
    * machines, so its work must not count against that call.

@@ -103,7 +103,7 @@ final class MeteringTransform implements CodeTransform {
       }
       emitIteration(code);
     } else if (element instanceof ReturnInstruction) {
-      emitExit(code);
+      emitExit(code, "exitMethod");
     }
     callTransform.accept(code, element);
     if (element instanceof LabelTarget target && countedLoops.containsKey(target.label())) {
@@ -127,7 +127,7 @@ final class MeteringTransform implements CodeTransform {
     if (hasLocalCounter || isInitializer) {
       Label bodyEnd = code.newBoundLabel();
       code.exceptionCatchAll(requireNonNull(bodyStart), bodyEnd, bodyEnd);
-      emitExit(code);
+      emitExit(code, "unwindMethod");
       code.athrow();
     }
   }
@@ -161,7 +161,7 @@ final class MeteringTransform implements CodeTransform {
         .labelBinding(withinBudget);
   }
 
-  private void emitExit(CodeBuilder code) {
+  private void emitExit(CodeBuilder code, String meterMethodName) {
     code.aload(meterSlot);
     if (isInitializer) {
       code.invokevirtual(METER, "exitInitializer", ConstantDescs.MTD_void);
@@ -172,6 +172,6 @@ final class MeteringTransform implements CodeTransform {
     } else {
       code.iconst_0();
     }
-    code.invokevirtual(METER, "exitMethod", INT_TO_VOID);
+    code.invokevirtual(METER, meterMethodName, INT_TO_VOID);
   }
 }

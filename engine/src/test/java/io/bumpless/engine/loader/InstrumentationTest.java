@@ -59,6 +59,14 @@ class InstrumentationTest {
   }
 
   @Test
+  void reportsTheMethodThatHangs() throws Exception {
+    LongUnaryOperator operator = loadOperator("NestedLoops");
+
+    assertThatThrownBy(() -> callWithBudget(operator, Long.MAX_VALUE))
+        .hasStackTraceContaining("Fixtures.sumTo");
+  }
+
+  @Test
   void keepsOneBudgetPerThread() throws Exception {
     LongUnaryOperator loop = loadOperator("Loop");
     ExecutionBudget.arm(1);
