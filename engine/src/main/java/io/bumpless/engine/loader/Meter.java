@@ -136,6 +136,7 @@ public final class Meter {
   }
 
   /** Runs before a forbidden call. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static void abortCall(String message) {
     throw new ComponentAbortedError(message);
   }
