@@ -29,6 +29,15 @@ public record ResultBlock(
     return substations.isEmpty() && delayedLinks.isEmpty();
   }
 
+  /** Returns the size of the packed ticks. */
+  public long countBytes() {
+    long sizeBytes = 0;
+    for (byte[] tick : ticks) {
+      sizeBytes += tick.length;
+    }
+    return sizeBytes;
+  }
+
   /** Returns the part of this block inside a range of ticks, which must overlap it. */
   public ResultBlock clipTo(long rangeFirstTick, long rangeEndTick) {
     long first = Math.max(firstTick, rangeFirstTick);

@@ -29,4 +29,14 @@ public interface Transport {
    * Returns false while the queue to {@code peer} is long or its connection is known to be down.
    */
   boolean isWritable(String peer, TrafficClass trafficClass);
+
+  /** Returns true if the connected client {@code peer} may send and receive for a substation. */
+  default boolean mayActFor(String peer, String substation) {
+    return false;
+  }
+
+  /** Returns true if the connected client {@code peer} may read every substation's results. */
+  default boolean mayReadResults(String peer) {
+    return false;
+  }
 }

@@ -1,0 +1,198 @@
+package io.bumpless.gateway.delivery;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.gateway.delivery.log.ResultLog;
+import io.bumpless.gateway.delivery.log.ResultRepair;
+import io.bumpless.gateway.delivery.log.ResultRetention;
+import io.bumpless.gateway.delivery.session.HostedGroups;
+import io.bumpless.gateway.delivery.session.SessionTable;
+import io.bumpless.gateway.delivery.session.SubstationServer;
+import io.bumpless.model.Value;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
+import io.bumpless.stream.StreamHub;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The side of a gateway that faces substations: it takes their inputs, answers them from the sealed
+ * ticks, delivers their commands, and keeps both in the result log.
+ */
+public final class Delivery {
+  static final int SWEEPS_PER_SECOND = 4;
+  private static final long SECOND_NS = 1_000_000_000;
+
+  /** One page per interval paces the repair of past results at about 5 MiB/s. */
+  private static final long HISTORY_REPAIR_INTERVAL_NS = 50_000_000;
+
+  private final DeliveryContext context;
+  private final SubstationServer server;
+  private final Int2ObjectHashMap<GroupDelivery> groupsById = new Int2ObjectHashMap<>();
+
+  /** The hosted groups; the first is the next to repair its history. */
+  private final Deque<GroupDelivery> groups = new ArrayDeque<>();
+
+  private boolean isSyncDue;
+  private long sweepCount;
+
+  public Delivery(Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
+    SessionTable sessions = new SessionTable(environment.transport());
+    ResultLog log = new ResultLog(environment, retention);
+    this.context = new DeliveryContext(environment, hub, sealer, sessions, log, new ArrayDeque<>());
+    this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
+  }
+
+  /** Opens the result log and starts the timers. Call it before the first assignment. */
+  public void start() throws IOException {
+    context.log().recoverFiles();
+    context.environment().scheduler().scheduleRepeating(SECOND_NS / SWEEPS_PER_SECOND, this::sweep);
+    repairHistory();
+  }
+
+  /** Takes a new assignment, whose routes the stream hub and whose groups the sealer already have. */
+  public void applyAssignment(GatewayAssignment assignment) {
+    Set<Integer> retiredGroupIds = new TreeSet<>(groupsById.keySet());
+    for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
+      GroupDelivery group = groupsById.get(plan.groupId());
+      if (group == null) {
+        group = new GroupDelivery(context, plan);
+        groupsById.put(plan.groupId(), group);
+        groups.add(group);
+      }
+      group.applyPlan(plan);
+      retiredGroupIds.remove(plan.groupId());
+    }
+    for (int groupId : retiredGroupIds) {
+      GroupDelivery group = groupsById.remove(groupId);
+      groups.remove(group);
+      group.close();
+    }
+    server.applyAssignment(assignment);
+  }
+
+  /** Reports that the sealer has released or loaded ticks of a group. It calls nothing back. */
+  public void handleReleasedTicks(int groupId) {
+    GroupDelivery group = groupsById.get(groupId);
+    if (group != null) {
+      group.requestTurn();
+    }
+  }
+
+  public void handleRequest(String client, SubstationRequest request) {
+    server.handleRequest(client, request);
+  }
+
+  public void handlePeerMessage(String peer, ResultPeerMessage message) {
+    Transport transport = context.environment().transport();
+    switch (message) {
+      case ResultPeerMessage.FetchResults request ->
+          ResultRepair.serveRequest(transport, context.log(), peer, request);
+      case ResultPeerMessage.FetchedResults results -> {
+        GroupDelivery group = groupsById.get(results.groupId());
+        if (group != null) {
+          group.handleFetchedResults(peer, results);
+        }
+      }
+    }
+  }
+
+  /** Sends this turn's results, before the stream hub is flushed. Returns true if work remains. */
+  public boolean finishTurn() {
+    Queue<GroupDelivery> readyGroups = context.readyGroups();
+    boolean hasWork = !readyGroups.isEmpty();
+    for (int count = readyGroups.size(); count > 0; count--) {
+      readyGroups.remove().runTurn();
+    }
+    context.sessions().flush();
+    // Right after a tick's last command, an fsync is furthest from that of the next seal record.
+    if (isSyncDue && hasWork && !hasPendingTicks()) {
+      startSync();
+    }
+    return !readyGroups.isEmpty();
+  }
+
+  /** Returns the tick up to which a hosted group's results after its cut are durable here. */
+  public long getResultTick(int groupId) {
+    return requireNonNull(groupsById.get(groupId)).getResultTick();
+  }
+
+  /** Returns the statistics of a hosted group. */
+  public GatewayReport.CycleStatistics getStatistics(int groupId) {
+    return requireNonNull(groupsById.get(groupId)).counters.getStatistics();
+  }
+
+  /** Returns the disk space of the result log. */
+  public long getRetainedBytes() {
+    return context.log().getSizeBytes();
+  }
+
+  private boolean hasPendingTicks() {
+    for (GroupDelivery group : groups) {
+      if (!group.window.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startSync() {
+    isSyncDue = false;
+    context.log().startSync();
+  }
+
+  private void sweep() {
+    groups.forEach(GroupDelivery::sweep);
+    if (isSyncDue) {
+      startSync();
+    }
+    if (++sweepCount % SWEEPS_PER_SECOND == 0) {
+      isSyncDue = true;
+      server.startNextSecond();
+      groups.forEach(group -> group.counters.finishInterval());
+    }
+  }
+
+  private void repairHistory() {
+    boolean isRepairing = false;
+    for (int count = groups.size(); count > 0 && !isRepairing; count--) {
+      groups.addLast(groups.removeFirst());
+      isRepairing = groups.getLast().repairHistory();
+    }
+    long delayNs = isRepairing ? HISTORY_REPAIR_INTERVAL_NS : SECOND_NS;
+    context.environment().scheduler().schedule(delayNs, this::repairHistory);
+  }
+
+  private final class GroupAccess implements HostedGroups {
+    @Override
+    public void submitInput(int groupId, String substation, long tick, Value payload) {
+      context.sealer().submitInput(groupId, substation, tick, payload);
+    }
+
+    @Override
+    public void countLateCycle(int groupId) {
+      GroupDelivery group = groupsById.get(groupId);
+      if (group != null) {
+        group.counters.lateCount++;
+      }
+    }
+
+    @Override
+    public void writePendingCycles(
+        int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {
+      GroupDelivery group = groupsById.get(groupId);
+      if (group != null) {
+        group.window.writeCycles(request, batch);
+      }
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.bumpless.gateway.delivery;
+
+import io.bumpless.gateway.delivery.log.ResultRepair;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.substation.CycleRecord;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+
+/**
+ * Moves one group's ticks, in order, from the sealer through the {@link PendingWindow} to the result
+ * log. When that stalls, it takes the results from a peer and, as a last resort, from a replay.
+ */
+final class GroupDelivery {
+
+  /** Keeps a group that catches up from delaying the others. */
+  private static final int MAX_STEPS_PER_TURN = 16;
+
+  private static final int REPLAY_DELAY_SWEEPS = 2 * Delivery.SWEEPS_PER_SECOND;
+
+  final CycleCounters counters = new CycleCounters();
+  final PendingWindow window;
+  private final DeliveryContext context;
+  private final int groupId;
+  private final ResultRepair repair;
+  private final Value input = new Value();
+  private final CRC32 crc = new CRC32();
+  private long cutTick;
+
+  /** Runs ahead of the window while that is full, so that inputs are answered in any outage. */
+  private long answeredEndTick;
+
+  private long answeredDeadlineUs;
+  private boolean isReady;
+  private boolean isClosed;
+  private boolean hasLoggedSinceSweep;
+  private long firstTickAtSweep;
+  private int stalledSweepCount;
+
+  GroupDelivery(DeliveryContext context, GroupPlan plan) {
+    this.context = context;
+    this.groupId = plan.groupId();
+    this.window = new PendingWindow(context, groupId, counters, this::requestTurn);
+    this.repair = new ResultRepair(context.environment(), context.log(), groupId, plan.gateways());
+    context.log().addVacantRange(groupId, 0, plan.firstTick());
+  }
+
+  void applyPlan(GroupPlan plan) {
+    cutTick = plan.cutTick();
+    skipLoggedTicks();
+    window.setRevisions(plan.revisions());
+  }
+
+  /** Returns the tick up to which the results after the cut are durable at this gateway. */
+  long getResultTick() {
+    long syncedEndTick = context.log().findUnsyncedTick(groupId, cutTick + 1);
+    return Math.max(cutTick, Math.min(syncedEndTick, context.sealer().getReleasedEndTick(groupId)) - 1);
+  }
+
+  void requestTurn() {
+    if (!isReady) {
+      isReady = true;
+      context.readyGroups().add(this);
+    }
+  }
+
+  void runTurn() {
+    isReady = false;
+    for (int step = 0; !isClosed && (logNextTick() || admitNextTick() || answerNextTick()); step++) {
+      if (step == MAX_STEPS_PER_TURN) {
+        requestTurn();
+        return;
+      }
+    }
+  }
+
+  void sweep() {
+    window.acknowledgeInputs();
+    long firstTick = window.getFirstPendingTick();
+    if (!hasLoggedSinceSweep && firstTick != Long.MAX_VALUE) {
+      repair.requestNewest(firstTick);
+      requestTurn();
+    }
+    stalledSweepCount = firstTick == firstTickAtSweep ? stalledSweepCount + 1 : 0;
+    if (stalledSweepCount >= REPLAY_DELAY_SWEEPS
+        && stalledSweepCount % Delivery.SWEEPS_PER_SECOND == 0) {
+      window.requestReplay();
+    }
+    hasLoggedSinceSweep = false;
+    firstTickAtSweep = firstTick;
+  }
+
+  /** Asks a peer for past results that the log lacks. Returns false if it lacks none. */
+  boolean repairHistory() {
+    return repair.requestHistory(window.getFirstPendingTick());
+  }
+
+  void handleFetchedResults(String peer, ResultPeerMessage.FetchedResults results) {
+    repair.handleReply(peer, results);
+    skipLoggedTicks();
+  }
+
+  void close() {
+    isClosed = true;
+    window.closeFeedsBefore(Long.MAX_VALUE);
+  }
+
+  /** Results up to the cut are on a majority of gateways, so they are fetched in the background. */
+  private void skipLoggedTicks() {
+    long tick = Math.max(window.getFirstPendingTick(), cutTick + 1);
+    window.skipTo(context.log().findMissingTick(groupId, tick));
+    requestTurn();
+  }
+
+  private boolean logNextTick() {
+    boolean isLogged = window.logFirstTick();
+    hasLoggedSinceSweep |= isLogged;
+    return isLogged;
+  }
+
+  private boolean admitNextTick() {
+    long tick = window.getEndTick();
+    SealedTick sealed = window.isFull() ? null : readTick(tick);
+    if (sealed == null) {
+      return false;
+    }
+    PendingTick pending = answerTick(tick, sealed);
+    if (pending != null) {
+      window.addTick(pending);
+    } else if (window.isEmpty()) {
+      // An empty revision removes the group for good.
+      long endTick = sealed.getRevision() == null ? tick + 1 : Long.MAX_VALUE;
+      context.log().addVacantRange(groupId, tick, endTick);
+      window.skipTo(endTick);
+      hasLoggedSinceSweep = true;
+    }
+    return window.getEndTick() > tick;
+  }
+
+  private boolean answerNextTick() {
+    SealedTick sealed = window.isFull() ? readTick(answeredEndTick) : null;
+    if (sealed == null) {
+      return false;
+    }
+    PendingTick pending = answerTick(answeredEndTick, sealed);
+    if (pending != null) {
+      window.sendAnswers(pending, true);
+    }
+    return true;
+  }
+
+  private @Nullable SealedTick readTick(long tick) {
+    Sealer sealer = context.sealer();
+    return tick < sealer.getReleasedEndTick(groupId) ? sealer.readTick(groupId, tick) : null;
+  }
+
+  /** Sends the refusals of a tick, unless that was done. Returns null if the group is vacant. */
+  private @Nullable PendingTick answerTick(long tick, SealedTick sealed) {
+    boolean isAnswered = tick < answeredEndTick;
+    answeredEndTick = Math.max(answeredEndTick, tick + 1);
+    GroupRevision revision = sealed.getRevision();
+    if (revision == null || (revision.substations().isEmpty() && revision.delayedLinks().isEmpty())) {
+      return null;
+    }
+    PendingTick pending = digestTick(tick, revision, sealed);
+    if (!isAnswered) {
+      countAnswers(pending);
+      window.sendAnswers(pending, false);
+      // Acceptances travel with their commands, which halves the batches to clients. But clients
+      // must learn of a longer deadline before the old one passes.
+      if (answeredDeadlineUs != revision.timing().deadlineUs()) {
+        answeredDeadlineUs = revision.timing().deadlineUs();
+        window.sendAnswers(pending, true);
+      }
+    }
+    return pending;
+  }
+
+  private PendingTick digestTick(long tick, GroupRevision revision, SealedTick sealed) {
+    PendingTick pending = new PendingTick(tick, revision);
+    for (int index = 0; index < pending.inputDigests.length; index++) {
+      sealed.readInput(index, input);
+      pending.inputDigests[index] =
+          input.kind() == ValueKind.PRESENT
+              ? CycleRecord.computeInputDigest(crc, input.array(), input.offset(), input.length())
+              : CycleRecord.NO_INPUT;
+    }
+    for (int index = 0; index < pending.absentLinks.length; index++) {
+      pending.absentLinks[index] = (byte) (sealed.isLinkPresent(index) ? 0 : 1);
+    }
+    return pending;
+  }
+
+  private void countAnswers(PendingTick pending) {
+    for (long digest : pending.inputDigests) {
+      if (digest == CycleRecord.NO_INPUT) {
+        counters.refusedCount++;
+      } else {
+        counters.acceptedCount++;
+      }
+    }
+  }
+}

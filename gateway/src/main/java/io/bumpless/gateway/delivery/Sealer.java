@@ -1,0 +1,23 @@
+package io.bumpless.gateway.delivery;
+
+import io.bumpless.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a gateway that decides what each tick contains, as delivery sees it. */
+public interface Sealer {
+
+  /**
+   * Offers an input, which is dropped if it is too late or its group or substation is unknown.
+   * {@code payload} is valid only during the call, and {@code tick} is not validated.
+   */
+  void submitInput(int groupId, String substation, long tick, Value payload);
+
+  /** Returns the tick after the last one that is decided and whose revision is certain. */
+  long getReleasedEndTick(int groupId);
+
+  /**
+   * Returns a released tick after the group's cut, or null if it is not in memory; {@link
+   * Delivery#handleReleasedTicks} is then called once it is.
+   */
+  @Nullable SealedTick readTick(int groupId, long tick);
+}

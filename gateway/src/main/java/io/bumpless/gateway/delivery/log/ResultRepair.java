@@ -1,0 +1,106 @@
+package io.bumpless.gateway.delivery.log;
+
+import io.bumpless.protocol.ResultBlock;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import io.bumpless.protocol.ResultPeerMessage.FetchResults;
+import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
+
+/** Fills the gaps of one group's results from the logs of the group's other gateways. */
+public final class ResultRepair {
+  private static final int MAX_PAGE_BYTES = 256 * 1024;
+
+  private final Transport transport;
+  private final ResultLog log;
+  private final int groupId;
+  private final List<String> peers;
+
+  /** Gaps that no peer could fill, usually because their retention time is over. */
+  private final TickRanges unavailableTicks = new TickRanges();
+
+  /** The peers that have no tick of the gap that starts at {@link #gapTick}. */
+  private final Set<String> peersWithoutGap = new TreeSet<>();
+
+  private long gapTick = -1;
+  private long gapEndTick;
+  private int historyRequestCount;
+  private int newestRequestCount;
+
+  public ResultRepair(Environment environment, ResultLog log, int groupId, List<String> gateways) {
+    this.transport = environment.transport();
+    this.log = log;
+    this.groupId = groupId;
+    this.peers = new ArrayList<>(gateways);
+    peers.remove(environment.nodeName());
+  }
+
+  /** Answers a peer, whether or not this gateway still hosts the group. */
+  public static void serveRequest(
+      Transport transport, ResultLog log, String peer, FetchResults request) {
+    log.readBlocks(
+        new ResultRange(request.groupId(), request.firstTick(), request.endTick(), MAX_PAGE_BYTES),
+        blocks ->
+            new FetchedResults(request.groupId(), request.firstTick(), request.endTick(), blocks),
+        reply -> transport.send(peer, Transport.TrafficClass.BULK, reply));
+  }
+
+  /** Asks the next peer for the results from {@code tick} on, which this gateway is waiting for. */
+  public void requestNewest(long tick) {
+    sendRequest(newestRequestCount++, tick, Long.MAX_VALUE);
+  }
+
+  /** Asks the next peer for the oldest gap before {@code endTick}. Returns false if there is none. */
+  public boolean requestHistory(long endTick) {
+    long tick = log.findMissingTick(groupId, 0);
+    while (unavailableTicks.findMissingTick(tick) > tick) {
+      tick = log.findMissingTick(groupId, unavailableTicks.findMissingTick(tick));
+    }
+    if (tick >= endTick) {
+      return false;
+    }
+    long missingEndTick = Math.min(endTick, log.findPresentTick(groupId, tick));
+    if (tick != gapTick || missingEndTick != gapEndTick) {
+      gapTick = tick;
+      gapEndTick = missingEndTick;
+      peersWithoutGap.clear();
+    }
+    sendRequest(historyRequestCount++, gapTick, gapEndTick);
+    return true;
+  }
+
+  /** Adds a peer's blocks to the log, and asks for more if this gateway is far behind that peer. */
+  public void handleReply(String peer, FetchedResults reply) {
+    if (reply.blocks().isEmpty()) {
+      if (reply.firstTick() == gapTick && reply.endTick() == gapEndTick) {
+        peersWithoutGap.add(peer);
+        if (peersWithoutGap.containsAll(peers)) {
+          unavailableTicks.addRange(gapTick, gapEndTick);
+        }
+      }
+    } else if (log.hasCapacity()) {
+      long previousMissingTick = log.findMissingTick(groupId, reply.firstTick());
+      reply.blocks().forEach(log::addPeerBlock);
+      long missingTick = log.findMissingTick(groupId, reply.firstTick());
+      if (reply.endTick() == Long.MAX_VALUE && missingTick > previousMissingTick && isFull(reply)) {
+        sendRequest(peers.indexOf(peer), missingTick, Long.MAX_VALUE);
+      }
+    }
+  }
+
+  private static boolean isFull(FetchedResults reply) {
+    return reply.blocks().stream().mapToLong(ResultBlock::countBytes).sum() >= MAX_PAGE_BYTES;
+  }
+
+  private void sendRequest(int peerIndex, long firstTick, long endTick) {
+    if (!peers.isEmpty()) {
+      transport.send(
+          peers.get(Math.floorMod(peerIndex, peers.size())),
+          Transport.TrafficClass.BULK,
+          new FetchResults(groupId, firstTick, endTick));
+    }
+  }
+}

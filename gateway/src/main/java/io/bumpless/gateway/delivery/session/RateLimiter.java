@@ -1,0 +1,38 @@
+package io.bumpless.gateway.delivery.session;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the work that one client causes per second. Work is counted in units of one small input,
+ * and the budget grows with the client's count of substations.
+ */
+final class RateLimiter {
+  static final int UNITS_PER_SUBSTATION = 2_000;
+
+  /** The cost of locating, attaching, or reading the result log. */
+  static final int QUERY_UNITS = 50;
+
+  /** An input costs one more unit for each of this many payload bytes. */
+  static final int BYTES_PER_UNIT = 4_096;
+
+  /** One client's work in the current second. */
+  static final class Usage {
+    long units;
+    boolean isNotified;
+  }
+
+  private final Map<String, Usage> usagesByClient = new HashMap<>();
+
+  static long getBudget(int substationCount) {
+    return (long) UNITS_PER_SUBSTATION * Math.max(1, substationCount);
+  }
+
+  Usage getUsage(String client) {
+    return usagesByClient.computeIfAbsent(client, _ -> new Usage());
+  }
+
+  void startNextSecond() {
+    usagesByClient.clear();
+  }
+}

@@ -1,0 +1,138 @@
+package io.bumpless.gateway.delivery.session;
+
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.bumpless.protocol.SubstationRequest.Binding;
+
+/** The open sessions, indexed by client and by the substations whose results they receive. */
+public final class SessionTable {
+  static final int MAX_SESSIONS_PER_SUBSTATION = 16;
+  private static final int MAX_SESSION_COUNT = 32_768;
+
+  /** Sweeps without a request after which a session closes. */
+  private static final int MAX_IDLE_SWEEPS = 5;
+
+  private record Receiver(Session session, int groupId, int handle) {}
+
+  private final Transport transport;
+  private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
+  private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
+  private final List<Session> unflushedSessions = new ArrayList<>();
+
+  public SessionTable(Transport transport) {
+    this.transport = transport;
+  }
+
+  /** Adds {@code record} to the batch of every session that has bound {@code substation}. */
+  public void sendResult(
+      int groupId, String substation, long tick, long deadlineUs, CycleRecord record) {
+    List<Receiver> receivers = receiversBySubstation.get(substation);
+    for (int index = 0; receivers != null && index < receivers.size(); index++) {
+      Receiver receiver = receivers.get(index);
+      if (receiver.groupId == groupId) {
+        if (!receiver.session.hasResults()) {
+          unflushedSessions.add(receiver.session);
+        }
+        receiver.session.addResult(receiver.handle, tick, deadlineUs, record);
+      }
+    }
+  }
+
+  /** Sends one batch to each client that has results. */
+  public void flush() {
+    for (int index = 0; index < unflushedSessions.size(); index++) {
+      unflushedSessions.get(index).flush();
+    }
+    unflushedSessions.clear();
+  }
+
+  /** Returns the open session {@code sessionId} of {@code client}, and restarts its timeout. */
+  @Nullable Session touchSession(String client, long sessionId) {
+    Session session = sessionsByClient.get(client);
+    if (session == null || session.sessionId != sessionId) {
+      return null;
+    }
+    session.idleSweepCount = 0;
+    return session;
+  }
+
+  int getBindingCount(String client) {
+    Session session = sessionsByClient.get(client);
+    return session == null ? 0 : session.bindingsByHandle.size();
+  }
+
+  Collection<Session> getSessions() {
+    return sessionsByClient.values();
+  }
+
+  /** Opens a session or replaces its bindings. A rejected request closes the session. */
+  void attachSession(String client, SubstationRequest.Attach request)
+      throws RequestRejectedException {
+    Session previous = touchSession(client, request.sessionId());
+    if (previous != null && previous.generation >= request.generation()) {
+      return;
+    }
+    closeSession(client);
+    if (sessionsByClient.size() == MAX_SESSION_COUNT) {
+      throw new RequestRejectedException(
+          "the gateway has reached its limit of " + MAX_SESSION_COUNT + " sessions");
+    }
+    Session session = new Session(transport, client, request.sessionId());
+    session.generation = request.generation();
+    sessionsByClient.put(client, session);
+    try {
+      for (Binding binding : request.bindings()) {
+        addBinding(session, binding);
+      }
+    } catch (RequestRejectedException e) {
+      closeSession(client);
+      throw e;
+    }
+  }
+
+  void closeIdleSessions() {
+    for (Session session : List.copyOf(sessionsByClient.values())) {
+      if (++session.idleSweepCount > MAX_IDLE_SWEEPS) {
+        closeSession(session.client);
+      }
+    }
+  }
+
+  private void addBinding(Session session, Binding binding) throws RequestRejectedException {
+    if (session.bindingsByHandle.containsKey(binding.handle())) {
+      throw new RequestRejectedException("handle=" + binding.handle() + " is bound twice");
+    }
+    List<Receiver> receivers =
+        receiversBySubstation.computeIfAbsent(binding.substation(), _ -> new ArrayList<>(1));
+    if (receivers.size() == MAX_SESSIONS_PER_SUBSTATION) {
+      throw new RequestRejectedException(
+          "substation=%s has reached its limit of %d bindings"
+              .formatted(binding.substation(), MAX_SESSIONS_PER_SUBSTATION));
+    }
+    receivers.add(new Receiver(session, binding.groupId(), binding.handle()));
+    session.bindingsByHandle.put(binding.handle(), binding);
+  }
+
+  private void closeSession(String client) {
+    Session session = sessionsByClient.remove(client);
+    if (session == null) {
+      return;
+    }
+    for (Binding binding : session.bindingsByHandle.values()) {
+      receiversBySubstation.computeIfPresent(
+          binding.substation(),
+          (_, receivers) -> {
+            receivers.removeIf(receiver -> receiver.session == session);
+            return receivers.isEmpty() ? null : receivers;
+          });
+    }
+  }
+}
