@@ -1,7 +1,25 @@
 package io.bumpless.protocol;
 
-/** Between gateways: sealing, activation and voter recovery. */
+import java.util.List;
+
+/**
+ * Between gateways. A gateway process has a random incarnation, and accepts a peer's messages only
+ * with the token that it last issued to that peer. Only a live process can echo a new token, so
+ * nothing that a crashed incarnation left in flight counts once its successor has been heard.
+ */
 public sealed interface GatewayPeerMessage extends Message {
-  /** Announces a restarted gateway, and asks for the receiver's promises and values. */
-  record Recover(long incarnation) implements GatewayPeerMessage {}
+
+  /** Issues {@code token} to the receiver, if that is still {@code receiverIncarnation}. */
+  record IssueToken(long receiverIncarnation, long token) implements GatewayPeerMessage {}
+
+  /**
+   * One turn's messages for all groups.
+   *
+   * @param maxGroupId the highest group identifier that the sender knows
+   */
+  record Batch(long incarnation, long token, int maxGroupId, List<Addressed> messages)
+      implements GatewayPeerMessage {}
+
+  /** A message for the receiver's member of the group {@code groupId}. */
+  record Addressed(int groupId, GroupMessage message) {}
 }

@@ -27,8 +27,10 @@ public sealed interface StreamMessage extends Message {
 
   /**
    * Asks the publisher to recompute and retain a stream from {@code position}; nobody else has it.
+   *
+   * @param newestTick the highest tick of any stream that the sender has received
    */
-  record Replay(Position position) implements StreamMessage {}
+  record Replay(Position position, long newestTick) implements StreamMessage {}
 
   /** Tells a publisher that its entry at {@code position} differs from its peers' entries. */
   record Outvoted(Position position) implements StreamMessage {}

@@ -100,9 +100,7 @@ public final class Publication {
 
     void sendBacklog() {
       isEnqueued = false;
-      if (source == null
-          || source.getFirstTick() == source.getEndTick()
-          || !cursors.contains(this)) {
+      if (source == null || source.getEndTick() == 0 || !cursors.contains(this)) {
         return;
       }
       boolean isExpired = nextTick < source.getFirstTick();

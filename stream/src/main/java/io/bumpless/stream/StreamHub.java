@@ -20,6 +20,9 @@ public final class StreamHub {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamHub.class);
   private static final long SWEEP_INTERVAL_NS = 200_000_000;
 
+  /** An older request is from a node with a bad link, which wrongly takes its peers for dead. */
+  private static final long MAX_REPLAY_REQUEST_AGE_TICKS = 6;
+
   private final Environment environment;
   private final StreamListener listener;
   private final Int2ObjectHashMap<Publication> publications = new Int2ObjectHashMap<>();
@@ -55,6 +58,12 @@ public final class StreamHub {
         }
       }
     }
+  }
+
+  /** Returns the publishers of a stream that this node reads. */
+  public List<String> getPublishers(int streamId) {
+    StreamRoute route = routes.get(streamId);
+    return route == null ? List.of() : route.publishers();
   }
 
   /** Starts serving {@code source}, also to subscribers whose requests came earlier. */
@@ -101,8 +110,11 @@ public final class StreamHub {
           }
         }
       }
-      case StreamMessage.Replay(var position) ->
+      case StreamMessage.Replay(var position, long sendersNewestTick) -> {
+        if (newestTick - sendersNewestTick <= MAX_REPLAY_REQUEST_AGE_TICKS) {
           listener.handleReplay(position.streamId(), position.tick());
+        }
+      }
       case StreamMessage.Outvoted(var position) ->
           listener.handleOutvoted(position.streamId(), position.tick());
     }

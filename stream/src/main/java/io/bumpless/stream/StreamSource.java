@@ -1,6 +1,8 @@
 package io.bumpless.stream;
 
-/** The consecutive ticks of a stream that a node holds. It is empty if both bounds are equal. */
+/**
+ * The consecutive ticks of a stream that a node holds. Both bounds are 0 while they are unknown.
+ */
 public interface StreamSource {
 
   long getFirstTick();

@@ -90,7 +90,9 @@ public final class Subscription implements StreamSource {
     long tick = getRequestTick();
     for (Upstream upstream : upstreams) {
       if (upstream.retainedTick > tick) {
-        upstream.peer.send(new StreamMessage.Replay(new StreamMessage.Position(streamId, tick)));
+        upstream.peer.send(
+            new StreamMessage.Replay(
+                new StreamMessage.Position(streamId, tick), hub.getNewestTick()));
         return;
       }
     }

@@ -33,7 +33,9 @@ public final class BatchBuffer {
     return bytes;
   }
 
-  /** Makes {@code target} a view of the length-prefixed payload at the position of {@code batch}. */
+  /**
+   * Makes {@code target} a view of the length-prefixed payload at the position of {@code batch}.
+   */
   static void readPayload(ByteBuffer batch, Value target) {
     int length = batch.getInt();
     if (length < 0 || length > batch.remaining()) {

@@ -1,0 +1,58 @@
+package io.bumpless.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** To one gateway of one input group. Lists of records have consecutive ticks. */
+public sealed interface GroupMessage {
+
+  /** A record that an acceptor holds from the proposer of {@code ballot}. */
+  record Proposal(Ballot ballot, SealRecord sealRecord) {}
+
+  /** Paxos phase 1a, for every tick from {@code firstTick} on. */
+  record Prepare(Ballot ballot, long firstTick) implements GroupMessage {}
+
+  /** Paxos phase 1b. */
+  record Promise(Ballot ballot, List<Proposal> proposals) implements GroupMessage {}
+
+  /** Paxos phase 2a. Every earlier tick is decided. */
+  record Accept(Ballot ballot, List<SealRecord> records) implements GroupMessage {}
+
+  /** Paxos phase 2b, sent to every member after the fsync. */
+  record Accepted(Ballot ballot, long firstTick, long endTick) implements GroupMessage {}
+
+  /** The sender's promise, and the tick before which it knows every decision. */
+  record Progress(Ballot promise, long decidedEndTick) implements GroupMessage {}
+
+  /** The inputs that the sender has for ticks whose input wait has passed by its own clock. */
+  record InputsExpired(List<SealRecord> records) implements GroupMessage {}
+
+  /** Asks for {@link Decided} records from {@code firstTick} on. */
+  record FetchDecided(long firstTick) implements GroupMessage {}
+
+  /**
+   * Decided records from {@code firstTick} on.
+   *
+   * @param baseState the state before them if the sender has discarded all earlier ticks, else null
+   */
+  record Decided(long firstTick, @Nullable ActivationState baseState, List<SealRecord> records)
+      implements GroupMessage {}
+
+  /** From a restarted member: asks for the receiver's {@link AcceptorState}. */
+  record Recover() implements GroupMessage {}
+
+  /** Everything that a restarted member may have voted for together with the sender. */
+  record AcceptorState(Ballot promise, long decidedEndTick, List<Proposal> proposals)
+      implements GroupMessage {}
+
+  /** From the deciding group, which has sealed {@code attempt}: asks for a vote. */
+  record RequestVote(ActivationAttempt attempt) implements GroupMessage {}
+
+  /**
+   * To the deciding group: the group {@code groupId} has sealed a yes vote, and needs the outcome.
+   */
+  record Vote(Epoch epoch, int groupId) implements GroupMessage {}
+
+  /** From the deciding group, which has sealed {@code outcome}. */
+  record Resolve(ActivationAttempt.Outcome outcome) implements GroupMessage {}
+}

@@ -1,0 +1,48 @@
+package io.bumpless.protocol.codec;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A growable array that values are encoded into. */
+public final class ByteSink {
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] bytes = new byte[128];
+  private int size;
+
+  public byte[] toByteArray() {
+    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+  }
+
+  /** Returns a view of the content, valid until the next write. */
+  public ByteBuffer toByteBuffer() {
+    return ByteBuffer.wrap(bytes, 0, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Writes {@code value} in zigzag LEB128, as Protocol Buffers does for {@code sint64}. */
+  void writeVarint(long value) {
+    reserve(MAX_VARINT_BYTES);
+    long rest = (value << 1) ^ (value >> 63);
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      bytes[size++] = (byte) (rest | 0x80);
+    }
+    bytes[size++] = (byte) rest;
+  }
+
+  void writeBytes(byte[] value) {
+    writeVarint(value.length);
+    reserve(value.length);
+    System.arraycopy(value, 0, bytes, size, value.length);
+    size += value.length;
+  }
+
+  private void reserve(int count) {
+    if (size + count > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + count, bytes.length * 2));
+    }
+  }
+}

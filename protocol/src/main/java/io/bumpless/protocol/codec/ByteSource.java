@@ -1,0 +1,39 @@
+package io.bumpless.protocol.codec;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/**
+ * Reads what {@link ByteSink} writes. No length exceeds the remaining input, which bounds
+ * allocation.
+ */
+final class ByteSource {
+  private ByteSource() {}
+
+  static long readVarint(ByteBuffer source) {
+    long zigzag = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = source.get();
+      zigzag |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+    }
+    throw new IllegalArgumentException("a varint is longer than 10 bytes");
+  }
+
+  static int readInt(ByteBuffer source) {
+    return Math.toIntExact(readVarint(source));
+  }
+
+  static int readLength(ByteBuffer source) {
+    int length = readInt(source);
+    return Objects.checkIndex(length, source.remaining() + 1);
+  }
+
+  static byte[] readBytes(ByteBuffer source) {
+    byte[] bytes = new byte[readLength(source)];
+    source.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,73 @@
+package io.bumpless.runtime.storage;
+
+import io.bumpless.protocol.Codec;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Takes the assignments that managers send to a node. Each is fsynced and decoded off the event
+ * loop before it is applied, and an older version never replaces a newer one.
+ */
+public final class AssignmentStore<T> {
+  private static final int FORMAT_VERSION = 1;
+  private static final Codec<Versioned> CODEC = Codec.of(Versioned.class);
+
+  /** Turns the bytes of an assignment into what the role applies. */
+  @FunctionalInterface
+  public interface Decoder<T> {
+    T decode(byte[] assignment) throws IOException;
+  }
+
+  private record Versioned(long version, byte[] assignment) {}
+
+  private final Scheduler scheduler;
+  private final AtomicFile file;
+  private final Decoder<T> decoder;
+  private final Consumer<T> onAssignment;
+  private long receivedVersion;
+  private long appliedVersion;
+
+  public AssignmentStore(Environment environment, Decoder<T> decoder, Consumer<T> onAssignment) {
+    this.scheduler = environment.scheduler();
+    this.file = new AtomicFile(environment.storage(), "assignment", FORMAT_VERSION);
+    this.decoder = decoder;
+    this.onAssignment = onAssignment;
+  }
+
+  /** Returns 0 without an assignment. */
+  public long getAppliedVersion() {
+    return appliedVersion;
+  }
+
+  /** Applies the stored assignment, if any. Blocks on storage. */
+  public void load() throws IOException {
+    Optional<ByteBuffer> content = file.read();
+    if (content.isPresent()) {
+      Versioned stored = CODEC.decode(content.get());
+      receivedVersion = stored.version();
+      apply(stored.version(), decoder.decode(stored.assignment()));
+    }
+  }
+
+  public void receive(long version, byte[] assignment) {
+    if (version > receivedVersion) {
+      receivedVersion = version;
+      scheduler.submit(
+          Scheduler.Lane.CONTROL,
+          () -> {
+            file.write(CODEC.encode(new Versioned(version, assignment)));
+            return decoder.decode(assignment);
+          },
+          decoded -> apply(version, decoded));
+    }
+  }
+
+  private void apply(long version, T decoded) {
+    appliedVersion = version;
+    onAssignment.accept(decoded);
+  }
+}

@@ -1,0 +1,59 @@
+package io.bumpless.runtime.storage;
+
+import io.bumpless.runtime.StorageFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unit of checksummed files: the payload's length, the CRC-32C of length and payload, and the
+ * payload.
+ */
+final class ChecksummedFrame {
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private ChecksummedFrame() {}
+
+  static void put(ByteBuffer payload, ByteBuffer target) {
+    target.putInt(payload.remaining()).putInt(computeChecksum(payload.duplicate())).put(payload);
+  }
+
+  /** Returns the payload of the frame at {@code offset}, or null if there is no intact frame. */
+  static @Nullable ByteBuffer read(StorageFile file, long offset, long fileSize)
+      throws IOException {
+    if (offset + HEADER_BYTES > fileSize) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.read(offset, header);
+    int length = header.getInt(0);
+    if (length <= 0 || length > fileSize - offset - HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer payload = ByteBuffer.allocate(length);
+    file.read(offset + HEADER_BYTES, payload);
+    return computeChecksum(payload.flip().duplicate()) == header.getInt(Integer.BYTES)
+        ? payload
+        : null;
+  }
+
+  static void checkVersion(String fileName, int actualVersion, int expectedVersion)
+      throws IOException {
+    if (actualVersion != expectedVersion) {
+      throw new IOException(
+          fileName
+              + " has format version "
+              + actualVersion
+              + "; this release reads version "
+              + expectedVersion);
+    }
+  }
+
+  private static int computeChecksum(ByteBuffer payload) {
+    int length = payload.remaining();
+    CRC32C crc = new CRC32C();
+    crc.update(payload);
+    return (int) crc.getValue() ^ length;
+  }
+}

@@ -1,0 +1,96 @@
+package io.bumpless.runtime.storage;
+
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The files of a {@link WriteAheadLog}. A position is a segment number in its high half and a file
+ * offset in its low half. Each segment starts with a frame that holds the format version.
+ */
+final class LogSegments {
+  static final int FIRST_OFFSET = ChecksummedFrame.HEADER_BYTES + Integer.BYTES;
+
+  private static final int ZERO_BLOCK_BYTES = 256 * 1024;
+
+  private final Storage storage;
+  private final String prefix;
+  private final int formatVersion;
+
+  LogSegments(Storage storage, String name, int formatVersion) {
+    this.storage = storage;
+    this.prefix = name + "-";
+    this.formatVersion = formatVersion;
+  }
+
+  static long toPosition(int segment, int offset) {
+    return ((long) segment << 32) | offset;
+  }
+
+  static int toSegment(long position) {
+    return (int) (position >>> 32);
+  }
+
+  List<Integer> list() throws IOException {
+    return storage.list(prefix).stream()
+        .map(name -> Integer.parseInt(name.substring(prefix.length())))
+        .sorted()
+        .toList();
+  }
+
+  StorageFile open(int segment) throws IOException {
+    return storage.open(prefix + segment, Storage.AccessPattern.RANDOM);
+  }
+
+  void delete(int segment) throws IOException {
+    storage.delete(prefix + segment);
+  }
+
+  /**
+   * Creates a segment full of zeros, so that syncing its entries updates no file system metadata.
+   */
+  void create(int segment, int sizeBytes) throws IOException {
+    try (StorageFile file = open(segment)) {
+      ByteBuffer header = ByteBuffer.allocate(FIRST_OFFSET);
+      ChecksummedFrame.put(ByteBuffer.allocate(Integer.BYTES).putInt(formatVersion).flip(), header);
+      file.write(0, header.flip());
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, ZERO_BLOCK_BYTES));
+      for (int offset = FIRST_OFFSET; offset < sizeBytes; offset += zeros.capacity()) {
+        file.write(offset, zeros.clear());
+        file.sync();
+      }
+    }
+  }
+
+  /** Passes each entry before the first damaged or missing frame to {@code reader}. */
+  void scan(int segment, ObjLongConsumer<ByteBuffer> reader) throws IOException {
+    try (StorageFile file = open(segment)) {
+      long fileSize = file.getSize();
+      ByteBuffer header = ChecksummedFrame.read(file, 0, fileSize);
+      if (header == null) {
+        return;
+      }
+      ChecksummedFrame.checkVersion(prefix + segment, header.getInt(), formatVersion);
+      int offset = FIRST_OFFSET;
+      for (ByteBuffer entry; (entry = ChecksummedFrame.read(file, offset, fileSize)) != null; ) {
+        long position = toPosition(segment, offset);
+        offset += ChecksummedFrame.HEADER_BYTES + entry.remaining();
+        reader.accept(entry, position);
+      }
+    }
+  }
+
+  ByteBuffer read(long position) throws IOException {
+    try (StorageFile file = open(toSegment(position))) {
+      ByteBuffer entry = ChecksummedFrame.read(file, (int) position, file.getSize());
+      if (entry == null) {
+        throw new IOException(
+            prefix + toSegment(position) + " is corrupt at offset " + (int) position);
+      }
+      return entry;
+    }
+  }
+}
