@@ -1,0 +1,52 @@
+package io.bumpless.worker;
+
+import io.bumpless.runtime.Environment;
+import io.bumpless.worker.replica.ReplicaSet;
+import io.bumpless.worker.replica.StatusBuilder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a manager's polls, and reports progress between polls so that a change need not wait for one. */
+final class StatusReporter {
+  /** Merges the reports of replicas that progress together. */
+  private static final long REPORT_DELAY_NS = 15_000_000;
+
+  private final Environment environment;
+  private final ReplicaSet replicas;
+  private final LongSupplier assignmentVersion;
+  private final long incarnation;
+  private @Nullable String manager;
+  private long sequence;
+  private boolean isReportScheduled;
+
+  StatusReporter(Environment environment, ReplicaSet replicas, LongSupplier assignmentVersion) {
+    this.environment = environment;
+    this.replicas = replicas;
+    this.assignmentVersion = assignmentVersion;
+    this.incarnation = environment.random().nextLong();
+  }
+
+  void handlePoll(String sender, long pollSequence) {
+    manager = sender;
+    sequence = pollSequence;
+    sendStatus();
+  }
+
+  void scheduleReport() {
+    if (!isReportScheduled) {
+      isReportScheduled = true;
+      environment.scheduler().schedule(REPORT_DELAY_NS, () -> {
+        isReportScheduled = false;
+        sendStatus();
+      });
+    }
+  }
+
+  private void sendStatus() {
+    if (manager != null) {
+      StatusBuilder status = new StatusBuilder();
+      replicas.collectStatus(status);
+      environment.transport().send(manager, status.build(sequence, incarnation, assignmentVersion.getAsLong(), replicas.getServices()));
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.bumpless.worker.code;
+
+import io.bumpless.engine.ComponentException;
+import io.bumpless.engine.Instance;
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Tells a manager what proposed definitions declare, because managers never load component code. */
+public final class Inspector {
+  private final Transport transport;
+  private final CodeCache codeCache;
+  private final Set<Long> runningRequestIds = new HashSet<>();
+
+  public Inspector(Transport transport, CodeCache codeCache) {
+    this.transport = transport;
+    this.codeCache = codeCache;
+  }
+
+  public void handleInspect(String manager, WorkerCommand.Inspect request) {
+    if (runningRequestIds.add(request.requestId())) {
+      inspectRemaining(manager, request, new ArrayList<>());
+    }
+  }
+
+  /** Inspects the next run of candidates that share a JAR, in one background task. */
+  private void inspectRemaining(String manager, WorkerCommand.Inspect request, List<WorkerReport.Verdict> verdicts) {
+    List<WorkerCommand.Candidate> remaining = request.candidates().subList(verdicts.size(), request.candidates().size());
+    if (remaining.isEmpty()) {
+      runningRequestIds.remove(request.requestId());
+      transport.send(manager, new WorkerReport.Inspection(request.requestId(), verdicts));
+      return;
+    }
+    ComponentDefinition first = remaining.getFirst().definition();
+    codeCache.submit(first,
+        code -> remaining.stream().takeWhile(candidate -> Objects.equals(candidate.definition().artifactSha256(), first.artifactSha256())).map(candidate -> inspect(code, candidate)).toList(),
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Success<List<WorkerReport.Verdict>>(var inspected) -> verdicts.addAll(inspected);
+            case Outcome.Failure<List<WorkerReport.Verdict>>(String reason) -> verdicts.add(new WorkerReport.Verdict(null, reason));
+          }
+          inspectRemaining(manager, request, verdicts);
+        });
+  }
+
+  private static WorkerReport.Verdict inspect(ComponentCode code, WorkerCommand.Candidate candidate) {
+    try {
+      Instance instance = new Instance(code, candidate.definition());
+      if (candidate.previous() != null) {
+        instance.checkSuccessorOf(candidate.previous());
+      }
+      return new WorkerReport.Verdict(instance.getProfile(), null);
+    } catch (ComponentException e) {
+      return new WorkerReport.Verdict(null, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,310 @@
+package io.bumpless.worker.replica;
+
+import io.bumpless.engine.State;
+import static java.util.Objects.requireNonNull;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.stream.Entry;
+import io.bumpless.stream.StreamReader;
+import io.bumpless.worker.scheduling.StepScheduler;
+import io.bumpless.worker.scheduling.Steppable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One component on one worker. It steps a tick when every input has arrived, and never times one out, so all replicas compute the same bytes.
+ *
+ * <p>A swap is local. After the last tick of its old revision the replica is tranquil: no unfinished cycle depends on that revision. It hands the state to the next one and goes on, whichever tick its neighbours are at.
+ */
+final class Replica implements Steppable {
+  /** The next tick of a replica that does not know yet where it will start. */
+  static final long UNKNOWN_TICK = StreamReader.LATEST;
+
+  private final ReplicaServices services;
+  private final EpochTable epochs;
+  private final StepScheduler.Job job = new StepScheduler.Job(this);
+  private final Runnable reconcileAction = this::reconcile;
+  private final List<ReplicaRevision> revisions = new ArrayList<>(2);
+  private final Entry outputEntry = new Entry();
+  private final ReplicaOutput output;
+  private final ReplicaCheckpoints checkpoints;
+  private final StateRecovery recovery;
+  private WorkerAssignment.ComponentPlan plan;
+  private long nextTick = UNKNOWN_TICK;
+  private long failedStepCount;
+  private boolean isClosed;
+
+  /** The state after the tick before {@link #nextTick}. */
+  private @Nullable State state;
+
+  /** The revision that owns the state. */
+  private @Nullable ReplicaRevision current;
+
+  private @Nullable StateHandoff handoff;
+  private @Nullable ReplicaRehearsal rehearsal;
+
+  Replica(WorkerAssignment.ComponentPlan plan, ReplicaServices services, EpochTable epochs) {
+    this.plan = plan;
+    this.services = services;
+    this.epochs = epochs;
+    output = new ReplicaOutput(services.hub(), plan.streamId());
+    checkpoints = new ReplicaCheckpoints(plan.streamId(), services.snapshots());
+    recovery = new StateRecovery(this, services);
+  }
+
+  @Override
+  public void step() {
+    if (current != null && nextTick >= current.getEndTick() && nextTick != UNKNOWN_TICK) {
+      switchRevision();
+    }
+    if (state == null || current == null || !canStep(current)) {
+      return;
+    }
+    RevisionInputs inputs = requireNonNull(current.getInputs());
+    if (!inputs.read(nextTick, current.getIdentity(), outputEntry) || !epochs.isPlanned(outputEntry.epoch())) {
+      return;
+    }
+    requireNonNull(current.getInstance()).step(state, nextTick, inputs.getValues(), outputEntry.value());
+    checkpoints.writeIfDue(nextTick++, state);
+    output.publish(outputEntry);
+    if (outputEntry.value().kind() == ValueKind.FAILED) {
+      failedStepCount++;
+    }
+    if (handoff != null) {
+      handoff.catchUp();
+    }
+    enqueueIfReady();
+  }
+
+  @Override
+  public long getNextTick() {
+    return nextTick;
+  }
+
+  void enqueueIfReady() {
+    if (current != null && nextTick != UNKNOWN_TICK && (nextTick >= current.getEndTick() || canStep(current))) {
+      services.stepScheduler().enqueue(job);
+    }
+  }
+
+  private boolean canStep(ReplicaRevision revision) {
+    RevisionInputs inputs = revision.getInputs();
+    return inputs != null && inputs.isComplete(nextTick) && nextTick < revision.getEndTick() && revision.getInstance() != null && !output.isFull();
+  }
+
+  /** Passes the state to the next revision if that is prepared. Otherwise this replica lags alone. */
+  private void switchRevision() {
+    if (isFinished()) {
+      discardState(nextTick);
+    } else if (handoff != null && handoff.isPrepared()) {
+      current = handoff.getSuccessor();
+      state = handoff.finish();
+      handoff = null;
+      requestReconcile();
+    }
+  }
+
+  void applyPlan(WorkerAssignment.ComponentPlan newPlan) {
+    plan = newPlan;
+    Map<Long, ReplicaRevision> unplanned = new TreeMap<>();
+    for (ReplicaRevision revision : revisions) {
+      unplanned.put(revision.getEpoch(), revision);
+    }
+    revisions.clear();
+    for (WorkerAssignment.Revision planned : newPlan.revisions()) {
+      ReplicaRevision known = unplanned.remove(planned.epoch());
+      revisions.add(known != null ? known : new ReplicaRevision(this, planned));
+    }
+    if (current != null && unplanned.containsKey(current.getEpoch())) {
+      discardState(UNKNOWN_TICK);
+    } else if (handoff != null && unplanned.containsKey(handoff.getSuccessor().getEpoch())) {
+      cancelHandoff();
+    }
+    for (ReplicaRevision revision : unplanned.values()) {
+      revision.close();
+    }
+    updateActivations();
+  }
+
+  /** Gives each revision its range of ticks, as far as the activation ticks are known. */
+  void updateActivations() {
+    long endTick = Epoch.NOT_ACTIVATED;
+    for (int index = revisions.size() - 1; index >= 0; index--) {
+      ReplicaRevision revision = revisions.get(index);
+      revision.setTicks(epochs.getActivationTick(revision.getEpoch()), endTick);
+      endTick = revision.getActivationTick();
+    }
+    continueAt(state != null && nextTick == UNKNOWN_TICK ? getFirstTick() : nextTick);
+  }
+
+  /** Takes over {@code newState}, from which the next step is that of {@code tick}. */
+  void installState(State newState, long tick) {
+    state = newState;
+    current = revisions.getFirst();
+    for (ReplicaRevision revision : revisions) {
+      if (revision.getActivationTick() < tick) {
+        current = revision;
+      }
+    }
+    continueAt(tick);
+  }
+
+  /** Frees the state. Inputs from {@code tick} on are kept for the state that replaces it. */
+  void discardState(long tick) {
+    cancelHandoff();
+    if (state != null) {
+      state.close();
+    }
+    state = null;
+    current = null;
+    continueAt(tick);
+  }
+
+  /** Rehearses the newest revision for {@code preparation}, or stops rehearsing if it is null. */
+  void setPreparation(@Nullable RehearsalRound preparation) {
+    if (rehearsal != null) {
+      rehearsal.cancel();
+    }
+    rehearsal = preparation == null ? null : new ReplicaRehearsal(this, preparation, services);
+    requestReconcile();
+  }
+
+  void requestReconcile() {
+    services.deferredWork().enqueue(reconcileAction);
+  }
+
+  void sweep() {
+    output.sweep();
+    recovery.sweep();
+    enqueueIfReady();
+  }
+
+  void close() {
+    isClosed = true;
+    recovery.cancel();
+    setPreparation(null);
+    discardState(UNKNOWN_TICK);
+    revisions.forEach(ReplicaRevision::close);
+    output.close();
+  }
+
+  /** Starts whatever background work the replica needs next. Each completion requests this again. */
+  private void reconcile() {
+    if (isClosed) {
+      return;
+    }
+    recovery.startIfNeeded();
+    for (ReplicaRevision revision : revisions) {
+      if (nextTick != UNKNOWN_TICK && nextTick >= revision.getEndTick()) {
+        revision.close();
+      } else {
+        revision.open(services);
+      }
+    }
+    int nextIndex = revisions.indexOf(current) + 1;
+    if (state != null && handoff == null && nextIndex < revisions.size() && revisions.get(nextIndex).getInstance() != null) {
+      handoff = new StateHandoff(state, revisions.get(nextIndex), services.pacer(), this::requestReconcile);
+    }
+    if (rehearsal != null && state != null && isNewestRevisionPrepared()) {
+      rehearsal.startIfReady(revisions.getLast());
+    }
+    enqueueIfReady();
+  }
+
+  private void continueAt(long tick) {
+    nextTick = tick;
+    if (tick != UNKNOWN_TICK) {
+      output.continueAt(tick);
+    }
+    for (ReplicaRevision revision : revisions) {
+      revision.refreshInputs();
+    }
+    enqueueIfReady();
+    requestReconcile();
+  }
+
+  private void cancelHandoff() {
+    if (handoff != null) {
+      handoff.cancel();
+      handoff = null;
+    }
+  }
+
+  private boolean isNewestRevisionPrepared() {
+    ReplicaRevision newest = revisions.getLast();
+    return newest.getInstance() != null && newest.getFailure() == null && (newest == current || (handoff != null && handoff.getSuccessor() == newest && handoff.isPrepared()));
+  }
+
+  /** Returns true if the newest revision is not activated yet. */
+  boolean hasPendingRevision() {
+    return !revisions.getLast().isActivated();
+  }
+
+  /** Returns true if activating the pending epoch now would make this replica lag. */
+  boolean isUnprepared() {
+    return (rehearsal != null && rehearsal.getReport() == null) || (hasPendingRevision() && revisions.getLast().getDefinition() != null && !isNewestRevisionPrepared());
+  }
+
+  boolean isLagging() {
+    return revisions.getFirst().isActivated() && !isFinished() && (state == null || services.stepScheduler().isOverdue(nextTick));
+  }
+
+  /** Returns the first tick that the known revisions can step. */
+  long getFirstTick() {
+    return revisions.getFirst().getActivationTick();
+  }
+
+  /** Returns the tick at which the component is removed, or {@link Epoch#NOT_ACTIVATED}. */
+  long getRemovalTick() {
+    ReplicaRevision newest = revisions.getLast();
+    return newest.getDefinition() == null ? newest.getActivationTick() : Epoch.NOT_ACTIVATED;
+  }
+
+  boolean isFinished() {
+    return nextTick != UNKNOWN_TICK && nextTick >= getRemovalTick();
+  }
+
+  WorkerAssignment.ComponentPlan getPlan() {
+    return plan;
+  }
+
+  List<ReplicaRevision> getRevisions() {
+    return revisions;
+  }
+
+  @Nullable ReplicaRevision getCurrentRevision() {
+    return current;
+  }
+
+  @Nullable State getState() {
+    return state;
+  }
+
+  @Nullable StateHandoff getHandoff() {
+    return handoff;
+  }
+
+  @Nullable ReplicaRehearsal getRehearsal() {
+    return rehearsal;
+  }
+
+  ReplicaOutput getOutput() {
+    return output;
+  }
+
+  ReplicaCheckpoints getCheckpoints() {
+    return checkpoints;
+  }
+
+  StateRecovery getRecovery() {
+    return recovery;
+  }
+
+  long getFailedStepCount() {
+    return failedStepCount;
+  }
+}

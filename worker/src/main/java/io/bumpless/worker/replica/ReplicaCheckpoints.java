@@ -1,0 +1,57 @@
+package io.bumpless.worker.replica;
+
+import io.bumpless.engine.State;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.worker.snapshot.LiveImage;
+import io.bumpless.worker.snapshot.SnapshotService;
+import java.util.NavigableSet;
+
+/** Decides after which ticks a replica writes a snapshot. All replicas of a region pick the same ones. */
+final class ReplicaCheckpoints {
+  /** While no cut completes, each snapshot beyond these doubles the interval, which bounds disk use. */
+  private static final int MAX_REGULAR_SNAPSHOTS = 4;
+
+  private final int streamId;
+  private final SnapshotService snapshots;
+  private long cutTick;
+  private long intervalTicks;
+
+  ReplicaCheckpoints(int streamId, SnapshotService snapshots) {
+    this.streamId = streamId;
+    this.snapshots = snapshots;
+  }
+
+  void setCut(WorkerCommand.Cut cut) {
+    cutTick = Math.max(cutTick, cut.tick());
+    intervalTicks = cut.intervalTicks();
+  }
+
+  /** Returns true once a manager has named the last complete cut. */
+  boolean isCutKnown() {
+    return intervalTicks > 0;
+  }
+
+  /** Returns the last complete cut. The inputs up to it may be gone, so older states are useless. */
+  long getCutTick() {
+    return cutTick;
+  }
+
+  void writeIfDue(long tick, State state) {
+    if (intervalTicks > 0 && tick % intervalTicks == 0 && tick > cutTick) {
+      write(tick, state);
+    }
+  }
+
+  /** Deletes the snapshots that no cut depends on yet. */
+  void deleteAfterCut() {
+    snapshots.getStore().deleteRange(streamId, cutTick + 1, Long.MAX_VALUE);
+  }
+
+  private void write(long tick, State state) {
+    NavigableSet<Long> storedTicks = snapshots.getStore().getTicks(streamId);
+    int excessCount = Math.max(0, storedTicks.size() - MAX_REGULAR_SNAPSHOTS);
+    if (Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount && !storedTicks.contains(tick)) {
+      snapshots.getWriter().write(new LiveImage(streamId, tick, state.openSnapshot()));
+    }
+  }
+}

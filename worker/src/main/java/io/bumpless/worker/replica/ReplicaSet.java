@@ -1,0 +1,187 @@
+package io.bumpless.worker.replica;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.runtime.Clock;
+import io.bumpless.runtime.Environment;
+import io.bumpless.stream.StreamHub;
+import io.bumpless.stream.StreamListener;
+import io.bumpless.worker.assignment.AssignmentUpdate;
+import io.bumpless.worker.code.CodeCache;
+import io.bumpless.worker.scheduling.DeferredWork;
+import io.bumpless.worker.scheduling.Pacer;
+import io.bumpless.worker.scheduling.StepScheduler;
+import io.bumpless.worker.snapshot.LiveImage;
+import io.bumpless.worker.snapshot.LiveStates;
+import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.SnapshotService;
+import java.io.IOException;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one worker. It makes them follow the assignment and the activation of epochs. */
+public final class ReplicaSet implements StreamListener, LiveStates {
+  private static final long SWEEP_INTERVAL_NS = 200_000_000;
+  private static final long REHEARSAL_RETRY_INTERVAL_NS = 50_000_000;
+
+  private final ReplicaServices services;
+  private final EpochTable epochs = new EpochTable();
+  private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
+  private List<WorkerCommand.Cut> cuts = List.of();
+  private @Nullable RehearsalRound round;
+
+  public ReplicaSet(Environment environment, CodeCache codeCache) {
+    Clock clock = environment.clock();
+    StreamHub hub = new StreamHub(environment, this);
+    Pacer pacer = new Pacer(clock, environment.scheduler());
+    services = new ReplicaServices(environment, hub, new StepScheduler(clock, hub::getNewestTick, pacer), new DeferredWork(clock), pacer, codeCache, new SnapshotService(environment, this, pacer));
+  }
+
+  public ReplicaServices getServices() {
+    return services;
+  }
+
+  public void start() throws IOException {
+    services.hub().start();
+    services.pacer().start();
+    services.snapshots().start();
+    services.environment().scheduler().scheduleRepeating(SWEEP_INTERVAL_NS, () -> replicas.values().forEach(Replica::sweep));
+  }
+
+  public void applyAssignment(AssignmentUpdate update) {
+    WorkerAssignment assignment = update.assignment();
+    epochs.applyAssignment(assignment);
+    services.stepScheduler().setTiming(assignment.timing());
+    services.hub().setRoutes(assignment.routes());
+    for (int streamId : update.droppedStreamIds()) {
+      requireNonNull(replicas.remove(streamId)).close();
+    }
+    int retainedCount = replicas.size();
+    for (WorkerAssignment.ComponentPlan plan : update.changedPlans()) {
+      replicas.computeIfAbsent(plan.streamId(), _ -> new Replica(plan, services, epochs)).applyPlan(plan);
+    }
+    if (replicas.size() > retainedCount) {
+      applyCuts(cuts);
+    }
+    updateActivations();
+    applyPreparation(assignment.preparation());
+    services.snapshots().getArchiver().setPlans(update.archivedPlans());
+    services.deferredWork().enqueue(() -> services.snapshots().getStore().retainComponents(update.assignedStreamIds()::contains));
+  }
+
+  /** Sets each replica's checkpoint interval, and deletes the snapshots before each cut. */
+  public void applyCuts(List<WorkerCommand.Cut> newCuts) {
+    cuts = newCuts;
+    for (WorkerCommand.Cut cut : newCuts) {
+      services.deferredWork().enqueue(() -> applyCut(cut));
+    }
+  }
+
+  /** Describes every replica to {@code status}. */
+  public void collectStatus(StatusBuilder status) {
+    replicas.values().forEach(status::addReplica);
+  }
+
+  public void handleFetchRehearsal(String sender, WorkerPeerMessage.FetchRehearsal request) {
+    if (round != null && round.getEpoch() == request.epoch()) {
+      round.handleFetch(sender, request.streamId());
+    }
+  }
+
+  public void handleRehearsalOutputs(WorkerPeerMessage.RehearsalOutputs outputs) {
+    if (round != null && round.getEpoch() == outputs.epoch()) {
+      round.addOutputs(outputs.streamId(), outputs.payloads());
+    }
+  }
+
+  @Override
+  public void handleEpoch(long epoch, long activationTick) {
+    if (epochs.addActivation(epoch, activationTick)) {
+      updateActivations();
+    }
+  }
+
+  @Override
+  public void handleReplay(int streamId, long tick) {
+    Replica replica = replicas.get(streamId);
+    if (replica != null) {
+      replica.getRecovery().rewind(tick);
+    }
+  }
+
+  @Override
+  public void handleOutvoted(int streamId, long tick) {
+    Replica replica = replicas.get(streamId);
+    if (replica != null) {
+      replica.getRecovery().replaceDivergedState(tick);
+    }
+  }
+
+  @Override
+  public WorkerPeerMessage.@Nullable SnapshotOffer getOffer(int streamId) {
+    Replica replica = replicas.get(streamId);
+    if (replica == null || replica.getState() == null || replica.getNextTick() == Replica.UNKNOWN_TICK) {
+      return null;
+    }
+    return new WorkerPeerMessage.SnapshotOffer(replica.getNextTick() - 1, replica.getState().getSizeBytes(), true);
+  }
+
+  @Override
+  public SnapshotImage openImage(int streamId) {
+    Replica replica = requireNonNull(replicas.get(streamId));
+    return new LiveImage(streamId, replica.getNextTick() - 1, requireNonNull(replica.getState()).openSnapshot());
+  }
+
+  private void updateActivations() {
+    for (Replica replica : replicas.values()) {
+      if (replica.hasPendingRevision()) {
+        replica.updateActivations();
+      }
+    }
+  }
+
+  private void applyCut(WorkerCommand.Cut cut) {
+    for (int streamId : cut.streamIds()) {
+      services.snapshots().getStore().deleteRange(streamId, 0, cut.tick());
+      Replica replica = replicas.get(streamId);
+      if (replica != null) {
+        replica.getCheckpoints().setCut(cut);
+      }
+    }
+  }
+
+  private void applyPreparation(WorkerAssignment.@Nullable Preparation preparation) {
+    if (round != null && (preparation == null || preparation.epoch() != round.getEpoch())) {
+      round = null;
+      for (Replica replica : replicas.values()) {
+        if (replica.getRehearsal() != null) {
+          replica.setPreparation(null);
+        }
+      }
+    }
+    if (preparation == null) {
+      return;
+    }
+    if (round == null) {
+      round = new RehearsalRound(preparation.epoch(), services);
+      retryWhileCurrent(round);
+    }
+    round.addRehearsedStreams(preparation.rehearsedStreamIds());
+    for (int streamId : preparation.rehearsedStreamIds()) {
+      Replica replica = replicas.get(streamId);
+      if (replica != null && replica.getRehearsal() == null) {
+        replica.setPreparation(round);
+      }
+    }
+  }
+
+  private void retryWhileCurrent(RehearsalRound retried) {
+    if (round == retried) {
+      retried.retry();
+      services.environment().scheduler().schedule(REHEARSAL_RETRY_INTERVAL_NS, () -> retryWhileCurrent(retried));
+    }
+  }
+}

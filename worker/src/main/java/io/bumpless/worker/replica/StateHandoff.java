@@ -1,0 +1,91 @@
+package io.bumpless.worker.replica;
+
+import io.bumpless.engine.Instance;
+import io.bumpless.engine.Migration;
+import io.bumpless.engine.State;
+import static java.util.Objects.requireNonNull;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.worker.scheduling.Pacer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a replica's state to its next revision. With an unchanged format that is a reference. Otherwise a background migration follows the running state, and leaves no work for the switch.
+ */
+final class StateHandoff {
+  private static final long SLICE_BYTES = 2 << 20;
+
+  private final State state;
+  private final ReplicaRevision successor;
+  private final Pacer pacer;
+  private final Runnable onPrepared;
+  private @Nullable Migration migration;
+  private boolean isAdvancing;
+
+  StateHandoff(State state, ReplicaRevision successor, Pacer pacer, Runnable onPrepared) {
+    this.state = state;
+    this.successor = successor;
+    this.pacer = pacer;
+    this.onPrepared = onPrepared;
+    Instance instance = requireNonNull(successor.getInstance());
+    migration = instance.canRunOn(state) ? null : instance.startMigration(state);
+    catchUp();
+  }
+
+  ReplicaRevision getSuccessor() {
+    return successor;
+  }
+
+  boolean isPrepared() {
+    return migration == null || migration.isReady();
+  }
+
+  /** Returns why the current state cannot be migrated, or null. */
+  @Nullable String getFailure() {
+    return migration == null ? null : migration.getFailure();
+  }
+
+  WorkerReport.@Nullable Transfer getProgress(int streamId) {
+    return migration == null || migration.isReady() ? null : new WorkerReport.Transfer(streamId, true, migration.getCompletedBytes(), migration.getTotalBytes());
+  }
+
+  /** Migrates the writes of the last step, and keeps the background work going. */
+  void catchUp() {
+    Migration running = migration;
+    if (running == null) {
+      return;
+    }
+    running.catchUp();
+    if (!isAdvancing && !running.isReady()) {
+      isAdvancing = true;
+      pacer.execute(Scheduler.Lane.BULK, () -> running.advance(SLICE_BYTES), this::finishSlice);
+    }
+  }
+
+  /** Returns the successor's state. After a failed migration it is the old one, on which steps fail. */
+  State finish() {
+    if (migration == null || migration.getFailure() != null) {
+      cancel();
+      return state;
+    }
+    State migrated = migration.finish();
+    migration = null;
+    state.close();
+    return migrated;
+  }
+
+  void cancel() {
+    if (migration != null) {
+      migration.close();
+      migration = null;
+    }
+  }
+
+  private void finishSlice() {
+    isAdvancing = false;
+    catchUp();
+    if (!isAdvancing) {
+      onPrepared.run();
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.bumpless.worker.replica;
+
+import io.bumpless.engine.State;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.stream.Subscription;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.bumpless.worker.snapshot.SnapshotFinder.Source;
+
+/**
+ * Gives a replica a state from which it can step. One mechanism serves a new component, a move, a repair, a restart, a replica that fell behind or diverged, and a replay for a consumer: find a snapshot, load it, and step the inputs after it.
+ */
+final class StateRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateRecovery.class);
+
+  /** Sweeps without progress after which an expired input is taken as final. */
+  private static final int STALL_SWEEPS = 2;
+
+  private final Replica replica;
+  private final ReplicaServices services;
+  private boolean isBusy;
+  private boolean isCancelled;
+  private @Nullable StateLoad load;
+
+  /** The first tick stepped from the current state. */
+  private long startTick;
+
+  /** Before this tick the replica recomputes outputs for a consumer, so it must not skip ahead. */
+  private long replayEndTick;
+
+  private long tickAtLastSweep;
+  private int stalledSweepCount;
+
+  StateRecovery(Replica replica, ReplicaServices services) {
+    this.replica = replica;
+    this.services = services;
+  }
+
+  /** Starts to get a state if the replica has none and still has ticks to run. */
+  void startIfNeeded() {
+    if (isBusy || replica.getState() != null || replica.isFinished()) {
+      return;
+    }
+    if (replica.getFirstTick() == Epoch.NOT_ACTIVATED) {
+      createInitialState();
+    } else if (!skipToRemoval()) {
+      replayEndTick = 0;
+      findSnapshot(getHolders(), getOldestUsefulTick(), Long.MAX_VALUE, this::recreateInitialState);
+    }
+  }
+
+  /** Recovers a replica whose next inputs have expired at their publishers. */
+  void sweep() {
+    startIfNeeded();
+    long nextTick = replica.getNextTick();
+    stalledSweepCount = nextTick == tickAtLastSweep ? stalledSweepCount + 1 : 0;
+    tickAtLastSweep = nextTick;
+    if (isBusy || stalledSweepCount < STALL_SWEEPS || findExpiredInputs().isEmpty()) {
+      return;
+    }
+    if (nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick()) {
+      requestReplay();
+    } else if (!skipToRemoval()) {
+      findSnapshot(getHolders(), Math.max(nextTick, getOldestUsefulTick()), Long.MAX_VALUE, this::requestReplay);
+    }
+  }
+
+  /** Goes back to a snapshot before {@code tick}, to recompute outputs that a consumer lacks. */
+  void rewind(long tick) {
+    ReplicaCheckpoints checkpoints = replica.getCheckpoints();
+    long retainedTick = replica.getOutput().getFirstTick();
+    if (!isBusy && tick < retainedTick && checkpoints.isCutKnown() && tick > getOldestUsefulTick()) {
+      LOGGER.info("Rewinding for a consumer: streamId={} tick={}", replica.getPlan().streamId(), tick);
+      replayEndTick = Math.max(replayEndTick, retainedTick);
+      findSnapshot(getHolders(), getOldestUsefulTick(), tick - 1, this::recreateInitialState);
+    }
+  }
+
+  /** Replaces the state with a peer's, because the output at {@code tick} was wrong. */
+  void replaceDivergedState(long tick) {
+    if (!isBusy && replica.getState() != null && tick >= startTick) {
+      LOGGER.warn("Replacing a diverged replica: streamId={} tick={}", replica.getPlan().streamId(), tick);
+      replica.getCheckpoints().deleteAfterCut();
+      List<String> peers = new ArrayList<>(replica.getPlan().hosts());
+      peers.remove(services.environment().nodeName());
+      findSnapshot(peers, tick, Long.MAX_VALUE, () -> {});
+    }
+  }
+
+  WorkerReport.@Nullable Transfer getProgress() {
+    return load == null ? null : load.getProgress();
+  }
+
+  void cancel() {
+    isCancelled = true;
+    if (load != null) {
+      load.cancel();
+    }
+  }
+
+  private void findSnapshot(List<String> workers, long minimumTick, long maximumTick, Runnable onNoSnapshot) {
+    isBusy = true;
+    services.snapshots().getFinder().find(
+        replica.getPlan().streamId(), workers, minimumTick, maximumTick,
+        offer -> maximumTick != Long.MAX_VALUE || (offer.isLive() && !services.stepScheduler().isOverdue(offer.tick())),
+        source -> {
+          isBusy = false;
+          if (!isCancelled) {
+            source.ifPresentOrElse(this::download, onNoSnapshot);
+          }
+        });
+  }
+
+  private void download(Source source) {
+    startLoad(source.offer().tick() + 1).download(source);
+  }
+
+  /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */
+  private void recreateInitialState() {
+    ReplicaCheckpoints checkpoints = replica.getCheckpoints();
+    if (replica.getRevisions().getFirst().getEpoch() == replica.getPlan().creationEpoch()
+        && checkpoints.isCutKnown()
+        && checkpoints.getCutTick() < replica.getFirstTick()) {
+      createInitialState();
+    }
+  }
+
+  private void createInitialState() {
+    ReplicaRevision first = replica.getRevisions().getFirst();
+    if (first.getFailure() == null) {
+      startLoad(first.getActivationTick()).initialize(first);
+    }
+  }
+
+  private StateLoad startLoad(long expectedTick) {
+    isBusy = true;
+    replica.discardState(expectedTick);
+    load = new StateLoad(replica.getPlan().streamId(), services, this::finishLoad);
+    return load;
+  }
+
+  private void finishLoad(@Nullable State state, long nextTick) {
+    isBusy = false;
+    load = null;
+    if (state != null && nextTick >= replica.getFirstTick()) {
+      startTick = nextTick;
+      replica.installState(state, nextTick);
+    } else if (state != null) {
+      state.close();
+    }
+    replica.requestReconcile();
+  }
+
+  /** Stops a removed component's replica where it is. A consumer that lacks its outputs rewinds it. */
+  private boolean skipToRemoval() {
+    boolean isRemoved = replica.getRemovalTick() != Epoch.NOT_ACTIVATED;
+    if (isRemoved) {
+      replica.discardState(replica.getRemovalTick());
+    }
+    return isRemoved;
+  }
+
+  private void requestReplay() {
+    findExpiredInputs().forEach(Subscription::requestReplay);
+  }
+
+  private List<Subscription> findExpiredInputs() {
+    ReplicaRevision revision = replica.getCurrentRevision();
+    RevisionInputs inputs = revision == null ? null : revision.getInputs();
+    return inputs == null ? List.of() : inputs.getSubscriptions().stream().filter(input -> input.isExpired(replica.getNextTick())).toList();
+  }
+
+  private long getOldestUsefulTick() {
+    return Math.max(replica.getCheckpoints().getCutTick(), replica.getFirstTick() - 1);
+  }
+
+  private List<String> getHolders() {
+    List<String> holders = new ArrayList<>(replica.getPlan().hosts());
+    holders.addAll(replica.getPlan().archives());
+    return holders;
+  }
+}

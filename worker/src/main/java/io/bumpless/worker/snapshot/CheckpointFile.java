@@ -1,0 +1,184 @@
+package io.bumpless.worker.snapshot;
+
+import io.bumpless.protocol.Codec;
+import static java.util.Objects.requireNonNull;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of a checkpoint file: snapshot images one after another, their {@link Index}, and a footer with the index's length and checksum, the format version and a magic number.
+ */
+final class CheckpointFile {
+  static final String NAME_PREFIX = "checkpoint-";
+  static final String PARTIAL_PREFIX = "partial-checkpoint-";
+
+  private static final int MAGIC = 0x4250434b;
+  private static final int FORMAT_VERSION = 1;
+  private static final int FOOTER_BYTES = 4 * Integer.BYTES;
+  private static final Codec<Index> INDEX_CODEC = Codec.of(Index.class);
+
+  /** Where an image lies in the file, with the CRC-32C of each of its blocks. */
+  record Extent(int streamId, long tick, long position, long sizeBytes, int[] blockChecksums) {}
+
+  /** The contents of the file {@code name}. */
+  record Index(String name, List<Extent> extents) {}
+
+  private CheckpointFile() {}
+
+  /** Returns the index of the file {@code name}, or null if it is corrupt. */
+  static @Nullable Index readIndex(Storage storage, String name) throws IOException {
+    try (StorageFile file = storage.open(name, Storage.AccessPattern.SEQUENTIAL)) {
+      long footerPosition = file.getSize() - FOOTER_BYTES;
+      if (footerPosition < 0) {
+        return null;
+      }
+      ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES);
+      file.read(footerPosition, footer);
+      int indexLength = footer.flip().getInt();
+      int checksum = footer.getInt();
+      int version = footer.getInt();
+      if (footer.getInt() != MAGIC || indexLength < 0 || indexLength > footerPosition) {
+        return null;
+      }
+      if (version != FORMAT_VERSION) {
+        throw new IOException(name + " has format version " + version + "; this release reads version " + FORMAT_VERSION);
+      }
+      byte[] index = new byte[indexLength];
+      file.read(footerPosition - indexLength, ByteBuffer.wrap(index));
+      return Checksums.computeCrc32c(index) == checksum ? INDEX_CODEC.decode(index) : null;
+    }
+  }
+
+  /** Writes one file on {@link Scheduler.Lane#DISK}. The file gets its name only once it is durable. */
+  static final class Writer {
+    private final Storage storage;
+    private final String suffix;
+    private final List<Extent> extents = new ArrayList<>();
+    private @Nullable StorageFile file;
+    private long position;
+
+    Writer(Environment environment) {
+      this.storage = environment.storage();
+      this.suffix = Long.toHexString(environment.random().nextLong());
+    }
+
+    void startImage(int streamId, long tick, long sizeBytes) {
+      int blockCount = (int) Math.ceilDiv(sizeBytes, SnapshotImage.BLOCK_BYTES);
+      extents.add(new Extent(streamId, tick, position, sizeBytes, new int[blockCount]));
+    }
+
+    /** Appends whole blocks, or the rest, of the current image. */
+    void writeBlocks(byte[] bytes, int length) throws IOException {
+      Extent extent = extents.getLast();
+      int blockIndex = (int) ((position - extent.position()) / SnapshotImage.BLOCK_BYTES);
+      for (int offset = 0; offset < length; offset += SnapshotImage.BLOCK_BYTES) {
+        extent.blockChecksums()[blockIndex++] = computeBlockChecksum(bytes, offset, length);
+      }
+      append(ByteBuffer.wrap(bytes, 0, length));
+    }
+
+    Index finish() throws IOException {
+      Index index = new Index(NAME_PREFIX + suffix, extents);
+      byte[] encoded = INDEX_CODEC.encode(index);
+      ByteBuffer trailer = ByteBuffer.allocate(encoded.length + FOOTER_BYTES).put(encoded);
+      trailer.putInt(encoded.length).putInt(Checksums.computeCrc32c(encoded));
+      append(trailer.putInt(FORMAT_VERSION).putInt(MAGIC).flip());
+      try (StorageFile written = requireNonNull(file)) {
+        file = null;
+        written.sync();
+      }
+      storage.rename(PARTIAL_PREFIX + suffix, index.name());
+      return index;
+    }
+
+    void discard() throws IOException {
+      if (file != null) {
+        file.close();
+        file = null;
+        storage.delete(PARTIAL_PREFIX + suffix);
+      }
+    }
+
+    private void append(ByteBuffer bytes) throws IOException {
+      if (file == null) {
+        file = storage.open(PARTIAL_PREFIX + suffix, Storage.AccessPattern.SEQUENTIAL);
+      }
+      int length = bytes.remaining();
+      file.write(position, bytes);
+      position += length;
+    }
+  }
+
+  /** One image of a file. Every block is verified as it is read. */
+  static final class Image implements SnapshotImage {
+    private final Storage storage;
+    private final String name;
+    private final Extent extent;
+    private @Nullable StorageFile file;
+
+    Image(Storage storage, String name, Extent extent) {
+      this.storage = storage;
+      this.name = name;
+      this.extent = extent;
+    }
+
+    @Override
+    public int getStreamId() {
+      return extent.streamId();
+    }
+
+    @Override
+    public long getTick() {
+      return extent.tick();
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return extent.sizeBytes();
+    }
+
+    @Override
+    public Scheduler.Lane getLane() {
+      return Scheduler.Lane.DISK;
+    }
+
+    @Override
+    public boolean read(long offset, byte[] target, int length) throws IOException {
+      if (file == null) {
+        if (!storage.list(name).contains(name)) {
+          return false;
+        }
+        file = storage.open(name, Storage.AccessPattern.SEQUENTIAL);
+      }
+      file.read(extent.position() + offset, ByteBuffer.wrap(target, 0, length));
+      int blockIndex = (int) (offset / BLOCK_BYTES);
+      for (int blockOffset = 0; blockOffset < length; blockOffset += BLOCK_BYTES) {
+        if (extent.blockChecksums()[blockIndex++] != computeBlockChecksum(target, blockOffset, length)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void release(long offset) {}
+
+    @Override
+    public void close() throws IOException {
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+
+  private static int computeBlockChecksum(byte[] bytes, int offset, int limit) {
+    return Checksums.computeCrc32c(bytes, offset, Math.min(SnapshotImage.BLOCK_BYTES, limit - offset));
+  }
+}

@@ -1,0 +1,96 @@
+package io.bumpless.worker.snapshot;
+
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.worker.scheduling.Pacer;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Writes snapshots of running replicas to disk. Small ones share a file, and so one fsync. */
+public final class CheckpointWriter {
+  /** Long enough for the replicas of one worker to reach the same tick. */
+  private static final long COLLECTION_DELAY_NS = 70_000_000;
+
+  private static final long MAX_SHARED_IMAGE_BYTES = 4 << 20;
+  private static final int SLICE_BYTES = 16 * SnapshotImage.BLOCK_BYTES;
+
+  /** Caps the rate at 64 MiB/s, because a gateway's fsyncs may share the disk. */
+  private static final long SLICE_INTERVAL_NS = 16_000_000;
+
+  private final Environment environment;
+  private final CheckpointStore store;
+  private final Pacer pacer;
+  private Deque<SnapshotImage> collected = new ArrayDeque<>();
+
+  /** Confined to the disk lane. */
+  private byte[] slice = new byte[0];
+
+  public CheckpointWriter(Environment environment, CheckpointStore store, Pacer pacer) {
+    this.environment = environment;
+    this.store = store;
+    this.pacer = pacer;
+  }
+
+  /** Writes {@code image}, closes it, and adds it to the store. */
+  public void write(SnapshotImage image) {
+    if (image.getSizeBytes() > MAX_SHARED_IMAGE_BYTES) {
+      new FileJob(new ArrayDeque<>(List.of(image))).submitSlice();
+      return;
+    }
+    if (collected.isEmpty()) {
+      environment.scheduler().schedule(COLLECTION_DELAY_NS, this::writeCollected);
+    }
+    collected.add(image);
+  }
+
+  private void writeCollected() {
+    new FileJob(collected).submitSlice();
+    collected = new ArrayDeque<>();
+  }
+
+  /** Writes one file in slices, so that jobs and snapshot reads take turns on the lane. */
+  private final class FileJob {
+    private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
+    private final Deque<SnapshotImage> images;
+    private long offset;
+
+    FileJob(Deque<SnapshotImage> images) {
+      this.images = images;
+    }
+
+    void submitSlice() {
+      pacer.submit(Scheduler.Lane.DISK, this::writeSlice, isFinished -> {
+        if (isFinished) {
+          environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, store::addFile);
+        } else {
+          environment.scheduler().schedule(SLICE_INTERVAL_NS, this::submitSlice);
+        }
+      });
+    }
+
+    private boolean writeSlice() throws IOException {
+      for (int writtenBytes = 0; writtenBytes < SLICE_BYTES && !images.isEmpty(); ) {
+        SnapshotImage image = images.getFirst();
+        if (offset == 0) {
+          file.startImage(image.getStreamId(), image.getTick(), image.getSizeBytes());
+        }
+        int length = (int) Math.min(SLICE_BYTES, image.getSizeBytes() - offset);
+        if (slice.length < length) {
+          slice = new byte[length];
+        }
+        image.read(offset, slice, length);
+        file.writeBlocks(slice, length);
+        writtenBytes += length;
+        offset += length;
+        image.release(offset);
+        if (offset == image.getSizeBytes()) {
+          images.removeFirst().close();
+          offset = 0;
+        }
+      }
+      return images.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.bumpless.worker.snapshot;
+
+import io.bumpless.engine.Snapshot;
+import io.bumpless.runtime.Scheduler;
+import java.nio.ByteBuffer;
+
+/** A snapshot of a running replica, which keeps stepping while this is read. */
+public final class LiveImage implements SnapshotImage {
+  private final int streamId;
+  private final long tick;
+  private final Snapshot snapshot;
+
+  public LiveImage(int streamId, long tick, Snapshot snapshot) {
+    this.streamId = streamId;
+    this.tick = tick;
+    this.snapshot = snapshot;
+  }
+
+  @Override
+  public int getStreamId() {
+    return streamId;
+  }
+
+  @Override
+  public long getTick() {
+    return tick;
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return snapshot.getSizeBytes();
+  }
+
+  @Override
+  public Scheduler.Lane getLane() {
+    return Scheduler.Lane.BULK;
+  }
+
+  @Override
+  public boolean read(long offset, byte[] target, int length) {
+    snapshot.read(offset, ByteBuffer.wrap(target, 0, length));
+    return true;
+  }
+
+  @Override
+  public void release(long offset) {
+    snapshot.release(offset);
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+}

@@ -1,0 +1,14 @@
+package io.bumpless.worker.snapshot;
+
+import io.bumpless.protocol.WorkerPeerMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The running replicas of a worker, as a source of snapshots. */
+public interface LiveStates {
+
+  /** Describes a replica's current state, or returns null if it has none. */
+  WorkerPeerMessage.@Nullable SnapshotOffer getOffer(int streamId);
+
+  /** Opens a snapshot of the state that {@link #getOffer} has just described. */
+  SnapshotImage openImage(int streamId);
+}

@@ -1,0 +1,28 @@
+package io.bumpless.worker.snapshot;
+
+import io.bumpless.runtime.Scheduler;
+import java.io.IOException;
+
+/** The bytes of one component's state after one tick, in memory or on disk. */
+public interface SnapshotImage {
+
+  /** Reads start at multiples of this, and end at one or at the end of the image. */
+  int BLOCK_BYTES = 64 * 1024;
+
+  int getStreamId();
+
+  long getTick();
+
+  long getSizeBytes();
+
+  /** Returns the lane on which {@link #read}, {@link #release} and {@link #close} run. */
+  Scheduler.Lane getLane();
+
+  /** Fills the first {@code length} bytes of {@code target}. Returns false if they are corrupt. */
+  boolean read(long offset, byte[] target, int length) throws IOException;
+
+  /** Declares that nothing before {@code offset} is read again. */
+  void release(long offset);
+
+  void close() throws IOException;
+}
