@@ -61,7 +61,9 @@ final class CommandFeeds {
     }
   }
 
-  /** Makes {@code target} a view of a pending tick's command. Returns false if it has not arrived. */
+  /**
+   * Makes {@code target} a view of a pending tick's command. Returns false if it has not arrived.
+   */
   boolean readCommand(int index, long tick, Entry target) {
     return feeds[index].subscription.read(tick, target);
   }

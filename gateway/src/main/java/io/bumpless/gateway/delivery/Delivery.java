@@ -1,6 +1,7 @@
 package io.bumpless.gateway.delivery;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.gateway.delivery.log.ResultRepair;
 import io.bumpless.gateway.delivery.log.ResultRetention;
@@ -45,7 +46,8 @@ public final class Delivery {
   private boolean isSyncDue;
   private long sweepCount;
 
-  public Delivery(Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
+  public Delivery(
+      Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
     SessionTable sessions = new SessionTable(environment.transport());
     ResultLog log = new ResultLog(environment, retention);
     this.context = new DeliveryContext(environment, hub, sealer, sessions, log, new ArrayDeque<>());
@@ -59,7 +61,9 @@ public final class Delivery {
     repairHistory();
   }
 
-  /** Takes a new assignment, whose routes the stream hub and whose groups the sealer already have. */
+  /**
+   * Takes a new assignment, whose routes the stream hub and whose groups the sealer already have.
+   */
   public void applyAssignment(GatewayAssignment assignment) {
     Set<Integer> retiredGroupIds = new TreeSet<>(groupsById.keySet());
     for (GatewayAssignment.GroupPlan plan : assignment.groups()) {

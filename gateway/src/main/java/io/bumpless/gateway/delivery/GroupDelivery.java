@@ -3,16 +3,17 @@ package io.bumpless.gateway.delivery;
 import io.bumpless.gateway.delivery.log.ResultRepair;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.substation.CycleRecord;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 
 /**
- * Moves one group's ticks, in order, from the sealer through the {@link PendingWindow} to the result
- * log. When that stalls, it takes the results from a peer and, as a last resort, from a replay.
+ * Moves one group's ticks, in order, from the sealer through the {@link PendingWindow} to the
+ * result log. When that stalls, it takes the results from a peer and, as a last resort, from a
+ * replay.
  */
 final class GroupDelivery {
 
@@ -57,7 +58,8 @@ final class GroupDelivery {
   /** Returns the tick up to which the results after the cut are durable at this gateway. */
   long getResultTick() {
     long syncedEndTick = context.log().findUnsyncedTick(groupId, cutTick + 1);
-    return Math.max(cutTick, Math.min(syncedEndTick, context.sealer().getReleasedEndTick(groupId)) - 1);
+    return Math.max(
+        cutTick, Math.min(syncedEndTick, context.sealer().getReleasedEndTick(groupId)) - 1);
   }
 
   void requestTurn() {
@@ -69,7 +71,9 @@ final class GroupDelivery {
 
   void runTurn() {
     isReady = false;
-    for (int step = 0; !isClosed && (logNextTick() || admitNextTick() || answerNextTick()); step++) {
+    for (int step = 0;
+        !isClosed && (logNextTick() || admitNextTick() || answerNextTick());
+        step++) {
       if (step == MAX_STEPS_PER_TURN) {
         requestTurn();
         return;
@@ -162,7 +166,8 @@ final class GroupDelivery {
     boolean isAnswered = tick < answeredEndTick;
     answeredEndTick = Math.max(answeredEndTick, tick + 1);
     GroupRevision revision = sealed.getRevision();
-    if (revision == null || (revision.substations().isEmpty() && revision.delayedLinks().isEmpty())) {
+    if (revision == null
+        || (revision.substations().isEmpty() && revision.delayedLinks().isEmpty())) {
       return null;
     }
     PendingTick pending = digestTick(tick, revision, sealed);

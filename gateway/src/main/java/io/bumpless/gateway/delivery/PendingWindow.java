@@ -1,7 +1,9 @@
 package io.bumpless.gateway.delivery;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
@@ -12,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 
 /**
  * One group's consecutive sealed ticks that wait for commands. Each command is delivered when it
@@ -165,7 +166,8 @@ final class PendingWindow implements CommandFeeds.Receiver {
         Integer handle = handles.get(pending.revision.substations().get(index).name());
         if (handle != null && batch.getSizeBytes() < MAX_QUERY_BYTES) {
           readRecord(pending, index);
-          ResultEntry.writeEntry(batch, handle, tick, pending.revision.timing().deadlineUs(), record);
+          ResultEntry.writeEntry(
+              batch, handle, tick, pending.revision.timing().deadlineUs(), record);
         }
       }
     }

@@ -1,6 +1,6 @@
 package io.bumpless.gateway.delivery.log;
 
-import java.util.TreeSet;
+import io.bumpless.gateway.delivery.log.ResultStore.Origin;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.ResultBlock;
 import io.bumpless.runtime.Environment;
@@ -8,6 +8,7 @@ import io.bumpless.runtime.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -15,7 +16,6 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.bumpless.gateway.delivery.log.ResultStore.Origin;
 
 /**
  * The durable record of every answer, command and absent delayed link at this gateway.

@@ -1,14 +1,14 @@
 package io.bumpless.gateway.delivery.log;
 
 import io.bumpless.protocol.ResultBlock;
+import io.bumpless.protocol.ResultPeerMessage.FetchResults;
+import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import io.bumpless.protocol.ResultPeerMessage.FetchResults;
-import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 
 /** Fills the gaps of one group's results from the logs of the group's other gateways. */
 public final class ResultRepair {
@@ -53,7 +53,9 @@ public final class ResultRepair {
     sendRequest(newestRequestCount++, tick, Long.MAX_VALUE);
   }
 
-  /** Asks the next peer for the oldest gap before {@code endTick}. Returns false if there is none. */
+  /**
+   * Asks the next peer for the oldest gap before {@code endTick}. Returns false if there is none.
+   */
   public boolean requestHistory(long endTick) {
     long tick = log.findMissingTick(groupId, 0);
     while (unavailableTicks.findMissingTick(tick) > tick) {

@@ -83,7 +83,9 @@ final class ResultStore {
     }
   }
 
-  /** Returns the oldest blocks in {@code range}, from the files and from {@code unwrittenBlocks}. */
+  /**
+   * Returns the oldest blocks in {@code range}, from the files and from {@code unwrittenBlocks}.
+   */
   ResultPage readPage(ResultRange range, List<ResultBlock> unwrittenBlocks) throws IOException {
     ResultPage page = new ResultPage(range);
     while (!page.isFull()) {

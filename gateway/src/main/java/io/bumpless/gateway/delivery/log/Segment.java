@@ -1,17 +1,16 @@
 package io.bumpless.gateway.delivery.log;
 
 import static java.util.Objects.requireNonNull;
+
+import io.bumpless.gateway.delivery.log.SegmentFile.BlockLocation;
 import io.bumpless.protocol.ResultBlock;
 import io.bumpless.runtime.Storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.gateway.delivery.log.SegmentFile.BlockLocation;
 
 /**
  * What stays in memory of one file of the result log: which ticks it holds. The locations of its
@@ -102,8 +101,8 @@ final class Segment {
   }
 
   /**
-   * Adds the blocks that continue {@code page} at its next tick, which this segment must hold. Ticks
-   * that it cannot read are reported to {@code page} and forgotten.
+   * Adds the blocks that continue {@code page} at its next tick, which this segment must hold.
+   * Ticks that it cannot read are reported to {@code page} and forgotten.
    */
   void readBlocks(ResultPage page) throws IOException {
     try (SegmentFile file = new SegmentFile(storage, name)) {

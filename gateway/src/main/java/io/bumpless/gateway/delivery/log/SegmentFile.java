@@ -20,7 +20,8 @@ final class SegmentFile implements Closeable {
   static final int FORMAT_VERSION = 1;
 
   /** Where a block is, and which ticks it holds. */
-  record BlockLocation(int groupId, long firstTick, long endTick, boolean isVacant, long position) {}
+  record BlockLocation(
+      int groupId, long firstTick, long endTick, boolean isVacant, long position) {}
 
   record Index(List<BlockLocation> locations) {}
 
@@ -90,7 +91,8 @@ final class SegmentFile implements Closeable {
     if (sizeBytes < Long.BYTES) {
       return null;
     }
-    byte[] bytes = readRecord(INDEX_RECORD, readBytes(sizeBytes - Long.BYTES, Long.BYTES).getLong());
+    byte[] bytes =
+        readRecord(INDEX_RECORD, readBytes(sizeBytes - Long.BYTES, Long.BYTES).getLong());
     return bytes == null ? null : SegmentCodec.decodeIndex(bytes);
   }
 

@@ -4,6 +4,7 @@ import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.ResultBlock;
 import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
@@ -17,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import io.bumpless.protocol.SubstationReply.AbsentLink;
 
 /** Turns blocks of the result log into replies to clients. It runs off the event loop. */
 final class BlockReplies {

@@ -1,13 +1,13 @@
 package io.bumpless.gateway.delivery.session;
 
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.SubstationReply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 
 /** The group and gateways of every substation of the cluster, as of this gateway's assignment. */
 final class Directory {

@@ -4,7 +4,10 @@ import io.bumpless.model.Value;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 
-/** What the requests of clients need of the groups that this gateway hosts. Other groups are ignored. */
+/**
+ * What the requests of clients need of the groups that this gateway hosts. Other groups are
+ * ignored.
+ */
 public interface HostedGroups {
 
   /** Offers an input for sealing. {@code payload} is valid only during the call. */

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 
-/** Answers clients from the result log. A query that finds no room is dropped; clients repeat it. */
+/**
+ * Answers clients from the result log. A query that finds no room is dropped; clients repeat it.
+ */
 final class ResultQueries {
   static final int MAX_REPLY_BYTES = 512 * 1024;
   static final int MAX_LINKS_PER_REPLY = 4_096;
@@ -35,14 +37,16 @@ final class ResultQueries {
   void readCycles(String client, SubstationRequest.ReadCycles request)
       throws RequestRejectedException {
     checkRange(request.firstTick(), request.endTick(), MAX_TICKS_PER_READ);
-    if (request.bindings().stream().map(SubstationRequest.Binding::groupId).distinct().count() != 1) {
+    if (request.bindings().stream().map(SubstationRequest.Binding::groupId).distinct().count()
+        != 1) {
       throw new RequestRejectedException("bindings must name exactly one groupId");
     }
     int groupId = request.bindings().getFirst().groupId();
     if (startQuery(client)) {
       groups.writePendingCycles(groupId, request, pendingCycles);
       if (pendingCycles.getSizeBytes() > 0) {
-        sendReply(client, new SubstationReply.Results(request.sessionId(), pendingCycles.takeBytes()));
+        sendReply(
+            client, new SubstationReply.Results(request.sessionId(), pendingCycles.takeBytes()));
       }
       log.readBlocks(
           new ResultRange(groupId, request.firstTick(), request.endTick(), MAX_SCANNED_BYTES),
@@ -56,7 +60,8 @@ final class ResultQueries {
     checkRange(request.firstTick(), request.endTick(), Long.MAX_VALUE);
     if (startQuery(client)) {
       log.readBlocks(
-          new ResultRange(request.groupId(), request.firstTick(), request.endTick(), MAX_SCANNED_BYTES),
+          new ResultRange(
+              request.groupId(), request.firstTick(), request.endTick(), MAX_SCANNED_BYTES),
           blocks -> BlockReplies.createAbsentLinks(request, blocks),
           reply -> finishQuery(client, reply));
     }

@@ -1,6 +1,7 @@
 package io.bumpless.gateway.delivery.session;
 
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.SubstationRequest.Binding;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.SubstationRequest.Binding;
 
 /** The open sessions, indexed by client and by the substations whose results they receive. */
 public final class SessionTable {

@@ -1,17 +1,18 @@
 package io.bumpless.gateway.delivery.session;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.SubstationRequest.Binding;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Transport;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.SubstationRequest.Binding;
 
 /** Handles the requests of substation clients: authorization, limits, then dispatch. */
 public final class SubstationServer {
@@ -141,7 +142,8 @@ public final class SubstationServer {
     if (input.payload().length() > SubstationRequest.MAX_INPUT_BYTES) {
       throw new RequestRejectedException(
           "the input for tick=%d has %d bytes; the limit is %d"
-              .formatted(input.tick(), input.payload().length(), SubstationRequest.MAX_INPUT_BYTES));
+              .formatted(
+                  input.tick(), input.payload().length(), SubstationRequest.MAX_INPUT_BYTES));
     }
   }
 
@@ -159,7 +161,8 @@ public final class SubstationServer {
     long generation = session == null ? 0 : session.generation;
     transport.send(
         client,
-        new SubstationReply.SessionStatus(sessionId, generation, directory.getChangeVersion(), rateHz));
+        new SubstationReply.SessionStatus(
+            sessionId, generation, directory.getChangeVersion(), rateHz));
   }
 
   private void checkBindings(String client, List<Binding> bindings)

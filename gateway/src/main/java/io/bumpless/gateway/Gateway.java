@@ -1,0 +1,116 @@
+package io.bumpless.gateway;
+
+import io.bumpless.gateway.delivery.Delivery;
+import io.bumpless.protocol.Codec;
+import io.bumpless.runtime.storage.AssignmentStore;
+import io.bumpless.gateway.sealing.GroupSealer;
+import io.bumpless.gateway.sealing.SealingCounters;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.stream.StreamHub;
+import io.bumpless.stream.StreamListener;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The gateway role. Gateways agree once, at the edge, on what each tick contains and which epoch runs it; everything after that is a deterministic function. They also answer substations and deliver their commands.
+ */
+public final class Gateway implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
+  private static final Codec<GatewayAssignment> ASSIGNMENT_CODEC = Codec.of(GatewayAssignment.class);
+
+  private final Environment environment;
+  private final GatewaySettings settings;
+  private final StreamHub hub;
+  private final GroupSealer sealer;
+  private final Delivery delivery;
+  private final AssignmentStore<GatewayAssignment> assignments;
+  private List<GatewayAssignment.GroupPlan> groups = List.of();
+  private @Nullable String manager;
+  private long pollSequence;
+
+  public Gateway(Environment environment, GatewaySettings settings) {
+    this.environment = environment;
+    this.settings = settings;
+    hub = new StreamHub(environment, StreamListener.NONE);
+    sealer = new GroupSealer(environment, hub, settings);
+    delivery = new Delivery(environment, hub, sealer, settings.resultRetention());
+    assignments = new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
+  }
+
+  @Override
+  public void start() throws IOException {
+    hub.start();
+    sealer.start();
+    delivery.start();
+    assignments.load();
+  }
+
+  @Override
+  public void handleMessage(String sender, Message message) {
+    switch (message) {
+      case StreamMessage streamMessage -> hub.handleMessage(sender, streamMessage);
+      case GatewayPeerMessage peerMessage -> sealer.handlePeerMessage(sender, peerMessage);
+      case SubstationRequest request -> delivery.handleRequest(sender, request);
+      case ResultPeerMessage resultMessage -> delivery.handlePeerMessage(sender, resultMessage);
+      case GatewayCommand command -> handleCommand(sender, command);
+      default -> LOGGER.warn("Ignoring {} from {}: it is not for a gateway", message.getClass().getName(), sender);
+    }
+  }
+
+  @Override
+  public boolean finishTurn() {
+    sealer.finishTurn(delivery::handleReleasedTicks);
+    boolean hasDeliveries = delivery.finishTurn();
+    boolean hasBacklog = hub.flush();
+    return hasDeliveries || hasBacklog || sealer.hasPendingWork();
+  }
+
+  public SealingCounters getCounters() {
+    return sealer.getCounters();
+  }
+
+  private void handleCommand(String sender, GatewayCommand command) {
+    switch (command) {
+      case GatewayCommand.Assign(long version, byte[] assignment) -> assignments.receive(version, assignment);
+      case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
+      case GatewayCommand.Poll(long sequence) -> {
+        manager = sender;
+        pollSequence = sequence;
+        sendStatus();
+      }
+    }
+  }
+
+  private void applyAssignment(GatewayAssignment assignment) {
+    groups = assignment.groups();
+    hub.setRoutes(assignment.routes());
+    sealer.applyAssignment(assignment);
+    delivery.applyAssignment(assignment);
+    sendStatus();
+  }
+
+  private void sendStatus() {
+    if (manager == null) {
+      return;
+    }
+    List<GatewayReport.GroupStatus> statuses = new ArrayList<>(groups.size());
+    for (GatewayAssignment.GroupPlan group : groups) {
+      int groupId = group.groupId();
+      statuses.add(sealer.getStatus(groupId, delivery.getResultTick(groupId), delivery.getStatistics(groupId)));
+    }
+    environment.transport().send(manager, new GatewayReport.Status(pollSequence, environment.clock().getUnixUs(), assignments.getAppliedVersion(), statuses, sealer.getRetainedBytes(), settings.sealLogLimitBytes(), hub.getDivergenceCount()));
+  }
+}

@@ -1,0 +1,64 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.ActivationState;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.SealRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine that a group's seal records drive. It is a pure function of them, so every
+ * member, and every replay, derives the same epoch for each tick. Entries that do not fit the state
+ * are ignored.
+ */
+final class ActivationRules {
+  /** The go is sealed at least this many ticks early, so that the other groups seal it in time. */
+  private static final int DECISION_LEAD_TICKS = 2;
+
+  private ActivationRules() {}
+
+  /** Returns the last tick in which the deciding group can seal a go for {@code epoch}. */
+  static long getDecisionTick(Epoch epoch) {
+    return epoch.activationTick() - DECISION_LEAD_TICKS;
+  }
+
+  static ActivationState applyRecord(ActivationState before, int groupId, SealRecord sealed) {
+    ActivationState state = applyOutcome(before, sealed.outcome());
+    if (sealed.attempt() != null && canJoin(state, sealed.attempt().epoch(), sealed.tick())) {
+      state =
+          new ActivationState(
+              state.previous(), state.newest(), sealed.attempt(), state.noGoCount());
+    }
+    ActivationAttempt open = state.openAttempt();
+    if (open != null
+        && open.decidingGroupId() == groupId
+        && sealed.tick() >= getDecisionTick(open.epoch())) {
+      return applyOutcome(state, new ActivationAttempt.Outcome(open.epoch(), false));
+    }
+    return state;
+  }
+
+  static ActivationState applyOutcome(
+      ActivationState state, ActivationAttempt.@Nullable Outcome outcome) {
+    if (outcome == null || !isOpen(state, outcome.epoch())) {
+      return state;
+    }
+    return outcome.isGo()
+        ? new ActivationState(state.newest(), outcome.epoch(), null, 0)
+        : new ActivationState(state.previous(), state.newest(), null, state.noGoCount() + 1);
+  }
+
+  static boolean canJoin(ActivationState state, Epoch epoch, long tick) {
+    return state.openAttempt() == null
+        && epoch.number() > state.newest().number()
+        && tick >= state.newest().activationTick()
+        && tick < epoch.activationTick();
+  }
+
+  static boolean isOpen(ActivationState state, Epoch epoch) {
+    ActivationAttempt open = state.openAttempt();
+    return open != null
+        && open.epoch().number() == epoch.number()
+        && open.epoch().activationTick() == epoch.activationTick();
+  }
+}

@@ -1,0 +1,301 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.model.Timing;
+import io.bumpless.model.Value;
+import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.ActivationState;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.DelayedLink;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.SealRecord;
+import io.bumpless.runtime.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * This gateway's member of one input group. It routes messages to the group's parts and drives
+ * their timers.
+ */
+final class GroupMember implements Proposer.Host {
+  /** A takeover waits this fraction of the deadline per member ahead of it. */
+  private static final int STAGGERS_PER_DEADLINE = 8;
+
+  private final int groupId;
+  private final Clock clock;
+  private final SealLog sealLog;
+  private final Consumer<GroupMember> pollQueue;
+  private final Members members;
+  private final DecidedLog decided;
+  private final GroupTimeline timeline;
+  private final InputCollector collector;
+  private final DelayedInputs delayedInputs;
+  private final Acceptor acceptor;
+  private final Proposer proposer;
+  private final VoterRecovery recovery;
+  private final DecisionFetcher fetcher;
+  private final ActivationParticipant activation;
+  private final SealedStreams streams;
+
+  /** The input streams of each substation: one, or two while its name is being reused. */
+  private final Map<String, IntArrayList> streamIdsBySubstation = new HashMap<>();
+
+  private ActivationState announcedState;
+  private long clockTick;
+  private long reportedFirstTick;
+  private long reportedEndTick;
+  private boolean isPollRequested;
+  private boolean hasNewTicks;
+
+  GroupMember(
+      GatewayAssignment.GroupPlan plan,
+      StoredGroup stored,
+      SealingContext context,
+      Consumer<GroupMember> pollQueue) {
+    this.groupId = plan.groupId();
+    this.clock = context.environment().clock();
+    this.sealLog = context.sealLog();
+    this.pollQueue = pollQueue;
+    members = new Members(plan, context.environment().nodeName(), context.links());
+    decided = new DecidedLog(stored, plan.firstTick(), context, this::handleLoadedRecords);
+    timeline = new GroupTimeline(plan, decided);
+    collector = new InputCollector(members);
+    delayedInputs = new DelayedInputs(context.hub(), collector, this::requestPoll);
+    acceptor = new Acceptor(members, sealLog, decided, stored);
+    proposer = new Proposer(members, acceptor, decided, this, context.counters());
+    recovery = new VoterRecovery(members, acceptor, decided, context);
+    fetcher = new DecisionFetcher(members, decided);
+    activation = new ActivationParticipant(groupId, decided, context);
+    streams = new SealedStreams(context.hub(), decided, timeline);
+    announcedState = decided.getState();
+  }
+
+  void applyPlan(GatewayAssignment.GroupPlan plan, long latestEpoch) {
+    timeline.applyPlan(plan, latestEpoch);
+    streams.applyRevisions(plan.revisions());
+    delayedInputs.applyRevisions(plan.revisions());
+    streamIdsBySubstation.clear();
+    for (GroupRevision revision : plan.revisions()) {
+      for (SubstationPlan substation : revision.substations()) {
+        IntArrayList streamIds =
+            streamIdsBySubstation.computeIfAbsent(substation.name(), _ -> new IntArrayList());
+        if (!streamIds.containsInt(substation.inputStreamId())) {
+          streamIds.addInt(substation.inputStreamId());
+        }
+      }
+    }
+    requestPoll();
+  }
+
+  void close() {
+    streams.applyRevisions(List.of());
+    delayedInputs.applyRevisions(List.of());
+  }
+
+  void submitInput(String substation, long tick, Value payload) {
+    IntArrayList streamIds = streamIdsBySubstation.get(substation);
+    for (int index = 0; streamIds != null && index < streamIds.size(); index++) {
+      collector.addInput(tick, streamIds.getInt(index), payload);
+    }
+    requestPoll();
+  }
+
+  void handleMessage(String gateway, GroupMessage message) {
+    int sender = members.getIndex(gateway);
+    switch (message) {
+      case GroupMessage.Accept accept -> handleAccept(sender, accept);
+      case GroupMessage.Accepted vote -> acceptor.countVote(sender, vote);
+      case GroupMessage.Progress progress -> {
+        proposer.observeBallot(progress.promise());
+        fetcher.fetchIfBehind(sender, progress.decidedEndTick(), clock.getMonotonicNs());
+      }
+      case GroupMessage.Prepare prepare -> handlePrepare(sender, prepare);
+      case GroupMessage.Promise promise -> proposer.handlePromise(sender, promise);
+      case GroupMessage.InputsExpired report -> collector.addReport(sender, report.records());
+      case GroupMessage.FetchDecided fetch -> fetcher.handleFetch(sender, fetch.firstTick());
+      case GroupMessage.Decided reply ->
+          fetcher.handleDecided(sender, reply, clock.getMonotonicNs());
+      case GroupMessage.Recover _ -> recovery.handleRecover(sender);
+      case GroupMessage.AcceptorState state -> recovery.handleState(sender, state);
+      case GroupMessage.RequestVote request -> activation.handleRequestVote(request.attempt());
+      case GroupMessage.Vote vote -> activation.handleVote(gateway, vote);
+      case GroupMessage.Resolve resolve -> activation.handleResolve(resolve.outcome());
+    }
+    requestPoll();
+  }
+
+  void handleActivate(GatewayCommand.Activate request) {
+    activation.handleActivate(request);
+  }
+
+  void handlePeerRestart(String gateway) {
+    int memberIndex = members.getIndex(gateway);
+    if (memberIndex >= 0 && memberIndex != members.getOwnIndex()) {
+      acceptor.discardVotes(memberIndex);
+      proposer.discardPromise(memberIndex);
+    }
+  }
+
+  /** Repeats the messages whose loss would otherwise go unnoticed. */
+  void sendHeartbeat() {
+    members.sendToPeers(createProgress());
+    recovery.requestStates();
+    activation.announceOpenAttempt();
+  }
+
+  /** Does whatever is due, and returns the monotonic time at which something is due next. */
+  long poll() {
+    isPollRequested = false;
+    acceptor.learnDecisions();
+    hasNewTicks |= streams.publishReleasedTicks();
+    if (!decided.getState().equals(announcedState)) {
+      activation.announceChange(announcedState);
+      announcedState = decided.getState();
+    }
+    Timing timing = timeline.getTiming();
+    long nowNs = clock.getMonotonicNs();
+    long unixUs = clock.getUnixUs();
+    long expiredEndTick = timing.getTickAt(unixUs - timing.inputWaitUs()) + 1;
+    long expiryNs =
+        nowNs + 1000 * (timing.getStartUs(expiredEndTick) + timing.inputWaitUs() - unixUs);
+    clockTick = timing.getTickAt(unixUs);
+    collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
+    if (!recovery.isVoter()) {
+      recovery.finishIfComplete(this::requestPoll);
+      return expiryNs;
+    }
+    reportExpiredTicks(expiredEndTick);
+    return Math.min(
+        expiryNs, proposer.poll(nowNs, 1000 * timing.deadlineUs() / STAGGERS_PER_DEADLINE));
+  }
+
+  /** Returns true once after ticks were released, or loaded from disk. */
+  boolean takeNewTicks() {
+    boolean hadNewTicks = hasNewTicks;
+    hasNewTicks = false;
+    return hadNewTicks;
+  }
+
+  /**
+   * Discards the ticks up to the cut, and logs again what must outlive the older entries.
+   *
+   * @return the lowest log position that this group still needs
+   */
+  long checkpoint() {
+    long basePosition = decided.discardBefore(timeline.getFirstTick());
+    sealLog.append(new SealLogEntry.Promised(groupId, acceptor.getPromise()));
+    return Math.min(basePosition, acceptor.getOldestPosition());
+  }
+
+  @Override
+  public void requestPoll() {
+    if (!isPollRequested) {
+      isPollRequested = true;
+      pollQueue.accept(this);
+    }
+  }
+
+  @Override
+  public boolean isProposable(long tick) {
+    return collector.isExpiredAtMajority(tick) || (tick <= clockTick + 1 && isComplete(tick));
+  }
+
+  @Override
+  public SealRecord createRecord(long tick, boolean isLast) {
+    ActivationAttempt.Outcome outcome = isLast ? activation.proposeOutcome() : null;
+    ActivationAttempt attempt = isLast ? activation.proposeAttempt(tick, outcome) : null;
+    TickInputs inputs = sealLog.isFull() ? new TickInputs() : collector.getInputs(tick);
+    return inputs.createRecord(tick, outcome, attempt);
+  }
+
+  @Override
+  public void acceptLocally(GroupMessage.Accept request) {
+    acceptor.accept(request, this::castVote);
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  boolean isVoter() {
+    return recovery.isVoter();
+  }
+
+  DecidedLog getDecidedLog() {
+    return decided;
+  }
+
+  GroupTimeline getTimeline() {
+    return timeline;
+  }
+
+  private void handleAccept(int sender, GroupMessage.Accept request) {
+    acceptor.learnDecisions();
+    fetcher.fetchIfBehind(sender, request.records().getFirst().tick(), clock.getMonotonicNs());
+    if (recovery.isVoter() && !acceptor.accept(request, this::castVote)) {
+      members.send(sender, createProgress());
+    }
+  }
+
+  private void handlePrepare(int sender, GroupMessage.Prepare request) {
+    if (recovery.isVoter()
+        && !acceptor.prepare(request, promise -> members.send(sender, promise))) {
+      members.send(sender, createProgress());
+    }
+  }
+
+  private void castVote(GroupMessage.Accepted vote) {
+    acceptor.countVote(members.getOwnIndex(), vote);
+    members.sendToPeers(vote);
+    requestPoll();
+  }
+
+  private void reportExpiredTicks(long expiredEndTick) {
+    long firstTick = decided.getEndTick();
+    if (firstTick < expiredEndTick
+        && (firstTick != reportedFirstTick || expiredEndTick != reportedEndTick)) {
+      reportedFirstTick = firstTick;
+      reportedEndTick = expiredEndTick;
+      members.sendToPeers(new GroupMessage.InputsExpired(collector.createReport()));
+    }
+  }
+
+  /** Returns true if every input of the revision that runs {@code tick} has arrived. */
+  private boolean isComplete(long tick) {
+    Epoch epoch = decided.getEpochAt(tick);
+    GroupRevision revision = timeline.findRevision(epoch);
+    if (revision == null || revision.substations().isEmpty()) {
+      return false;
+    }
+    TickInputs inputs = collector.getInputs(tick);
+    for (SubstationPlan substation : revision.substations()) {
+      if (!inputs.isResolved(substation.inputStreamId())) {
+        return false;
+      }
+    }
+    for (DelayedLink link : revision.delayedLinks()) {
+      if (!inputs.isResolved(link.sealedStreamId())
+          && (tick != epoch.activationTick() || delayedInputs.hasStarted(link))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void handleLoadedRecords() {
+    hasNewTicks = true;
+    streams.handleLoadedRecords();
+    fetcher.handleLoadedRecords();
+    requestPoll();
+  }
+
+  private GroupMessage.Progress createProgress() {
+    return new GroupMessage.Progress(acceptor.getPromise(), decided.getEndTick());
+  }
+}

@@ -1,0 +1,235 @@
+package io.bumpless.gateway.sealing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.gateway.delivery.SealedTick;
+import io.bumpless.gateway.delivery.Sealer;
+import io.bumpless.model.Value;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.SealRecord;
+import io.bumpless.runtime.Environment;
+import io.bumpless.stream.StreamHub;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals the ticks of every group on this gateway. The groups share one log, so one fsync serves
+ * them all.
+ */
+public final class GroupSealer implements Sealer {
+  private static final long HEARTBEAT_INTERVAL_NS = 100_000_000;
+  private static final long TRUNCATION_INTERVAL_NS = 2_000_000_000;
+
+  /** Timeouts this close together share one timer. */
+  private static final long WAKE_TOLERANCE_NS = 500_000;
+
+  private final SealingContext context;
+  private final Int2ObjectHashMap<GroupMember> groups = new Int2ObjectHashMap<>();
+  private final Queue<GroupMember> pollQueue = new ArrayDeque<>();
+  private final NavigableSet<Long> wakeTimesNs = new TreeSet<>();
+  private Map<Integer, StoredGroup> storedGroups = new HashMap<>();
+  private long nextHeartbeatNs;
+
+  public GroupSealer(Environment environment, StreamHub hub, GatewaySettings settings) {
+    context =
+        new SealingContext(
+            environment,
+            hub,
+            new PeerLinks(environment, new PeerReceiver()),
+            new SealLog(environment, settings),
+            new HashMap<>(),
+            new SealingCounters());
+  }
+
+  /** Replays the seal log. Blocks on storage. */
+  public void start() throws IOException {
+    storedGroups = context.sealLog().open();
+    context.environment().scheduler().scheduleRepeating(TRUNCATION_INTERVAL_NS, this::truncateLog);
+  }
+
+  public void applyAssignment(GatewayAssignment assignment) {
+    context.gatewaysByGroup().clear();
+    for (GatewayAssignment.GroupLocation location : assignment.directory()) {
+      context.gatewaysByGroup().put(location.groupId(), location.gateways());
+      context.links().addKnownGroup(location.groupId());
+    }
+    Set<Integer> retiredGroupIds = new TreeSet<>(groups.keySet());
+    for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
+      context.links().addKnownGroup(plan.groupId());
+      if (!retiredGroupIds.remove(plan.groupId())) {
+        StoredGroup stored =
+            storedGroups.getOrDefault(plan.groupId(), new StoredGroup(plan.groupId()));
+        groups.put(plan.groupId(), new GroupMember(plan, stored, context, pollQueue::add));
+        nextHeartbeatNs = 0;
+      }
+      getGroup(plan.groupId()).applyPlan(plan, assignment.latestEpoch());
+    }
+    for (int groupId : retiredGroupIds) {
+      requireNonNull(groups.remove(groupId)).close();
+    }
+    storedGroups.keySet().removeIf(context.links()::isKnownGroup);
+  }
+
+  public void handlePeerMessage(String peer, GatewayPeerMessage message) {
+    context.links().handleMessage(peer, message);
+  }
+
+  public void handleActivate(GatewayCommand.Activate request) {
+    GroupMember group = groups.get(request.decidingGroupId());
+    if (group != null) {
+      group.handleActivate(request);
+    }
+  }
+
+  /** Advances the groups that had events, and passes those with new ticks to {@code onNewTicks}. */
+  public void finishTurn(IntConsumer onNewTicks) {
+    long wakeNs = Long.MAX_VALUE;
+    for (GroupMember group; (group = pollQueue.poll()) != null; ) {
+      if (groups.get(group.getGroupId()) == group) {
+        wakeNs = Math.min(wakeNs, group.poll());
+        if (group.takeNewTicks()) {
+          onNewTicks.accept(group.getGroupId());
+        }
+      }
+    }
+    long nowNs = context.environment().clock().getMonotonicNs();
+    if (nowNs >= nextHeartbeatNs) {
+      nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
+      groups.values().forEach(GroupMember::sendHeartbeat);
+    }
+    scheduleWake(wakeNs, nowNs);
+    context.links().flush();
+    context.sealLog().flush();
+  }
+
+  public boolean hasPendingWork() {
+    return !pollQueue.isEmpty();
+  }
+
+  /** Describes a hosted group, together with what delivery knows of it. */
+  public GatewayReport.GroupStatus getStatus(
+      int groupId, long resultTick, GatewayReport.CycleStatistics cycles) {
+    GroupMember group = getGroup(groupId);
+    DecidedLog decided = group.getDecidedLog();
+    return new GatewayReport.GroupStatus(
+        groupId,
+        group.isVoter(),
+        decided.getEndTick() - 1,
+        decided.getState().newest(),
+        resultTick,
+        cycles);
+  }
+
+  public long getRetainedBytes() {
+    return context.sealLog().getSizeBytes();
+  }
+
+  public SealingCounters getCounters() {
+    return context.counters();
+  }
+
+  @Override
+  public void submitInput(int groupId, String substation, long tick, Value payload) {
+    GroupMember group = groups.get(groupId);
+    if (group != null) {
+      group.submitInput(substation, tick, payload);
+    }
+  }
+
+  @Override
+  public long getReleasedEndTick(int groupId) {
+    return getGroup(groupId).getTimeline().getReleasedEndTick();
+  }
+
+  @Override
+  public @Nullable SealedTick readTick(int groupId, long tick) {
+    GroupMember group = getGroup(groupId);
+    SealRecord sealed =
+        tick < group.getTimeline().getFirstTick() ? null : group.getDecidedLog().read(tick);
+    return sealed == null
+        ? null
+        : new TickView(
+            sealed, group.getTimeline().findRevision(group.getDecidedLog().getEpochAt(tick)));
+  }
+
+  private void scheduleWake(long wakeNs, long nowNs) {
+    if (wakeNs != Long.MAX_VALUE
+        && (wakeTimesNs.isEmpty() || wakeNs < wakeTimesNs.first() - WAKE_TOLERANCE_NS)) {
+      wakeTimesNs.add(wakeNs);
+      context
+          .environment()
+          .scheduler()
+          .schedule(
+              wakeNs - nowNs,
+              () -> {
+                wakeTimesNs.remove(wakeNs);
+                groups.values().forEach(GroupMember::requestPoll);
+              });
+    }
+  }
+
+  private void truncateLog() {
+    if (!storedGroups.isEmpty()) {
+      return;
+    }
+    long oldestPosition = Long.MAX_VALUE;
+    for (GroupMember group : groups.values()) {
+      oldestPosition = Math.min(oldestPosition, group.checkpoint());
+    }
+    if (!groups.isEmpty()) {
+      context.sealLog().truncateBefore(oldestPosition);
+    }
+  }
+
+  private GroupMember getGroup(int groupId) {
+    return requireNonNull(groups.get(groupId));
+  }
+
+  private record TickView(SealRecord sealed, @Nullable GroupRevision revision)
+      implements SealedTick {
+    @Override
+    public @Nullable GroupRevision getRevision() {
+      return revision;
+    }
+
+    @Override
+    public void readInput(int index, Value target) {
+      sealed.readInput(requireNonNull(revision).substations().get(index).inputStreamId(), target);
+    }
+
+    @Override
+    public boolean isLinkPresent(int index) {
+      return sealed.hasInput(requireNonNull(revision).delayedLinks().get(index).sealedStreamId());
+    }
+  }
+
+  private final class PeerReceiver implements PeerLinks.Receiver {
+    @Override
+    public void handleGroupMessage(String peer, int groupId, GroupMessage message) {
+      GroupMember group = groups.get(groupId);
+      if (group != null) {
+        group.handleMessage(peer, message);
+      }
+    }
+
+    @Override
+    public void handlePeerRestart(String peer) {
+      groups.values().forEach(group -> group.handlePeerRestart(peer));
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which revision of a group runs each tick, from its plan and the activations that it has
+ * sealed.
+ */
+final class GroupTimeline {
+  private final DecidedLog decided;
+  private GatewayAssignment.GroupPlan plan;
+  private long latestEpoch;
+
+  GroupTimeline(GatewayAssignment.GroupPlan plan, DecidedLog decided) {
+    this.plan = plan;
+    this.decided = decided;
+  }
+
+  void applyPlan(GatewayAssignment.GroupPlan newPlan, long newLatestEpoch) {
+    plan = newPlan;
+    latestEpoch = newLatestEpoch;
+  }
+
+  GatewayAssignment.GroupPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns the revision of {@code epoch}, or null if the plan has none. */
+  @Nullable GroupRevision findRevision(Epoch epoch) {
+    for (int index = plan.revisions().size() - 1; index >= 0; index--) {
+      if (plan.revisions().get(index).epoch().number() == epoch.number()) {
+        return plan.revisions().get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the timing of the next undecided tick. */
+  Timing getTiming() {
+    GroupRevision revision = findRevision(decided.getEpochAt(decided.getEndTick()));
+    return (revision != null ? revision : plan.revisions().getLast()).timing();
+  }
+
+  /** Returns the first tick that anyone still needs. */
+  long getFirstTick() {
+    return Math.max(decided.getFirstTick(), plan.cutTick() + 1);
+  }
+
+  /**
+   * Returns the tick after the last one that is decided and whose revision is certain. A group that
+   * has voted yes keeps sealing, but holds back the ticks from the attempt's activation tick on.
+   */
+  long getReleasedEndTick() {
+    ActivationAttempt open = decided.getState().openAttempt();
+    long certainEndTick = open == null ? Epoch.NOT_ACTIVATED : open.epoch().activationTick();
+    return Math.min(
+        decided.getEndTick(), Math.min(certainEndTick, decided.getFirstTickFrom(latestEpoch + 1)));
+  }
+}

@@ -1,0 +1,123 @@
+package io.bumpless.gateway.sealing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.model.Value;
+import io.bumpless.protocol.SealRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Collects a group's inputs for its undecided ticks, and says when a tick may be proposed: when it
+ * is complete, or when a majority of members has seen its input wait pass. So one wrong clock
+ * refuses nothing.
+ */
+final class InputCollector {
+  /** The payloads of one tick of one group. Inputs beyond this are refused. */
+  private static final int MAX_TICK_BYTES = 4 << 20;
+
+  /** Inputs are kept for this many ticks after the decided ones, and for this many around now. */
+  private static final int WINDOW_TICKS = 64;
+
+  private static final int MAX_SPARE_BUFFERS = 2;
+  private static final int MAX_REPORT_TICKS = 256;
+  private static final int MAX_REPORT_BYTES = 32 * 1024;
+
+  private final Members members;
+  private final NavigableMap<Long, TickInputs> inputsByTick = new TreeMap<>();
+  private final Deque<TickInputs> spareBuffers = new ArrayDeque<>();
+  private final TickInputs noInputs = new TickInputs();
+  private final long[] expiredEndTicks;
+  private long firstTick;
+  private long clockTick;
+
+  /** Most inputs are for the same tick as the one before, so they skip the map. */
+  private long cachedTick = -1;
+
+  private TickInputs cachedInputs = noInputs;
+
+  InputCollector(Members members) {
+    this.members = members;
+    this.expiredEndTicks = new long[members.getCount()];
+  }
+
+  void addInput(long tick, int streamId, Value value) {
+    if (tick < firstTick
+        || (tick > firstTick + WINDOW_TICKS && Math.abs(tick - clockTick) > WINDOW_TICKS)) {
+      return;
+    }
+    if (tick != cachedTick) {
+      cachedTick = tick;
+      cachedInputs =
+          inputsByTick.computeIfAbsent(
+              tick, _ -> spareBuffers.isEmpty() ? new TickInputs() : spareBuffers.pop());
+    }
+    if (cachedInputs.getSizeBytes() + value.length() <= MAX_TICK_BYTES) {
+      cachedInputs.addInput(streamId, value);
+    }
+  }
+
+  void addReport(int memberIndex, List<SealRecord> records) {
+    Value value = new Value();
+    for (SealRecord reported : records) {
+      for (int streamId : reported.streamIds()) {
+        reported.readInput(streamId, value);
+        addInput(reported.tick(), streamId, value);
+      }
+    }
+    expiredEndTicks[memberIndex] = records.getLast().tick() + 1;
+  }
+
+  /** Returns this member's inputs for its oldest expired ticks. */
+  List<SealRecord> createReport() {
+    List<SealRecord> records = new ArrayList<>();
+    long endTick = Math.min(expiredEndTicks[members.getOwnIndex()], firstTick + MAX_REPORT_TICKS);
+    for (long tick = firstTick, sizeBytes = 0;
+        tick < endTick && sizeBytes < MAX_REPORT_BYTES;
+        tick++) {
+      records.add(getInputs(tick).createRecord(tick, null, null));
+      sizeBytes += records.getLast().payloads().length;
+    }
+    return records;
+  }
+
+  /** Drops the decided ticks, and takes this member's reading of its clock. */
+  void advance(long decidedEndTick, long currentTick, long expiredEndTick) {
+    expiredEndTicks[members.getOwnIndex()] = expiredEndTick;
+    if (decidedEndTick != firstTick || currentTick != clockTick) {
+      firstTick = decidedEndTick;
+      clockTick = currentTick;
+      discardRange(0, firstTick);
+      discardRange(firstTick + WINDOW_TICKS + 1, clockTick - WINDOW_TICKS);
+    }
+  }
+
+  TickInputs getInputs(long tick) {
+    return tick == cachedTick ? cachedInputs : inputsByTick.getOrDefault(tick, noInputs);
+  }
+
+  boolean isExpiredAtMajority(long tick) {
+    int memberMask = 0;
+    for (int index = 0; index < expiredEndTicks.length; index++) {
+      if (tick < expiredEndTicks[index]) {
+        memberMask |= 1 << index;
+      }
+    }
+    return members.isMajority(memberMask);
+  }
+
+  private void discardRange(long fromTick, long endTick) {
+    cachedTick = -1;
+    for (Long tick; (tick = inputsByTick.ceilingKey(fromTick)) != null && tick < endTick; ) {
+      TickInputs inputs = requireNonNull(inputsByTick.remove(tick));
+      if (spareBuffers.size() < MAX_SPARE_BUFFERS) {
+        inputs.clear();
+        spareBuffers.push(inputs);
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GatewayPeerMessage.Addressed;
+import io.bumpless.protocol.GatewayPeerMessage.Batch;
+import io.bumpless.protocol.GatewayPeerMessage.IssueToken;
+import io.bumpless.protocol.GroupMessage;
+import io.bumpless.runtime.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Batches the messages of all groups per peer, and fences the incarnations that a peer has left
+ * behind.
+ */
+final class PeerLinks {
+
+  /** Takes what arrives from the current incarnation of a peer. */
+  interface Receiver {
+    void handleGroupMessage(String peer, int groupId, GroupMessage message);
+
+    /**
+     * Reports that the votes counted for {@code peer} so far may be from a process that lost them.
+     */
+    void handlePeerRestart(String peer);
+  }
+
+  private static final class Link {
+    List<Addressed> unsent = new ArrayList<>();
+    long receivedToken;
+    long issuedToken;
+    long peerIncarnation;
+    int initialMaxGroupId = Integer.MAX_VALUE;
+  }
+
+  private final Environment environment;
+  private final Receiver receiver;
+  private final long incarnation;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private int maxGroupId = -1;
+  private boolean hasUnsent;
+
+  PeerLinks(Environment environment, Receiver receiver) {
+    this.environment = environment;
+    this.receiver = receiver;
+    this.incarnation = environment.random().nextLong();
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns true if an assignment has named this group or a later one. */
+  boolean isKnownGroup(int groupId) {
+    return groupId <= maxGroupId;
+  }
+
+  void addKnownGroup(int groupId) {
+    maxGroupId = Math.max(maxGroupId, groupId);
+  }
+
+  /**
+   * Returns true if {@code peer} did not know a group yet when it first answered this incarnation.
+   * No earlier incarnation can then have shared a quorum of that group with it.
+   */
+  boolean isGroupNewerThanLink(String peer, int groupId) {
+    return groupId > getLink(peer).initialMaxGroupId;
+  }
+
+  void send(String peer, int groupId, GroupMessage message) {
+    getLink(peer).unsent.add(new Addressed(groupId, message));
+    hasUnsent = true;
+  }
+
+  void flush() {
+    if (hasUnsent) {
+      hasUnsent = false;
+      links.forEach(this::flushLink);
+    }
+  }
+
+  void handleMessage(String peer, GatewayPeerMessage message) {
+    Link link = getLink(peer);
+    switch (message) {
+      case IssueToken(long receiverIncarnation, long token) -> {
+        if (receiverIncarnation == incarnation) {
+          link.receivedToken = token;
+        }
+      }
+      case Batch batch -> handleBatch(peer, link, batch);
+    }
+  }
+
+  private void handleBatch(String peer, Link link, Batch batch) {
+    if (batch.incarnation() != link.peerIncarnation) {
+      link.peerIncarnation = batch.incarnation();
+      link.issuedToken = environment.random().nextLong();
+      receiver.handlePeerRestart(peer);
+    }
+    if (batch.token() != link.issuedToken) {
+      environment.transport().send(peer, new IssueToken(batch.incarnation(), link.issuedToken));
+      return;
+    }
+    link.initialMaxGroupId = Math.min(link.initialMaxGroupId, batch.maxGroupId());
+    for (Addressed addressed : batch.messages()) {
+      receiver.handleGroupMessage(peer, addressed.groupId(), addressed.message());
+    }
+  }
+
+  private void flushLink(String peer, Link link) {
+    if (!link.unsent.isEmpty()) {
+      environment
+          .transport()
+          .send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, link.unsent));
+      link.unsent = new ArrayList<>();
+    }
+  }
+
+  private Link getLink(String peer) {
+    return links.computeIfAbsent(peer, _ -> new Link());
+  }
+}

@@ -1,0 +1,73 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.SealRecord;
+import io.bumpless.protocol.codec.ByteSink;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.storage.WriteAheadLog;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The promises and seal records of all groups of a gateway, in one write-ahead log. */
+final class SealLog {
+  private static final int FORMAT_VERSION = 1;
+  private static final Codec<SealLogEntry> CODEC = Codec.of(SealLogEntry.class);
+
+  private final WriteAheadLog log;
+  private final long limitBytes;
+  private final ByteSink sink = new ByteSink();
+
+  SealLog(Environment environment, GatewaySettings settings) {
+    log = new WriteAheadLog(environment, "seal", FORMAT_VERSION, settings.sealSegmentBytes());
+    limitBytes = settings.sealLogLimitBytes();
+  }
+
+  /** Replays the log. Blocks on storage. */
+  Map<Integer, StoredGroup> open() throws IOException {
+    Map<Integer, StoredGroup> groups = new HashMap<>();
+    log.open(
+        (bytes, position) -> {
+          SealLogEntry entry = CODEC.decode(bytes);
+          groups.computeIfAbsent(entry.groupId(), StoredGroup::new).applyEntry(entry, position);
+        });
+    return groups;
+  }
+
+  long append(SealLogEntry entry) {
+    sink.clear();
+    CODEC.encode(entry, sink);
+    return log.append(sink.toByteBuffer());
+  }
+
+  void runWhenDurable(Runnable action) {
+    log.runWhenDurable(action);
+  }
+
+  void flush() {
+    log.flush();
+  }
+
+  void readRecords(long[] positions, Consumer<List<SealRecord>> onRead) {
+    log.read(
+        positions,
+        bytes -> ((SealLogEntry.Proposed) CODEC.decode(bytes)).proposal().sealRecord(),
+        onRead);
+  }
+
+  void truncateBefore(long position) {
+    log.truncateBefore(position);
+  }
+
+  long getSizeBytes() {
+    return log.getSizeBytes();
+  }
+
+  /** Returns true if new inputs must be refused, because accepted ones are never discarded. */
+  boolean isFull() {
+    return getSizeBytes() >= limitBytes;
+  }
+}

@@ -1,0 +1,75 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.SealRecord;
+import java.util.Arrays;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs that a gateway has received for one undecided tick. The first copy of each counts. */
+final class TickInputs {
+  private final IntHashSet absentStreamIds = new IntHashSet(4);
+  private int[] streamIds = new int[16];
+  private long[] extents = new long[16];
+  private byte[] payloads = new byte[1024];
+  private int count;
+  private int sizeBytes;
+
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns true if a stream's input, or the news that it has none, has arrived. */
+  boolean isResolved(int streamId) {
+    return Arrays.binarySearch(streamIds, 0, count, streamId) >= 0
+        || absentStreamIds.contains(streamId);
+  }
+
+  void addInput(int streamId, Value value) {
+    if (value.kind() != ValueKind.PRESENT) {
+      absentStreamIds.add(streamId);
+      return;
+    }
+    int index = -Arrays.binarySearch(streamIds, 0, count, streamId) - 1;
+    if (index < 0) {
+      return;
+    }
+    if (count == streamIds.length) {
+      streamIds = Arrays.copyOf(streamIds, count * 2);
+      extents = Arrays.copyOf(extents, count * 2);
+    }
+    if (sizeBytes + value.length() > payloads.length) {
+      payloads = Arrays.copyOf(payloads, payloads.length * 2 + value.length());
+    }
+    System.arraycopy(streamIds, index, streamIds, index + 1, count - index);
+    System.arraycopy(extents, index, extents, index + 1, count - index);
+    System.arraycopy(value.array(), value.offset(), payloads, sizeBytes, value.length());
+    streamIds[index] = streamId;
+    extents[index] = ((long) sizeBytes << 32) | value.length();
+    sizeBytes += value.length();
+    count++;
+  }
+
+  SealRecord createRecord(
+      long tick, ActivationAttempt.@Nullable Outcome outcome, @Nullable ActivationAttempt attempt) {
+    byte[] sorted = new byte[sizeBytes];
+    int[] endOffsets = new int[count];
+    int offset = 0;
+    for (int index = 0; index < count; index++) {
+      int length = (int) extents[index];
+      System.arraycopy(payloads, (int) (extents[index] >>> 32), sorted, offset, length);
+      offset += length;
+      endOffsets[index] = offset;
+    }
+    return new SealRecord(
+        tick, Arrays.copyOf(streamIds, count), endOffsets, sorted, outcome, attempt);
+  }
+
+  void clear() {
+    absentStreamIds.clear();
+    count = 0;
+    sizeBytes = 0;
+  }
+}
