@@ -1,0 +1,150 @@
+package io.bumpless.runtime.cluster;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.io.StringReader;
+import java.util.Properties;
+
+/** The nodes of a cluster and their addresses: the content of the cluster file. */
+public record Cluster(List<Member> members, List<Topology.Link> links) {
+  public static final int FORMAT_VERSION = 1;
+
+  public Cluster {
+    members = List.copyOf(members);
+    links = List.copyOf(links);
+    Set<String> names = new HashSet<>();
+    for (Member member : members) {
+      if (!names.add(member.name())) {
+        throw new IllegalArgumentException("node " + member.name() + " is listed twice");
+      }
+    }
+  }
+
+  /** Reads a cluster file. It has the format of {@link Properties}, which costs no start-up time. */
+  public static Cluster readFile(Path file) throws IOException {
+    Properties properties = new Properties();
+    try {
+      properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+      long version = getNumber(properties, "format_version");
+      if (version != FORMAT_VERSION) {
+        throw new IllegalArgumentException(
+            "format_version is " + version + "; this build reads version " + FORMAT_VERSION);
+      }
+      List<Member> members = new ArrayList<>();
+      for (String name : getText(properties, "nodes").split("\\s+", -1)) {
+        members.add(readMember(properties, name));
+      }
+      List<Topology.Link> links = new ArrayList<>();
+      while (properties.containsKey("link." + links.size() + ".delay_us")) {
+        String prefix = "link." + links.size();
+        links.add(
+            new Topology.Link(
+                getText(properties, prefix + ".first_zone"),
+                getText(properties, prefix + ".second_zone"),
+                getNumber(properties, prefix + ".delay_us")));
+      }
+      return new Cluster(members, links);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public void writeFile(Path file) throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add("format_version=" + FORMAT_VERSION);
+    lines.add("nodes=" + members.stream().map(Member::name).collect(Collectors.joining(" ")));
+    for (Member member : members) {
+      String prefix = "node." + member.name();
+      lines.add("");
+      lines.add(prefix + ".role=" + member.role().name().toLowerCase(Locale.ROOT));
+      lines.add(prefix + ".zone=" + member.zone());
+      lines.add(prefix + ".memory_bytes=" + member.memoryBytes());
+      lines.add(prefix + ".host=" + member.host());
+      lines.add(prefix + ".port=" + member.port());
+      if (member.role() == NodeRole.MANAGER) {
+        lines.add(prefix + ".raft_port=" + member.raftPort());
+        lines.add(prefix + ".http_port=" + member.httpPort());
+      }
+    }
+    for (int index = 0; index < links.size(); index++) {
+      lines.add("");
+      lines.add("link." + index + ".first_zone=" + links.get(index).firstZone());
+      lines.add("link." + index + ".second_zone=" + links.get(index).secondZone());
+      lines.add("link." + index + ".delay_us=" + links.get(index).delayUs());
+    }
+    Files.write(file, lines);
+  }
+
+  public Member getMember(String name) {
+    return members.stream()
+        .filter(member -> member.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster has no node " + name));
+  }
+
+  public List<Member> getMembers(NodeRole role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  public Topology getTopology() {
+    return new Topology(
+        members.stream()
+            .map(each -> new Topology.Node(each.name(), each.role(), each.zone(), each.memoryBytes()))
+            .toList(),
+        links);
+  }
+
+  private static Member readMember(Properties properties, String name) {
+    String prefix = "node." + name;
+    String roleName = getText(properties, prefix + ".role");
+    NodeRole role =
+        Arrays.stream(NodeRole.values())
+            .filter(each -> each.name().equalsIgnoreCase(roleName))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(prefix + ".role=" + roleName + " is not manager, gateway or worker"));
+    boolean isManager = role == NodeRole.MANAGER;
+    return new Member(
+        name,
+        role,
+        getText(properties, prefix + ".zone"),
+        getNumber(properties, prefix + ".memory_bytes"),
+        getText(properties, prefix + ".host"),
+        getPort(properties, prefix + ".port"),
+        isManager ? getPort(properties, prefix + ".raft_port") : 0,
+        isManager ? getPort(properties, prefix + ".http_port") : 0);
+  }
+
+  private static String getText(Properties properties, String key) {
+    String text = properties.getProperty(key, "").strip();
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException(key + " is missing");
+    }
+    return text;
+  }
+
+  private static long getNumber(Properties properties, String key) {
+    String text = getText(properties, key);
+    if (!text.matches("[0-9]{1,18}")) {
+      throw new IllegalArgumentException(key + "=" + text + " is not a non-negative integer");
+    }
+    return Long.parseLong(text);
+  }
+
+  private static int getPort(Properties properties, String key) {
+    long port = getNumber(properties, key);
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException(key + "=" + port + " is outside [1, 65535]");
+    }
+    return (int) port;
+  }
+}

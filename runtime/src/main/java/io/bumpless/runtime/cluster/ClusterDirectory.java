@@ -1,0 +1,75 @@
+package io.bumpless.runtime.cluster;
+
+import io.bumpless.runtime.security.CertificateAuthority;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The files of a cluster on one machine: the cluster file, the credentials that this machine may
+ * use, and the data directories of its nodes.
+ */
+public record ClusterDirectory(Path path) {
+
+  /** The name of the credential with which the creator of a cluster administers it. */
+  public static final String ADMINISTRATOR = "administrator";
+
+  /** The name of the credential that sends and receives for every substation. */
+  public static final String CONCENTRATOR = "concentrator";
+
+  /**
+   * Writes the cluster file, a new certificate authority, and a credential for each node, for
+   * {@link #ADMINISTRATOR} and for {@link #CONCENTRATOR}.
+   */
+  public void createCluster(Cluster cluster) throws IOException {
+    Files.createDirectories(path);
+    CertificateAuthority authority = CertificateAuthority.createAuthority(getAuthorityDirectory());
+    List<Identity> identities = new ArrayList<>();
+    identities.add(new Identity(Identity.Kind.ADMINISTRATOR, ADMINISTRATOR));
+    identities.add(new Identity(Identity.Kind.CONCENTRATOR, CONCENTRATOR));
+    for (Member member : cluster.members()) {
+      identities.add(new Identity(Identity.Kind.fromRole(member.role()), member.name()));
+    }
+    for (Identity identity : identities) {
+      authority.issueCredential(identity, getCredentialDirectory(identity.name()));
+    }
+    cluster.writeFile(getClusterFile());
+  }
+
+  public Cluster readCluster() throws IOException {
+    return Cluster.readFile(getClusterFile());
+  }
+
+  public Credential readCredential(String name) throws IOException {
+    return Credential.readDirectory(getCredentialDirectory(name));
+  }
+
+  /** Issues a further credential. Only the machine that created the cluster can. */
+  public Credential issueCredential(Identity identity) throws IOException {
+    return CertificateAuthority.readDirectory(getAuthorityDirectory())
+        .issueCredential(identity, getCredentialDirectory(identity.name()));
+  }
+
+  public Path getClusterFile() {
+    return path.resolve("cluster.properties");
+  }
+
+  public Path getAuthorityDirectory() {
+    return path.resolve("authority");
+  }
+
+  public Path getCredentialDirectory(String name) {
+    if (name.contains("/") || name.startsWith(".")) {
+      throw new IllegalArgumentException("credential name '" + name + "' is not a file name");
+    }
+    return path.resolve("credentials").resolve(name);
+  }
+
+  public Path getDataDirectory(String nodeName) {
+    return path.resolve("data").resolve(nodeName);
+  }
+}

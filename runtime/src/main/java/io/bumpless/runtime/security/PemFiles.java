@@ -1,0 +1,52 @@
+package io.bumpless.runtime.security;
+
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.ByteArrayInputStream;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+
+/** Reads and writes keys and certificates with the JDK alone, which keeps node start-up short. */
+final class PemFiles {
+  static final String KEY_FILE = "key.pem";
+  static final String CERTIFICATE_FILE = "certificate.pem";
+  static final String AUTHORITY_FILE = "authority.pem";
+
+  private PemFiles() {}
+
+  static X509Certificate readCertificate(Path file) throws IOException {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(Files.readAllBytes(file)));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " is not an X.509 certificate: " + e.getMessage(), e);
+    }
+  }
+
+  static PrivateKey readKey(Path file) throws IOException {
+    try {
+      byte[] bytes = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----.*-----", ""));
+      return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(bytes));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException(file + " is not a PKCS #8 EC private key: " + e.getMessage(), e);
+    }
+  }
+
+  /** Replaces {@code file} atomically. Like any temporary file, only its owner can read it. */
+  static void writeFile(Path file, String label, byte[] bytes) throws IOException {
+    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
+    Path directory = Files.createDirectories(requireNonNull(file.getParent()));
+    Path temporary = Files.createTempFile(directory, ".", ".tmp");
+    Files.writeString(temporary, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
