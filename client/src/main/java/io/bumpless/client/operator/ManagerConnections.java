@@ -1,0 +1,166 @@
+package io.bumpless.client.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.http.ApiJson;
+import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.protocol.http.ErrorResponse;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends an idempotent request to the manager leader, and repeats it until one answers. A paused or
+ * partitioned manager gives no error, so an attempt starts with a short timeout, which doubles for
+ * a leader that exceeds it twice.
+ */
+final class ManagerConnections implements AutoCloseable {
+  private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+  private static final long UPLOAD_BYTES_PER_MS = 1000;
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+  private final Map<String, URI> managerUris;
+  private final List<String> managerNames;
+  private final Duration retryTimeout;
+  private final HttpClient httpClient;
+  private volatile @Nullable String knownLeader;
+
+  /** A request, for which the manager may take {@code serverTime} before it responds. */
+  record Call(String method, String path, String contentType, byte[] body, Duration serverTime) {}
+
+  ManagerConnections(Map<String, URI> managerUris, SSLContext sslContext, Duration retryTimeout) {
+    this.managerUris = managerUris;
+    this.retryTimeout = retryTimeout;
+    managerNames = List.copyOf(managerUris.keySet());
+    httpClient =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(sslContext)
+            .build();
+  }
+
+  Optional<String> getKnownLeader() {
+    return Optional.ofNullable(knownLeader);
+  }
+
+  /** Returns the body of the leader's successful response. */
+  byte[] sendCall(Call call) throws IOException {
+    long startNs = System.nanoTime();
+    Map<String, Integer> timeoutCounts = new HashMap<>();
+    Map<String, String> lastFailures = new TreeMap<>();
+    while (true) {
+      // One round asks each manager once, and the newest known leader first.
+      List<String> untried = new ArrayList<>(managerNames);
+      untried.sort(Comparator.comparing(name -> timeoutCounts.getOrDefault(name, 0)));
+      while (!untried.isEmpty()) {
+        String manager = untried.remove(Math.max(0, untried.indexOf(knownLeader)));
+        try {
+          return sendToManager(manager, call, timeoutCounts.getOrDefault(manager, 0));
+        } catch (InterruptedIOException e) {
+          throw e;
+        } catch (IOException e) {
+          timeoutCounts.merge(manager, e instanceof HttpTimeoutException ? 1 : 0, Integer::sum);
+          lastFailures.put(manager, String.valueOf(e.getMessage()));
+        }
+      }
+      if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
+        throw new IOException(describeFailures(lastFailures));
+      }
+      try {
+        Thread.sleep(RETRY_INTERVAL);
+      } catch (InterruptedException e) {
+        throw convertInterruption();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+
+  private byte[] sendToManager(String manager, Call call, int timeoutCount) throws IOException {
+    // Only a leader can be slow because it works on the request.
+    int doublings =
+        manager.equals(knownLeader) ? Math.min(timeoutCount / 2, MAX_TIMEOUT_DOUBLINGS) : 0;
+    Duration timeout =
+        INITIAL_TIMEOUT
+            .plusMillis(call.body().length / UPLOAD_BYTES_PER_MS)
+            .multipliedBy(1L << doublings)
+            .plus(call.serverTime());
+    HttpResponse<byte[]> response = exchangeRequest(manager, call, timeout);
+    if (response.statusCode() == 200) {
+      knownLeader = manager;
+      return response.body();
+    }
+    ErrorResponse error = ApiJson.readResponse(response.body(), ErrorResponse.class);
+    if (error.leader() != null && managerUris.containsKey(error.leader())) {
+      knownLeader = error.leader();
+    }
+    if (error.code() == Code.UNAVAILABLE || error.code() == Code.RATE_LIMITED) {
+      throw new IOException(error.message());
+    }
+    throw new ApiException(error.code(), error.message());
+  }
+
+  private HttpResponse<byte[]> exchangeRequest(String manager, Call call, Duration timeout)
+      throws IOException {
+    URI uri =
+        requireNonNull(managerUris.get(manager)).resolve(ApiLimits.VERSION_PATH + call.path());
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Content-Type", call.contentType())
+            .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
+            .build();
+    // The request's own timeout would not cover a manager that stops within the response body.
+    Future<HttpResponse<byte[]>> response =
+        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new HttpTimeoutException("no response within " + timeout.toMillis() + " ms");
+    } catch (ExecutionException e) {
+      throw new IOException(uri.getAuthority() + ": " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      throw convertInterruption();
+    } finally {
+      if (!response.isDone()) {
+        response.cancel(true);
+      }
+    }
+  }
+
+  private String describeFailures(Map<String, String> lastFailures) {
+    StringBuilder message =
+        new StringBuilder("no manager leader answered within " + retryTimeout.toSeconds() + " s");
+    lastFailures.forEach((name, cause) -> message.append("\n  " + name + ": " + cause));
+    return message.toString();
+  }
+
+  private static InterruptedIOException convertInterruption() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for a manager");
+  }
+}

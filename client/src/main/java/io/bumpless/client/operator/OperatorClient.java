@@ -1,0 +1,171 @@
+package io.bumpless.client.operator;
+
+import io.bumpless.client.operator.ManagerConnections.Call;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.PlanReport;
+import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.StopVerdict;
+import io.bumpless.protocol.http.ApiJson;
+import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+
+/**
+ * The operator's side of the managers' HTTPS API. Thread-safe.
+ *
+ * <p>Each method blocks, finds the leader, and repeats its request through manager failures, which
+ * is safe because every operation is idempotent. It throws {@link ApiException} if the leader
+ * rejects the request, and {@link IOException} if no leader answers within the retry timeout; the
+ * request may then have taken effect or not.
+ */
+public final class OperatorClient implements AutoCloseable {
+  /** Short, because a silent leader is noticed only after this time. */
+  private static final Duration LONG_POLL_TIME = Duration.ofMillis(500);
+
+  private static final Duration PLANNING_TIME = Duration.ofSeconds(5);
+  private static final String JSON_TYPE = "application/json";
+
+  private final ManagerConnections connections;
+
+  /** Creates a client of the managers of {@code cluster}. It connects on first use. */
+  public OperatorClient(Cluster cluster, Credential credential, Duration retryTimeout)
+      throws IOException {
+    Map<String, URI> managerUris = new LinkedHashMap<>();
+    for (Member manager : cluster.getMembers(NodeRole.MANAGER)) {
+      String host = manager.host().contains(":") ? "[" + manager.host() + "]" : manager.host();
+      managerUris.put(manager.name(), URI.create("https://" + host + ":" + manager.httpPort()));
+    }
+    SSLContext sslContext =
+        credential.createSslContext(peer -> peer.kind() == Identity.Kind.MANAGER);
+    connections = new ManagerConnections(managerUris, sslContext, retryTimeout);
+  }
+
+  /** Returns the leader that the latest response named, without sending a request. */
+  public Optional<String> getKnownLeader() {
+    return connections.getKnownLeader();
+  }
+
+  /** Stores a JAR, which a network can then pin by {@code sha256}. */
+  public void uploadArtifact(String sha256, byte[] jar) throws IOException {
+    connections.sendCall(
+        new Call("PUT", "/artifacts/" + sha256, "application/java-archive", jar, Duration.ZERO));
+  }
+
+  /** Reports what applying {@code network} would do, and changes nothing. */
+  public PlanReport planChange(Network network) throws IOException {
+    return postJson("/plans", network, PLANNING_TIME, PlanReport.class);
+  }
+
+  /** Queues a change, and returns its status at that time. */
+  public ChangeStatus submitChange(ChangeRequest request) throws IOException {
+    return postJson("/changes", request, Duration.ZERO, ChangeStatus.class);
+  }
+
+  public ChangeStatus revertChange(RevertRequest request) throws IOException {
+    return postJson("/reverts", request, Duration.ZERO, ChangeStatus.class);
+  }
+
+  public ChangeStatus commitChange(String id) throws IOException {
+    return postJson(getChangePath(id) + "/commit", Map.of(), Duration.ZERO, ChangeStatus.class);
+  }
+
+  public ChangeStatus cancelChange(String id) throws IOException {
+    return postJson(getChangePath(id) + "/cancel", Map.of(), Duration.ZERO, ChangeStatus.class);
+  }
+
+  public ChangeStatus getChange(String id) throws IOException {
+    return getJson(getChangePath(id), Duration.ZERO, ChangeStatus.class);
+  }
+
+  /**
+   * Follows a change until it ends or is held, and returns that status. {@code listener} gets the
+   * status at once after a transition, and twice a second between them. It may miss a short state.
+   */
+  public ChangeStatus watchChange(String id, Consumer<ChangeStatus> listener) throws IOException {
+    ChangeStatus status = getChange(id);
+    listener.accept(status);
+    while (!status.state().isFinal() && status.state() != ChangeState.HELD) {
+      String query = "?known_state=" + status.state() + "&wait_ms=" + LONG_POLL_TIME.toMillis();
+      status = getJson(getChangePath(id) + query, LONG_POLL_TIME, ChangeStatus.class);
+      listener.accept(status);
+    }
+    return status;
+  }
+
+  /** Returns every change after {@code afterSequence}, in submission order. */
+  public List<ChangeStatus> listChanges(long afterSequence) throws IOException {
+    List<ChangeStatus> changes = new ArrayList<>();
+    ChangeStatus[] page;
+    do {
+      long lastSequence = changes.isEmpty() ? afterSequence : changes.getLast().sequence();
+      page = getJson("/changes?after=" + lastSequence, Duration.ZERO, ChangeStatus[].class);
+      changes.addAll(List.of(page));
+    } while (page.length == ApiLimits.MAX_PAGE_CHANGES);
+    return changes;
+  }
+
+  public ClusterStatus getStatus() throws IOException {
+    return getJson("/status", Duration.ZERO, ClusterStatus.class);
+  }
+
+  public List<ComponentStatus> listComponents(String region) throws IOException {
+    String path = "/regions/" + encodeSegment(region) + "/components";
+    return List.of(getJson(path, Duration.ZERO, ComponentStatus[].class));
+  }
+
+  /** Starts to move all replicas off a worker, or lets it take replicas again. */
+  public void setDrained(String node, boolean isDrained) throws IOException {
+    String path = "/nodes/" + encodeSegment(node) + "/drain";
+    connections.sendCall(
+        new Call(isDrained ? "PUT" : "DELETE", path, JSON_TYPE, new byte[0], Duration.ZERO));
+  }
+
+  public StopVerdict checkSafeToStop(String node) throws IOException {
+    String path = "/nodes/" + encodeSegment(node) + "/safe-to-stop";
+    return getJson(path, Duration.ZERO, StopVerdict.class);
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+
+  private <T> T getJson(String path, Duration serverTime, Class<T> type) throws IOException {
+    Call call = new Call("GET", path, JSON_TYPE, new byte[0], serverTime);
+    return ApiJson.readResponse(connections.sendCall(call), type);
+  }
+
+  private <T> T postJson(String path, Object body, Duration serverTime, Class<T> type)
+      throws IOException {
+    Call call = new Call("POST", path, JSON_TYPE, ApiJson.writeValue(body), serverTime);
+    return ApiJson.readResponse(connections.sendCall(call), type);
+  }
+
+  private static String getChangePath(String id) {
+    return "/changes/" + encodeSegment(id);
+  }
+
+  private static String encodeSegment(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,67 @@
+package io.bumpless.node.http;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.runtime.security.Credential;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+
+/**
+ * A manager's HTTPS endpoint: the operator API, the metrics and the status page. It uses the JDK's
+ * server, which starts fastest; see journal/http-server.md.
+ */
+public final class ApiServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 1024;
+  private static final int MAX_TRANSFER_SECONDS = 120;
+
+  static {
+    // The JDK's server takes these settings only as system properties.
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(MAX_TRANSFER_SECONDS));
+    System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(MAX_TRANSFER_SECONDS));
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
+  private final HttpsServer server;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Starts to listen at {@code address}. */
+  public ApiServer(InetSocketAddress address, Credential credential, OperatorService service)
+      throws IOException {
+    List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(service));
+    // Every certificate of the cluster may connect, so that a refusal can state its cause.
+    SSLContext sslContext = credential.createSslContext(_ -> true);
+    Dispatcher dispatcher = new Dispatcher(routes, credential.createTrustManager(_ -> true));
+    server = HttpsServer.create(address, 0, "/", dispatcher);
+    server.setExecutor(executor);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(sslContext) {
+          @Override
+          public void configure(HttpsParameters connection) {
+            SSLParameters parameters = sslContext.getDefaultSSLParameters();
+            parameters.setProtocols(new String[] {"TLSv1.3"});
+            parameters.setNeedClientAuth(true);
+            connection.setSSLParameters(parameters);
+          }
+        });
+    server.start();
+  }
+
+  public InetSocketAddress getAddress() {
+    return server.getAddress();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,137 @@
+package io.bumpless.node.http;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpsExchange;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import javax.net.ssl.X509TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates, limits, routes and authorizes each request, and sends its response. */
+final class Dispatcher implements HttpHandler {
+  static final int MAX_CONCURRENT_REQUESTS_PER_CLIENT = 128;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+
+  private final List<Route> routes;
+  private final X509TrustManager trustManager;
+  private final RateLimiter rateLimiter = new RateLimiter();
+  private final Map<String, Semaphore> permitsByClient = new ConcurrentHashMap<>();
+
+  Dispatcher(List<Route> routes, X509TrustManager trustManager) {
+    this.routes = routes;
+    this.trustManager = trustManager;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response;
+      try {
+        response = admitRequest((HttpsExchange) exchange);
+      } catch (ApiException e) {
+        response = Response.ofError(e);
+      } catch (RuntimeException e) {
+        LOG.error("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), e);
+        response = Response.ofError(new ApiException(Code.INTERNAL, e.toString()));
+      }
+      sendResponse(exchange, response);
+    }
+  }
+
+  private Response admitRequest(HttpsExchange exchange) throws IOException {
+    Identity caller = authenticateClient(exchange);
+    Semaphore permits =
+        permitsByClient.computeIfAbsent(
+            caller.name(), _ -> new Semaphore(MAX_CONCURRENT_REQUESTS_PER_CLIENT));
+    if (!rateLimiter.tryAcquire(caller.name(), System.nanoTime()) || !permits.tryAcquire()) {
+      throw new ApiException(
+          Code.RATE_LIMITED,
+          "%s exceeds %d requests a second or %d concurrent requests"
+              .formatted(
+                  caller.name(),
+                  RateLimiter.REQUESTS_PER_SECOND,
+                  MAX_CONCURRENT_REQUESTS_PER_CLIENT));
+    }
+    try {
+      return routeRequest(caller, exchange);
+    } finally {
+      permits.release();
+    }
+  }
+
+  /** Runs for each request, because a connection can outlive its certificate. */
+  private Identity authenticateClient(HttpsExchange exchange) throws IOException {
+    X509Certificate certificate =
+        (X509Certificate) exchange.getSSLSession().getPeerCertificates()[0];
+    try {
+      trustManager.checkClientTrusted(
+          new X509Certificate[] {certificate}, certificate.getPublicKey().getAlgorithm());
+      return Identity.fromCertificate(certificate);
+    } catch (CertificateException e) {
+      throw new ApiException(Code.FORBIDDEN, "the client certificate is invalid: " + e);
+    }
+  }
+
+  private Response routeRequest(Identity caller, HttpExchange exchange) throws IOException {
+    String method = exchange.getRequestMethod();
+    String path = exchange.getRequestURI().getRawPath();
+    for (Route route : routes) {
+      Matcher match = route.path().matcher(path);
+      if (route.method().equals(method) && match.matches()) {
+        if (!route.permission().isGrantedTo(caller.kind())) {
+          throw new ApiException(
+              Code.FORBIDDEN,
+              "%s has a certificate of kind %s, which does not permit %s %s"
+                  .formatted(
+                      caller.name(), caller.kind().name().toLowerCase(Locale.ROOT), method, path));
+        }
+        checkContentType(exchange);
+        return route.handler().handleRequest(new Request(caller.name(), exchange, match));
+      }
+    }
+    throw new ApiException(
+        Code.NOT_FOUND,
+        "unknown operation %s %s; this manager serves the API at %s"
+            .formatted(method, path, ApiLimits.VERSION_PATH));
+  }
+
+  /** Another site can make a browser POST with its user's certificate, but not with this type. */
+  private static void checkContentType(HttpExchange exchange) {
+    String type = exchange.getRequestHeaders().getFirst("Content-Type");
+    if (exchange.getRequestMethod().equals("POST")
+        && (type == null || !type.startsWith(Response.JSON_TYPE))) {
+      throw new ApiException(
+          Code.INVALID, "Content-Type is " + type + "; expected " + Response.JSON_TYPE);
+    }
+  }
+
+  private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
+    Headers headers = exchange.getResponseHeaders();
+    headers.set("Content-Type", response.contentType());
+    headers.set("Cache-Control", "no-store");
+    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    headers.set("X-Content-Type-Options", "nosniff");
+    exchange.sendResponseHeaders(response.status(), response.body().length);
+    exchange.getResponseBody().write(response.body());
+    exchange.getResponseBody().flush();
+    // Closing with unread bytes resets the connection, and the client would lose the response.
+    exchange.getRequestBody().transferTo(java.io.OutputStream.nullOutputStream());
+  }
+}

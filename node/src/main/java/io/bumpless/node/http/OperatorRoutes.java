@@ -1,0 +1,167 @@
+package io.bumpless.node.http;
+
+import io.bumpless.model.Network;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.http.ApiLimits;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Maps the JSON operations of docs/http-api.md to an {@link OperatorService}. */
+final class OperatorRoutes {
+  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final OperatorService service;
+  private final List<Route> routes = new ArrayList<>();
+
+  @FunctionalInterface
+  private interface Operation {
+    CompletableFuture<?> startRequest(Request request) throws IOException;
+  }
+
+  private OperatorRoutes(OperatorService service) {
+    this.service = service;
+  }
+
+  static List<Route> createRoutes(OperatorService service) {
+    OperatorRoutes builder = new OperatorRoutes(service);
+    builder.addQueries();
+    builder.addUpdates();
+    return builder.routes;
+  }
+
+  /** Waits for the service's result, or throws its {@link ApiException}. */
+  static <T> T awaitResult(CompletableFuture<T> result) {
+    try {
+      return result.orTimeout(SERVICE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException e) {
+      throw switch (e.getCause()) {
+        case ApiException cause -> cause;
+        case TimeoutException _ ->
+            new ApiException(
+                Code.UNAVAILABLE, "no result within " + SERVICE_TIMEOUT.toSeconds() + " s");
+        case null, default -> e;
+      };
+    }
+  }
+
+  private void addQueries() {
+    addQuery("/status", _ -> service.getStatus());
+    addQuery(
+        "/regions/{name}/components",
+        request -> service.listComponents(request.getPathParameter()));
+    addQuery(
+        "/nodes/{name}/safe-to-stop",
+        request -> service.checkSafeToStop(request.getPathParameter()));
+    addQuery("/changes", this::listChanges);
+    addQuery("/changes/{id}", this::awaitChange);
+  }
+
+  private void addUpdates() {
+    addRoute("PUT", "/artifacts/{sha256}", Permission.SUBMIT, this::storeArtifact);
+    // Planning runs the proposed code on a worker, so it is not a query.
+    addRoute(
+        "POST",
+        "/plans",
+        Permission.SUBMIT,
+        request -> service.planChange(request.readJson(Network.class)));
+    addRoute(
+        "POST",
+        "/changes",
+        Permission.SUBMIT,
+        request -> service.submitChange(request.user(), request.readJson(ChangeRequest.class)));
+    addRoute(
+        "POST",
+        "/reverts",
+        Permission.SUBMIT,
+        request -> service.revertChange(request.user(), request.readJson(RevertRequest.class)));
+    addRoute(
+        "POST",
+        "/changes/{id}/commit",
+        Permission.DECIDE,
+        request -> service.commitChange(request.user(), request.getPathParameter()));
+    addRoute(
+        "POST",
+        "/changes/{id}/cancel",
+        Permission.DECIDE,
+        request -> service.cancelChange(request.user(), request.getPathParameter()));
+    addRoute(
+        "PUT", "/nodes/{name}/drain", Permission.ADMINISTER, request -> setDrained(request, true));
+    addRoute(
+        "DELETE",
+        "/nodes/{name}/drain",
+        Permission.ADMINISTER,
+        request -> setDrained(request, false));
+  }
+
+  private void addQuery(String path, Operation operation) {
+    addRoute("GET", path, Permission.READ, operation);
+  }
+
+  private void addRoute(String method, String path, Permission permission, Operation operation) {
+    Route.Handler handler =
+        request -> Response.ofJson(awaitResult(operation.startRequest(request)));
+    routes.add(Route.of(method, ApiLimits.VERSION_PATH + path, permission, handler));
+  }
+
+  private CompletableFuture<?> listChanges(Request request) {
+    int maxCount = ApiLimits.MAX_PAGE_CHANGES;
+    return service.listChanges(
+        request.getQueryNumber("after", Long.MAX_VALUE, 0),
+        (int) request.getQueryNumber("limit", maxCount, maxCount));
+  }
+
+  private CompletableFuture<?> awaitChange(Request request) {
+    return service.awaitChange(
+        request.getPathParameter(),
+        request.findQueryParameter("known_state").map(OperatorRoutes::parseState).orElse(null),
+        request.getQueryNumber("wait_ms", ApiLimits.MAX_WAIT_MS, ApiLimits.MAX_WAIT_MS));
+  }
+
+  private CompletableFuture<?> setDrained(Request request, boolean isDrained) {
+    return service
+        .setDrained(request.user(), request.getPathParameter(), isDrained)
+        .thenApply(_ -> Map.of());
+  }
+
+  private CompletableFuture<?> storeArtifact(Request request) throws IOException {
+    byte[] jar = request.readBody();
+    String sha256 = computeSha256(jar);
+    if (!sha256.equals(request.getPathParameter())) {
+      throw new ApiException(
+          Code.INVALID,
+          "the body has SHA-256 %s; expected %s".formatted(sha256, request.getPathParameter()));
+    }
+    return service.storeArtifact(sha256, jar).thenApply(_ -> Map.of());
+  }
+
+  private static ChangeState parseState(String text) {
+    return Arrays.stream(ChangeState.values())
+        .filter(state -> state.name().equalsIgnoreCase(text))
+        .findFirst()
+        .orElseThrow(() -> new ApiException(Code.INVALID, "unknown change state \"" + text + "\""));
+  }
+
+  private static String computeSha256(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK provides SHA-256", e);
+    }
+  }
+}

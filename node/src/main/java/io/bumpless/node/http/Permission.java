@@ -1,0 +1,22 @@
+package io.bumpless.node.http;
+
+import io.bumpless.runtime.security.Identity.Kind;
+
+/** What a route requires of the client's certificate. */
+enum Permission {
+  READ,
+  SUBMIT,
+  /** Committing or cancelling a change. */
+  DECIDE,
+  ADMINISTER;
+
+  boolean isGrantedTo(Kind kind) {
+    return switch (kind) {
+      case ADMINISTRATOR -> true;
+      case OPERATOR -> this != ADMINISTER;
+      case APPROVER -> this == READ || this == DECIDE;
+      case VIEWER -> this == READ;
+      case MANAGER, GATEWAY, WORKER, SUBSTATION, CONCENTRATOR -> false;
+    };
+  }
+}

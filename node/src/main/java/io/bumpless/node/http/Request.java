@@ -1,0 +1,69 @@
+package io.bumpless.node.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.http.ApiJson;
+import io.bumpless.protocol.http.ApiLimits;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+
+/**
+ * An authorized request. A getter throws {@link ApiException} for a malformed value.
+ *
+ * @param user the name in the client's certificate
+ */
+record Request(String user, HttpExchange exchange, MatchResult path) {
+
+  String getPathParameter() {
+    return URLDecoder.decode(path.group(1).replace("+", "%2B"), StandardCharsets.UTF_8);
+  }
+
+  Optional<String> findQueryParameter(String name) {
+    String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+    return Arrays.stream(query.split("&", -1))
+        .filter(pair -> pair.startsWith(name + "="))
+        .map(pair -> pair.substring(name.length() + 1))
+        .findFirst();
+  }
+
+  long getQueryNumber(String name, long max, long defaultValue) {
+    String text = findQueryParameter(name).orElse(Long.toString(defaultValue));
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > max) {
+      throw new ApiException(
+          Code.INVALID,
+          "%s is \"%s\"; expected an integer from 0 to %d".formatted(name, text, max));
+    }
+    return Long.parseLong(text);
+  }
+
+  byte[] readBody() throws IOException {
+    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
+    if (declaredLength != null) {
+      checkBodySize(Long.parseLong(declaredLength));
+    }
+    byte[] body = exchange.getRequestBody().readNBytes(ApiLimits.MAX_BODY_BYTES + 1);
+    checkBodySize(body.length);
+    return body;
+  }
+
+  <T> T readJson(Class<T> type) throws IOException {
+    try {
+      return ApiJson.readRequest(readBody(), type);
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(Code.INVALID, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void checkBodySize(long sizeBytes) {
+    if (sizeBytes > ApiLimits.MAX_BODY_BYTES) {
+      throw new ApiException(
+          Code.TOO_LARGE, "the request body exceeds " + ApiLimits.MAX_BODY_BYTES + " bytes");
+    }
+  }
+}

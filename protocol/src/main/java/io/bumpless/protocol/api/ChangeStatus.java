@@ -1,0 +1,39 @@
+package io.bumpless.protocol.api;
+
+import java.util.List;
+
+/**
+ * The progress and audit record of a change. Times are Unix microseconds. A number is 0, and a text
+ * is empty, until it is known.
+ *
+ * @param sequence the position in submission order, from 1
+ * @param decidedBy who committed or cancelled the change
+ * @param reason why the change was refused or rolled back, or what it waits for
+ * @param substations those whose epoch tag advances; empty in lists of changes
+ */
+public record ChangeStatus(
+    String id,
+    long sequence,
+    ChangeState state,
+    String submittedBy,
+    String decidedBy,
+    String comment,
+    String reason,
+    long submittedUs,
+    long committedUs,
+    long finishedUs,
+    long epoch,
+    long activationTick,
+    List<String> artifactSha256s,
+    List<String> substations,
+    List<Transfer> transfers,
+    List<Rehearsal> rehearsals) {
+
+  /** A state copy or migration in progress on {@code node}. */
+  public record Transfer(
+      String component, String node, boolean isMigration, long completedBytes, long totalBytes) {}
+
+  /** A passed rehearsal, and in how many steps its output differed from the running version's. */
+  public record Rehearsal(
+      String component, int stepCount, int differingStepCount, long stepTimeNs) {}
+}

@@ -1,0 +1,42 @@
+package io.bumpless.protocol.api;
+
+import io.bumpless.model.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators can ask of a manager. Any thread may call it, and no method blocks. A future fails
+ * with an {@link ApiException}. Every operation is idempotent, so a client may repeat it.
+ */
+public interface OperatorService {
+
+  /** Stores a JAR whose hash the caller has checked. */
+  CompletableFuture<?> storeArtifact(String sha256, byte[] jar);
+
+  CompletableFuture<PlanReport> planChange(Network network);
+
+  CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request);
+
+  CompletableFuture<ChangeStatus> revertChange(String user, RevertRequest request);
+
+  CompletableFuture<ChangeStatus> commitChange(String user, String id);
+
+  CompletableFuture<ChangeStatus> cancelChange(String user, String id);
+
+  /** Completes once the change is not in {@code knownState}, or after {@code timeoutMs}. */
+  CompletableFuture<ChangeStatus> awaitChange(
+      String id, @Nullable ChangeState knownState, long timeoutMs);
+
+  /** Returns the first {@code limit} changes after {@code afterSequence}. */
+  CompletableFuture<List<ChangeStatus>> listChanges(long afterSequence, int limit);
+
+  CompletableFuture<ClusterStatus> getStatus();
+
+  CompletableFuture<List<ComponentStatus>> listComponents(String region);
+
+  /** Moves all replicas off {@code node}, or lets it take replicas again. */
+  CompletableFuture<?> setDrained(String user, String node, boolean isDrained);
+
+  CompletableFuture<StopVerdict> checkSafeToStop(String node);
+}

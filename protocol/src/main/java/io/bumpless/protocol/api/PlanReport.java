@@ -1,0 +1,28 @@
+package io.bumpless.protocol.api;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What a change would do to the network of {@code baseEpoch}.
+ *
+ * @param refusals why the change would be refused; empty if it would be admitted
+ * @param deletedState the components whose state would be deleted, with its size in bytes
+ * @param marginBeforeUs the deadline minus the worst response time bound; likewise during and after
+ */
+public record PlanReport(
+    long baseEpoch,
+    List<String> refusals,
+    List<String> warnings,
+    List<String> addedComponents,
+    List<String> changedComponents,
+    List<String> movedComponents,
+    List<String> removedComponents,
+    List<String> affectedSubstations,
+    SortedMap<String, Long> deletedState,
+    long movedStateBytes,
+    long migratedStateBytes,
+    long marginBeforeUs,
+    long marginDuringUs,
+    long marginAfterUs,
+    long expectedDurationUs) {}

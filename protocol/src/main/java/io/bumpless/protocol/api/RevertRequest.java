@@ -1,0 +1,8 @@
+package io.bumpless.protocol.api;
+
+/**
+ * Asks for a new change, ahead of any uncommitted one, that undoes the edits of an applied change.
+ *
+ * @param id the id of the new change
+ */
+public record RevertRequest(String id, String revertedId, String comment) {}
