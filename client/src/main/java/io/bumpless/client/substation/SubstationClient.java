@@ -1,0 +1,105 @@
+package io.bumpless.client.substation;
+
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.host.RoleHost;
+import io.bumpless.runtime.security.Credential;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A substation client on a real cluster. Any thread may call it, and no call blocks but close. */
+public final class SubstationClient implements AutoCloseable {
+  private static final long LOCATION_POLL_INTERVAL_NS = 10_000_000;
+
+  private final RoleHost host;
+  private final SubstationRole role;
+
+  private SubstationClient(RoleHost host, SubstationRole role) {
+    this.host = host;
+    this.role = role;
+  }
+
+  /** Starts a client. It connects in the background, and reconnects for as long as it is open. */
+  public static SubstationClient connect(
+      Cluster cluster, Credential credential, SubstationOptions options, SubstationListener listener)
+      throws IOException {
+    options.gateways().forEach(cluster::getMember);
+    RoleHost host = RoleHost.createClient(cluster, credential);
+    SubstationRole role = new SubstationRole(host.getEnvironment(), options, listener);
+    host.start(role);
+    return new SubstationClient(host, role);
+  }
+
+  /** See {@link SubstationRole#addSubstation}. */
+  public void addSubstations(Collection<String> substations) {
+    List<String> names = List.copyOf(substations);
+    executeOnLoop(() -> names.forEach(role::addSubstation));
+  }
+
+  /** Adds {@code substations}, and completes when the client knows the gateways of each. */
+  public CompletableFuture<Void> waitUntilLocated(Collection<String> substations) {
+    List<String> names = List.copyOf(substations);
+    addSubstations(names);
+    return startRequest(located -> pollLocations(names, located));
+  }
+
+  /** Sends {@code inputs} as one batch per gateway. See {@link SubstationRole#sendInput}. */
+  public void sendInputs(List<SensorInput> inputs) {
+    List<SensorInput> batch = List.copyOf(inputs);
+    executeOnLoop(() -> batch.forEach(role::sendInput));
+  }
+
+  /** See {@link SubstationRole#getOutstandingCount}. */
+  public CompletableFuture<Integer> getOutstandingCount() {
+    return startRequest(count -> count.complete(role.getOutstandingCount()));
+  }
+
+  /** See {@link SubstationRole#readAbsentLinks}. */
+  public CompletableFuture<List<SubstationReply.AbsentLink>> readAbsentLinks(long firstTick, long endTick) {
+    return startRequest(links -> role.readAbsentLinks(firstTick, endTick, links::complete));
+  }
+
+  /** Completes on {@link #close}, or with the exception of a listener, which stops the client. */
+  public CompletableFuture<Void> getTermination() {
+    return host.getTermination().copy();
+  }
+
+  /** Stops the client. Outstanding cycles are not reported. Do not call it from a listener. */
+  @Override
+  public void close() {
+    host.close();
+  }
+
+  private void pollLocations(List<String> names, CompletableFuture<Void> located) {
+    if (names.stream().allMatch(role::isLocated)) {
+      located.complete(null);
+    } else if (!located.isDone()) {
+      host.getEnvironment().scheduler().schedule(LOCATION_POLL_INTERVAL_NS, () -> pollLocations(names, located));
+    }
+  }
+
+  /** Returns a future that {@code request} completes, or that fails when the client stops. */
+  private <T> CompletableFuture<T> startRequest(Consumer<CompletableFuture<T>> request) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    executeOnLoop(() -> request.accept(result));
+    var _ = CompletableFuture.anyOf(result, host.getTermination())
+        .whenComplete((_, cause) -> result.completeExceptionally(createStoppedException(cause)));
+    return result;
+  }
+
+  private void executeOnLoop(Runnable action) {
+    CompletableFuture<Void> termination = host.getTermination();
+    if (termination.isDone()) {
+      throw createStoppedException(termination.isCompletedExceptionally() ? termination.exceptionNow() : null);
+    }
+    host.execute(action);
+  }
+
+  private static IllegalStateException createStoppedException(@Nullable Throwable cause) {
+    return new IllegalStateException("the substation client has stopped", cause);
+  }
+}

@@ -1,0 +1,61 @@
+package io.bumpless.runtime.host;
+
+import io.bumpless.runtime.StorageFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A {@link StorageFile} on a file channel. */
+final class ChannelFile implements StorageFile {
+  private final Path directory;
+  private final FileChannel channel;
+  private volatile boolean isNameSynced;
+
+  ChannelFile(Path directory, FileChannel channel) {
+    this.directory = directory;
+    this.channel = channel;
+  }
+
+  FileChannel getChannel() {
+    return channel;
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer target) throws IOException {
+    long endPosition = position + target.remaining();
+    while (target.hasRemaining()) {
+      if (channel.read(target, endPosition - target.remaining()) < 0) {
+        throw new EOFException("the file ends before position=" + endPosition);
+      }
+    }
+  }
+
+  @Override
+  public void write(long position, ByteBuffer source) throws IOException {
+    long nextPosition = position;
+    while (source.hasRemaining()) {
+      nextPosition += channel.write(source, nextPosition);
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    channel.force(false);
+    if (!isNameSynced) {
+      FileStorage.syncDirectory(directory);
+      isNameSynced = true;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,106 @@
+package io.bumpless.runtime.host;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import com.sun.nio.file.ExtendedOpenOption;
+import java.nio.file.OpenOption;
+
+/** A data directory on a local file system, which one process at a time may use. */
+public final class FileStorage implements Storage, Closeable {
+  private static final String LOCK_FILE = ".lock";
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private final boolean hasDirectIo;
+
+  /** Creates {@code directory} if necessary, and locks it. */
+  public FileStorage(Path directory) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    createDirectory(this.directory);
+    this.hasDirectIo = probeDirectIo();
+    this.lockChannel = openChannel(LOCK_FILE);
+    if (lockChannel.tryLock() == null) {
+      lockChannel.close();
+      throw new IOException("another process uses the data directory " + directory);
+    }
+  }
+
+  @Override
+  public StorageFile open(String name, AccessPattern accessPattern) throws IOException {
+    return accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo
+        ? new DirectFile(new ChannelFile(directory, openChannel(name, ExtendedOpenOption.DIRECT)))
+        : new ChannelFile(directory, openChannel(name));
+  }
+
+  @Override
+  public List<String> list(String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> directory.relativize(file).toString())
+          .filter(name -> name.startsWith(prefix) && !name.equals(LOCK_FILE))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void rename(String sourceName, String targetName) throws IOException {
+    Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(directory);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  /** Releases the lock. */
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  /** Some file systems, such as older versions of tmpfs, refuse to bypass the page cache. */
+  private boolean probeDirectIo() {
+    try {
+      openChannel(LOCK_FILE, ExtendedOpenOption.DIRECT).close();
+      return DirectFile.BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
+    }
+  }
+
+  private FileChannel openChannel(String name, OpenOption... extraOptions) throws IOException {
+    Set<OpenOption> options = new HashSet<>(List.of(extraOptions));
+    Collections.addAll(options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    return FileChannel.open(directory.resolve(name), options);
+  }
+}

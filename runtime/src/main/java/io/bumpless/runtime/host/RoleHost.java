@@ -1,0 +1,129 @@
+package io.bumpless.runtime.host;
+
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import io.bumpless.runtime.transport.NettyTransport;
+import io.bumpless.runtime.transport.TransportThreads;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.security.SecureRandom;
+
+/** Runs one {@link Role} on real threads, sockets and files. */
+public final class RoleHost implements Executor, AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final EventLoop cycleLoop = createEventLoop("cycle-loop", 0);
+  private final EventLoop bulkLoop = createEventLoop("bulk-loop", RoleLoop.LOW_NICENESS);
+  private final ExecutorService connector =
+      Executors.newSingleThreadExecutor(new NiceThreadFactory("connector", 0));
+  private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
+  private final NettyTransport transport;
+  private final Environment environment;
+
+  private RoleHost(Cluster cluster, Credential credential, Storage storage) throws IOException {
+    // A restarted process must never repeat a random identifier, whatever its clock says.
+    RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    var threads = new TransportThreads(cycleLoop, bulkLoop, connector);
+    transport = new NettyTransport(cluster, credential, random.nextLong(), threads, roleLoop::deliverMessage);
+    environment = new Environment(credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
+  }
+
+  /** Creates the host of the node that {@code credential} names, and locks its data directory. */
+  public static RoleHost createNode(Cluster cluster, Credential credential, Path dataDirectory)
+      throws IOException {
+    Identity identity = credential.identity();
+    Member member = cluster.getMember(identity.name());
+    if (identity.kind() != Identity.Kind.fromRole(member.role())) {
+      throw new IllegalArgumentException(
+          "node %s has role=%s, but its certificate has kind=%s".formatted(member.name(), member.role(), identity.kind()));
+    }
+    return new RoleHost(cluster, credential, new FileStorage(dataDirectory));
+  }
+
+  /** Creates the host of a client, which has no port and no storage. */
+  public static RoleHost createClient(Cluster cluster, Credential credential) throws IOException {
+    if (credential.identity().kind().isNode()) {
+      throw new IllegalArgumentException("a client cannot use the credential of node " + credential.identity().name());
+    }
+    return new RoleHost(cluster, credential, new NoStorage());
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Starts {@code role}, and returns once a node's port is open. */
+  public void start(Role role) throws IOException {
+    var startup =
+        cycleLoop
+            .submit(
+                () -> {
+                  try {
+                    roleLoop.startRole(role, transport::flush);
+                    return role;
+                  } catch (IOException | RuntimeException e) {
+                    termination.completeExceptionally(e);
+                    throw e;
+                  }
+                })
+            .awaitUninterruptibly();
+    if (!startup.isSuccess()) {
+      throw new IOException(environment.nodeName() + " cannot start: " + startup.cause().getMessage(), startup.cause());
+    }
+    transport.start();
+  }
+
+  /** Runs {@code action} on the role's event loop. Any thread may call it. */
+  @Override
+  public void execute(Runnable action) {
+    roleLoop.enqueueAction(action);
+  }
+
+  /** Completes on {@link #close}, or with the exception that stopped the role. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Stops the role, its connections and its threads. Do not call it on the event loop. */
+  @Override
+  public void close() {
+    termination.complete(null);
+    try {
+      for (EventLoop loop : List.of(cycleLoop, bulkLoop)) {
+        loop.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).await(STOP_TIMEOUT.toMillis());
+      }
+      connector.shutdown();
+      roleLoop.stopLanes(STOP_TIMEOUT);
+      if (environment.storage() instanceof FileStorage storage) {
+        storage.close();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static EventLoop createEventLoop(String name, int niceness) {
+    return new MultiThreadIoEventLoopGroup(1, new NiceThreadFactory(name, niceness), EpollIoHandler.newFactory()).next();
+  }
+}

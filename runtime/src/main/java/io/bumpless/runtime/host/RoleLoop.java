@@ -1,0 +1,141 @@
+package io.bumpless.runtime.host;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Scheduler;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a role's messages, timers and completions on one event loop, in turns, beside its lanes. */
+final class RoleLoop implements Scheduler {
+  static final int LOW_NICENESS = 5;
+  private static final int LOWEST_NICENESS = 10;
+
+  private final EventLoop eventLoop;
+  private final CompletableFuture<Void> termination;
+  private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
+  private final Runnable turnFinisher = this::finishTurn;
+  private @Nullable Role role;
+  private Runnable flusher = () -> {};
+  private boolean isTurnOpen;
+
+  /** Nothing of the role runs once {@code termination} is complete. A failure completes it. */
+  RoleLoop(EventLoop eventLoop, CompletableFuture<Void> termination) {
+    this.eventLoop = eventLoop;
+    this.termination = termination;
+    for (Lane lane : Lane.values()) {
+      int niceness =
+          switch (lane) {
+            case LOG, CONTROL -> 0;
+            case COMPUTE -> LOW_NICENESS;
+            case BULK, DISK -> LOWEST_NICENESS;
+          };
+      String name = "lane-" + lane.name().toLowerCase(Locale.ROOT);
+      lanes.put(lane, Executors.newSingleThreadExecutor(new NiceThreadFactory(name, niceness)));
+    }
+  }
+
+  /** Starts {@code newRole}, on the event loop. {@code newFlusher} runs at the end of each turn. */
+  void startRole(Role newRole, Runnable newFlusher) throws IOException {
+    role = newRole;
+    flusher = newFlusher;
+    newRole.start();
+    openTurn();
+  }
+
+  /** Passes a message to the role. Call it on the event loop. */
+  void deliverMessage(String sender, Message message) {
+    runInTurn(() -> requireNonNull(role).handleMessage(sender, message));
+  }
+
+  /** Runs {@code action} later on the event loop, unless that has stopped. Any thread may call it. */
+  void enqueueAction(Runnable action) {
+    try {
+      eventLoop.execute(() -> runInTurn(action));
+    } catch (RejectedExecutionException e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public void schedule(long delayNs, Runnable action) {
+    var _ = eventLoop.schedule(() -> runInTurn(action), delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
+    requireNonNull(lanes.get(lane)).execute(() -> runTask(task, onCompletion));
+  }
+
+  /** Waits for the running task of each lane. Call it after the event loop has stopped. */
+  void stopLanes(Duration timeout) throws InterruptedException {
+    lanes.values().forEach(ExecutorService::shutdown);
+    for (ExecutorService lane : lanes.values()) {
+      if (!lane.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        lane.shutdownNow();
+      }
+    }
+  }
+
+  private <T> void runTask(Callable<T> task, Consumer<T> onCompletion) {
+    if (termination.isDone()) {
+      return;
+    }
+    try {
+      T result = task.call();
+      enqueueAction(() -> onCompletion.accept(result));
+    } catch (Throwable e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  private void runInTurn(Runnable action) {
+    if (termination.isDone()) {
+      return;
+    }
+    try {
+      action.run();
+      openTurn();
+    } catch (Throwable e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  /** Netty runs its task queue after all ready sockets, so this task ends the burst. */
+  private void openTurn() {
+    if (!isTurnOpen) {
+      isTurnOpen = true;
+      eventLoop.execute(turnFinisher);
+    }
+  }
+
+  private void finishTurn() {
+    isTurnOpen = false;
+    if (termination.isDone() || role == null) {
+      return;
+    }
+    try {
+      boolean hasWork = role.finishTurn();
+      flusher.run();
+      if (hasWork) {
+        // Unlike a queued task, a timer runs only after the sockets were polled again.
+        schedule(0, () -> {});
+      }
+    } catch (Throwable e) {
+      termination.completeExceptionally(e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.bumpless.runtime.transport;
+
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Identity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.bumpless.protocol.codec.ByteSink;
+import io.bumpless.runtime.Transport.TrafficClass;
+
+/**
+ * The connections of one traffic class, confined to that class's event loop unless a method says
+ * otherwise. Messages to a node use a connection that this process opens; messages to a client use
+ * the one that the client opened.
+ */
+final class ConnectionPool {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
+  private static final long SWEEP_INTERVAL_MS = 500;
+  private static final int MAX_SILENT_CYCLE_SWEEPS = 4;
+
+  /** The peer's bulk loop has a low priority, so it gets more time. */
+  private static final int MAX_SILENT_BULK_SWEEPS = 8;
+
+  private static final int MAX_CONNECTION_COUNT = 32_768;
+  private static final int MAX_CONNECTIONS_PER_SUBSTATION = 8;
+  private static final int MAX_LOGGED_FAILURES_PER_SWEEP = 4;
+
+  final TrafficClass trafficClass;
+  final EventLoop eventLoop;
+  private final Endpoint endpoint;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Map<String, Dialer> dialersByName = new ConcurrentHashMap<>();
+  private final Map<String, Connection> inboundByName = new ConcurrentHashMap<>();
+  private final Map<String, Deque<Connection>> inboundBySubstation = new HashMap<>();
+  private final List<Connection> unflushedConnections = new ArrayList<>();
+  private final ByteSink sink = new ByteSink();
+  private int loggedFailureCount;
+
+  ConnectionPool(Endpoint endpoint, TrafficClass trafficClass, EventLoop eventLoop) {
+    this.endpoint = endpoint;
+    this.trafficClass = trafficClass;
+    this.eventLoop = eventLoop;
+  }
+
+  void startSweeps() {
+    var _ = eventLoop.scheduleWithFixedDelay(this::sweep, SWEEP_INTERVAL_MS, SWEEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  void sendMessage(String peer, Message message) {
+    Dialer dialer = findDialer(peer);
+    Connection connection = dialer != null ? dialer.openConnection() : inboundByName.get(peer);
+    if (connection != null) {
+      connection.sendMessage(message);
+    }
+  }
+
+  void flushConnections() {
+    for (int index = 0; index < unflushedConnections.size(); index++) {
+      unflushedConnections.get(index).flushFrames();
+    }
+    unflushedConnections.clear();
+  }
+
+  /** Any thread may call it. */
+  boolean isWritable(String peer) {
+    Dialer dialer = findDialer(peer);
+    if (dialer != null) {
+      return dialer.isWritable();
+    }
+    Connection connection = inboundByName.get(peer);
+    return connection != null && connection.hasShortQueue();
+  }
+
+  /** Returns the identity of a peer that is connected to this process. Any thread may call it. */
+  @Nullable Identity findIdentity(String peer) {
+    Connection connection = inboundByName.get(peer);
+    return connection == null ? null : connection.getPeer();
+  }
+
+  /** Takes over a channel that a peer opened. */
+  void acceptChannel(Channel channel) {
+    Connection connection = addConnection(channel, null);
+    if (connections.size() > MAX_CONNECTION_COUNT) {
+      connection.closeWithCause(new IOException("the limit of " + MAX_CONNECTION_COUNT + " connections is reached"));
+    } else {
+      connection.startHandshake();
+    }
+  }
+
+  Connection addConnection(Channel channel, @Nullable Member dialedMember) {
+    Connection connection = new Connection(this, endpoint, channel, dialedMember);
+    connections.add(connection);
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void handlerRemoved(ChannelHandlerContext context) {
+                removeConnection(connection);
+              }
+            });
+    return connection;
+  }
+
+  /** Makes an authenticated inbound connection the only one of {@code name}. */
+  void registerInbound(String name, Identity identity, Connection connection) {
+    Connection previous = inboundByName.put(name, connection);
+    if (previous != null) {
+      previous.closeWithCause(new IOException("the peer has connected again"));
+    }
+    if (identity.kind() == Identity.Kind.SUBSTATION) {
+      Deque<Connection> own = inboundBySubstation.computeIfAbsent(identity.name(), _ -> new ArrayDeque<>());
+      own.removeIf(each -> !connections.contains(each));
+      own.addLast(connection);
+      if (own.size() > MAX_CONNECTIONS_PER_SUBSTATION) {
+        own.removeFirst().closeWithCause(
+            new IOException("the substation has more than " + MAX_CONNECTIONS_PER_SUBSTATION + " connections"));
+      }
+    }
+  }
+
+  void addUnflushed(Connection connection) {
+    unflushedConnections.add(connection);
+  }
+
+  ByteSink getEmptySink() {
+    sink.clear();
+    return sink;
+  }
+
+  /** Logging formats text and may block, so it runs off the event loop. */
+  void logFailure(@Nullable Object peer, Throwable cause) {
+    if (loggedFailureCount++ < MAX_LOGGED_FAILURES_PER_SWEEP) {
+      endpoint.threads.connector().execute(
+          () -> LOGGER.warn("Closed the {} connection with {}: {}", trafficClass, peer, cause.toString()));
+    }
+  }
+
+  private @Nullable Dialer findDialer(String peer) {
+    Dialer dialer = dialersByName.get(peer);
+    Member member = dialer == null ? endpoint.findMember(peer) : null;
+    return member == null ? dialer : dialersByName.computeIfAbsent(peer, _ -> new Dialer(this, endpoint, member));
+  }
+
+  private void removeConnection(Connection connection) {
+    connections.remove(connection);
+    connection.releaseFrames();
+    String name = connection.getPeerName();
+    if (name != null) {
+      inboundByName.remove(name, connection);
+    }
+  }
+
+  private void sweep() {
+    loggedFailureCount = 0;
+    for (Connection connection : List.copyOf(connections)) {
+      connection.sweep(trafficClass == TrafficClass.CYCLE ? MAX_SILENT_CYCLE_SWEEPS : MAX_SILENT_BULK_SWEEPS);
+    }
+    flushConnections();
+  }
+}

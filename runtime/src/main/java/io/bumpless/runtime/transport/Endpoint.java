@@ -1,0 +1,78 @@
+package io.bumpless.runtime.transport;
+
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What all connections of one process share: who it is, whom it knows, and its TLS contexts. */
+final class Endpoint {
+  final Identity identity;
+
+  /** Tells apart the processes that use one client credential. */
+  final long instanceId;
+
+  final TransportThreads threads;
+
+  /** Takes each received message, on the cycle loop. */
+  final BiConsumer<String, Message> receiver;
+
+  final Codec<Message> codec = Codec.of(Message.class);
+  private final Map<String, Member> membersByName = new HashMap<>();
+  private final SslContext clientContext;
+  private final SslContext serverContext;
+
+  Endpoint(Cluster cluster, Credential credential, long instanceId, TransportThreads threads, BiConsumer<String, Message> receiver)
+      throws IOException {
+    this.identity = credential.identity();
+    this.instanceId = instanceId;
+    this.threads = threads;
+    this.receiver = receiver;
+    for (Member member : cluster.members()) {
+      membersByName.put(member.name(), member);
+    }
+    var keys = credential.createKeyManagerFactory();
+    this.clientContext = buildContext(SslContextBuilder.forClient().keyManager(keys), credential);
+    this.serverContext = buildContext(SslContextBuilder.forServer(keys), credential);
+  }
+
+  @Nullable Member findMember(String name) {
+    return membersByName.get(name);
+  }
+
+  SslHandler createSslHandler(Channel channel, boolean isOutbound) {
+    return (isOutbound ? clientContext : serverContext).newHandler(channel.alloc(), threads.connector());
+  }
+
+  private SslContext buildContext(SslContextBuilder builder, Credential credential) throws IOException {
+    return builder
+        .sslProvider(SslProvider.OPENSSL)
+        .protocols("TLSv1.3")
+        .clientAuth(ClientAuth.REQUIRE)
+        .endpointIdentificationAlgorithm(null)
+        .trustManager(credential.createTrustManager(this::isKnownPeer))
+        .build();
+  }
+
+  /** A node must be in the cluster file with its role, and clients connect to gateways only. */
+  private boolean isKnownPeer(Identity peer) {
+    if (!peer.kind().isNode()) {
+      return identity.kind() == Identity.Kind.GATEWAY;
+    }
+    Member member = membersByName.get(peer.name());
+    return member != null && peer.kind() == Identity.Kind.fromRole(member.role());
+  }
+}

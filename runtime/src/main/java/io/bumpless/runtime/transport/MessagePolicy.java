@@ -1,0 +1,49 @@
+package io.bumpless.runtime.transport;
+
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.ManagerPeerMessage;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.security.Identity;
+import io.bumpless.runtime.security.Identity.Kind;
+
+/** Which kind of certificate may send which messages to which. */
+final class MessagePolicy {
+  private MessagePolicy() {}
+
+  static boolean isAllowed(Kind sender, Kind receiver, Message message) {
+    return switch (message) {
+      case StreamMessage _ -> hasStreams(sender) && hasStreams(receiver);
+      case SubstationRequest _ -> !sender.isNode() && receiver == Kind.GATEWAY;
+      case SubstationReply _ -> sender == Kind.GATEWAY && !receiver.isNode();
+      case GatewayPeerMessage _, ResultPeerMessage _ -> sender == Kind.GATEWAY && receiver == Kind.GATEWAY;
+      case WorkerPeerMessage _ -> sender == Kind.WORKER && receiver == Kind.WORKER;
+      case ManagerPeerMessage _ -> sender == Kind.MANAGER && receiver == Kind.MANAGER;
+      case WorkerCommand _ -> sender == Kind.MANAGER && receiver == Kind.WORKER;
+      case WorkerReport _ -> sender == Kind.WORKER && receiver == Kind.MANAGER;
+      case GatewayCommand _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;
+      case GatewayReport _ -> sender == Kind.GATEWAY && receiver == Kind.MANAGER;
+    };
+  }
+
+  static boolean mayActFor(Identity identity, String substation) {
+    return identity.kind() == Kind.CONCENTRATOR
+        || (identity.kind() == Kind.SUBSTATION && identity.name().equals(substation));
+  }
+
+  static boolean mayReadResults(Identity identity) {
+    return !identity.kind().isNode() && identity.kind() != Kind.SUBSTATION;
+  }
+
+  private static boolean hasStreams(Kind kind) {
+    return kind == Kind.WORKER || kind == Kind.GATEWAY;
+  }
+}

@@ -1,0 +1,142 @@
+package io.bumpless.runtime.transport;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Transport} over TCP with mutual TLS 1.3. */
+public final class NettyTransport implements Transport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+
+  /** Bulk messages have no known size until the bulk loop encodes them, so their count is bounded. */
+  private static final int MAX_UNENCODED_BULK_COUNT = 64;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
+
+  private final Endpoint endpoint;
+  private final ConnectionPool cyclePool;
+  private final ConnectionPool bulkPool;
+  private final AtomicInteger unencodedBulkCount = new AtomicInteger();
+
+  /**
+   * Creates a transport that connects to nobody yet.
+   *
+   * @param instanceId random; tells apart the processes that use one client credential
+   * @param receiver takes each message and the name of its sender, on the cycle loop
+   */
+  public NettyTransport(
+      Cluster cluster, Credential credential, long instanceId, TransportThreads threads, BiConsumer<String, Message> receiver)
+      throws IOException {
+    this.endpoint = new Endpoint(cluster, credential, instanceId, threads, receiver);
+    this.cyclePool = new ConnectionPool(endpoint, TrafficClass.CYCLE, threads.cycleLoop());
+    this.bulkPool = new ConnectionPool(endpoint, TrafficClass.BULK, threads.bulkLoop());
+  }
+
+  /** Starts watching connections, and opens a node's port. It blocks. */
+  public void start() throws IOException {
+    cyclePool.startSweeps();
+    bulkPool.startSweeps();
+    if (endpoint.identity.kind().isNode()) {
+      openPort(requireNonNull(endpoint.findMember(endpoint.identity.name())));
+    }
+  }
+
+  /** Writes the cycle messages of this turn. */
+  public void flush() {
+    cyclePool.flushConnections();
+  }
+
+  @Override
+  public void send(String peer, TrafficClass trafficClass, Message message) {
+    if (isThisNode(peer)) {
+      cyclePool.eventLoop.execute(() -> endpoint.receiver.accept(peer, message));
+    } else if (trafficClass == TrafficClass.CYCLE) {
+      cyclePool.sendMessage(peer, message);
+    } else {
+      unencodedBulkCount.incrementAndGet();
+      bulkPool.eventLoop.execute(() -> sendBulkMessage(peer, message));
+    }
+  }
+
+  @Override
+  public boolean isWritable(String peer, TrafficClass trafficClass) {
+    if (isThisNode(peer)) {
+      return true;
+    }
+    return trafficClass == TrafficClass.CYCLE
+        ? cyclePool.isWritable(peer)
+        : unencodedBulkCount.get() < MAX_UNENCODED_BULK_COUNT && bulkPool.isWritable(peer);
+  }
+
+  @Override
+  public boolean mayActFor(String peer, String substation) {
+    Identity identity = findIdentity(peer);
+    return identity != null && MessagePolicy.mayActFor(identity, substation);
+  }
+
+  @Override
+  public boolean mayReadResults(String peer) {
+    Identity identity = findIdentity(peer);
+    return identity != null && MessagePolicy.mayReadResults(identity);
+  }
+
+  private boolean isThisNode(String peer) {
+    return peer.equals(endpoint.identity.name()) && endpoint.identity.kind().isNode();
+  }
+
+  private @Nullable Identity findIdentity(String peer) {
+    Identity identity = cyclePool.findIdentity(peer);
+    return identity != null ? identity : bulkPool.findIdentity(peer);
+  }
+
+  private void sendBulkMessage(String peer, Message message) {
+    try {
+      bulkPool.sendMessage(peer, message);
+      bulkPool.flushConnections();
+    } finally {
+      unencodedBulkCount.decrementAndGet();
+    }
+  }
+
+  private void openPort(Member member) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(cyclePool.eventLoop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new TrafficClassReader(cyclePool, bulkPool));
+                  }
+                })
+            .bind(new InetSocketAddress(member.host(), member.port()))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s".formatted(member.host(), member.port(), binding.cause()), binding.cause());
+    }
+    LOGGER.info("{} listens on {}:{}", member.name(), member.host(), member.port());
+  }
+}
