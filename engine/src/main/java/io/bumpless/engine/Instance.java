@@ -4,8 +4,10 @@ import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
 import io.bumpless.engine.loader.ComponentAbortedError;
 import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.engine.memory.NativeMemory;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.StateLayout;
+import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentProfile;
@@ -47,6 +49,7 @@ public final class Instance {
     this.definition = definition;
     component = new BoundComponent(type, definition);
     component.enableLog();
+    checkGrowableTables(component.getLayout());
     profile = component.createProfile();
     definitionHash = computeHash(definition);
   }
@@ -160,6 +163,18 @@ public final class Instance {
       state.setBackoff(state.getBackoff().addExhaustion(definitionHash, tick));
     } else if (state.getBackoff().isActive()) {
       state.setBackoff(Backoff.NONE);
+    }
+  }
+
+  /** The planner counts only initial sizes, but a growable table reserves its maximum size. */
+  private static void checkGrowableTables(StateLayout layout) {
+    for (TableLayout table : layout.getTables()) {
+      long maxBytes = table.getMaxWordCount() * Long.BYTES;
+      if (table.isGrowable() && !NativeMemory.canAllocate(maxBytes)) {
+        throw new ComponentException(
+            "growable table %s can reach %d bytes, which this machine cannot reserve"
+                .formatted(table.name(), maxBytes));
+      }
     }
   }
 

@@ -34,16 +34,17 @@ public final class NativeMemory {
 
   /** Returns zeroed memory. The pages of a large segment cost nothing until their first use. */
   public static MemorySegment allocate(long sizeBytes) {
-    long address;
-    try {
-      address = (long) CALLOC.invokeExact(1L, Math.max(sizeBytes, 1));
-    } catch (Throwable e) {
-      throw toError(e);
-    }
+    long address = callCalloc(sizeBytes);
     if (address == 0) {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes of off-heap memory");
     }
     return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+  }
+
+  public static boolean canAllocate(long sizeBytes) {
+    long address = callCalloc(sizeBytes);
+    free(MemorySegment.ofAddress(address));
+    return address != 0;
   }
 
   static void free(MemorySegment segment) {
@@ -71,6 +72,14 @@ public final class NativeMemory {
   public static void touchPages(MemorySegment segment) {
     try {
       PageFunctions.MEMSET.invokeExact(segment.address(), 0, segment.byteSize());
+    } catch (Throwable e) {
+      throw toError(e);
+    }
+  }
+
+  private static long callCalloc(long sizeBytes) {
+    try {
+      return (long) CALLOC.invokeExact(1L, Math.max(sizeBytes, 1));
     } catch (Throwable e) {
       throw toError(e);
     }

@@ -19,7 +19,12 @@ public final class StepChecker {
   private static final long OVERLAY_ACCESS_MARGIN_NS = 100;
 
   /** The CPU time that one rehearsal may spend on repetitions while the JIT compiler catches up. */
-  private static final long MAX_WARM_UP_NS = 500_000_000;
+  private static final long MIN_WARM_UP_NS = 500_000_000;
+
+  /** A long step gets more: this multiple of its limit, up to the maximum. */
+  private static final int WARM_UP_FACTOR = 300;
+
+  private static final long MAX_WARM_UP_NS = 3_000_000_000L;
 
   private static final int MIN_RUN_COUNT = 3;
 
@@ -56,6 +61,7 @@ public final class StepChecker {
         TimeUnit.MICROSECONDS.toNanos(WCET_FACTOR * wcetUs)
             + CLOCK_MARGIN_NS
             + OVERLAY_ACCESS_MARGIN_NS * expected.overlayAccessCount();
+    long maxWarmUpNs = Math.clamp(WARM_UP_FACTOR * limitNs, MIN_WARM_UP_NS, MAX_WARM_UP_NS);
     long fastestNs = expected.cpuNs();
     int runCount = 1;
     // The second fork always runs the step more often, which exposes state in Java fields.
@@ -64,7 +70,7 @@ public final class StepChecker {
       fastestNs = Math.min(fastestNs, cpuNs);
       warmUpNs += fastestNs > limitNs ? cpuNs : 0;
       runCount++;
-    } while (fastestNs > limitNs && (warmUpNs < MAX_WARM_UP_NS || runCount < MIN_RUN_COUNT));
+    } while (fastestNs > limitNs && (warmUpNs < maxWarmUpNs || runCount < MIN_RUN_COUNT));
     fastestNs = Math.min(fastestNs, repeatStep(tick, inputs, expected, true));
     if (fastestNs > limitNs) {
       throw new ComponentException(
