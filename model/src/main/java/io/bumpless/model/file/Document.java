@@ -1,0 +1,120 @@
+package io.bumpless.model.file;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+
+/**
+ * A YAML file, or a JSON file if its name ends in {@code .json}, and the errors found in it. A
+ * reader takes values from {@link #getRoot} and ends with {@link #throwIfInvalid}, so that the
+ * operator sees every error at once.
+ */
+public final class Document {
+  static final int MAX_SIZE_BYTES = 64 << 20;
+  static final int MAX_DEPTH = 32;
+  private static final int MAX_REPORTED_ERRORS = 200;
+
+  private final Path file;
+  private final Entry root;
+  private final List<String> errors = new ArrayList<>();
+
+  private final Set<String> malformedPositions = new HashSet<>();
+
+  private Document(Path file, Syntax root) {
+    this.file = file;
+    this.root = new Entry(this, null, "", root);
+  }
+
+  /**
+   * Parses {@code file}.
+   *
+   * @throws InvalidFileException if it cannot be read, or has a syntax error
+   */
+  public static Document read(Path file) {
+    String error;
+    try {
+      byte[] bytes = readBytes(file, MAX_SIZE_BYTES);
+      boolean isJson = file.toString().toLowerCase(Locale.ROOT).endsWith(".json");
+      Syntax root = isJson ? JsonSyntax.parse(bytes) : YamlSyntax.parse(bytes);
+      if (root instanceof Syntax.Mapping) {
+        return new Document(file, root);
+      }
+      error = root instanceof Syntax.Missing ? ": the file is empty" : ": expected a map of keys";
+    } catch (JsonProcessingException e) {
+      JsonLocation location = e.getLocation();
+      error = (location == null ? "" : ":" + location.getLineNr()) + ": " + e.getOriginalMessage();
+    } catch (MarkedYAMLException e) {
+      error = ":" + (e.getProblemMark().getLine() + 1) + ": " + e.getProblem();
+    } catch (YAMLException | IOException e) {
+      error = ": " + e.getMessage();
+    }
+    throw new InvalidFileException(List.of(file + error));
+  }
+
+  public Entry getRoot() {
+    return root;
+  }
+
+  /** Adds errors that name their own file, such as those of a file that this one refers to. */
+  public void addErrors(List<String> completeErrors) {
+    errors.addAll(completeErrors);
+  }
+
+  public boolean hasErrors() {
+    return !errors.isEmpty();
+  }
+
+  public void throwIfInvalid() {
+    if (errors.size() > MAX_REPORTED_ERRORS) {
+      List<String> reported = new ArrayList<>(errors.subList(0, MAX_REPORTED_ERRORS));
+      reported.add(file + ": and " + (errors.size() - MAX_REPORTED_ERRORS) + " more errors");
+      throw new InvalidFileException(reported);
+    }
+    if (hasErrors()) {
+      throw new InvalidFileException(errors);
+    }
+  }
+
+  void markMalformed(String position) {
+    malformedPositions.add(position);
+  }
+
+  boolean isMalformed(String position) {
+    return malformedPositions.contains(position);
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  void addError(int line, String message) {
+    errors.add(file + ":" + line + ": " + message);
+  }
+
+  /** Returns the content of {@code file}. The message of an exception is the cause alone. */
+  static byte[] readBytes(Path file, int maxBytes) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] bytes = input.readNBytes(maxBytes + 1);
+      if (bytes.length > maxBytes) {
+        throw new IOException("the file is larger than " + maxBytes + " bytes");
+      }
+      return bytes;
+    } catch (NoSuchFileException e) {
+      throw new IOException("no such file", e);
+    } catch (AccessDeniedException e) {
+      throw new IOException("permission denied", e);
+    }
+  }
+}

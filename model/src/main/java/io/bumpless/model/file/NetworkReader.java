@@ -1,0 +1,142 @@
+package io.bumpless.model.file;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.model.validation.NetworkError;
+import io.bumpless.model.validation.NetworkLimits;
+import io.bumpless.model.validation.NetworkValidator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the entries of a network file to a {@link Network}. */
+final class NetworkReader {
+  private static final int DEFAULT_REPLICAS = 3;
+  private static final double MICROSECONDS_PER_MILLISECOND = 1000;
+
+  private final Document document;
+  private final Map<Path, String> hashesByPath = new HashMap<>();
+  private final Map<String, byte[]> artifacts = new TreeMap<>();
+
+  NetworkReader(Path file) {
+    document = Document.read(file);
+  }
+
+  NetworkFile readNetwork(boolean isValidated) {
+    Entry root = document.getRoot();
+    root.checkKeys(
+        "rate_hz", "deadline_ms", "input_wait_ms", "replicas", "substations", "components");
+    Timing timing =
+        new Timing(
+            root.get("rate_hz").getInt(1, NetworkLimits.MAX_RATE_HZ),
+            readDurationUs(root.get("deadline_ms"), 1),
+            readDurationUs(root.get("input_wait_ms"), 0));
+    int replicas = root.get("replicas").getInt(1, NetworkLimits.MAX_REPLICAS, DEFAULT_REPLICAS);
+    List<Entry> substations = readRequiredList(root.get("substations"));
+    List<Entry> components = readRequiredList(root.get("components"));
+    Network network =
+        new Network(
+            timing,
+            substations.stream().map(NetworkReader::readSubstation).toList(),
+            components.stream().map(entry -> readComponent(entry, replicas)).toList());
+    if (isValidated) {
+      for (NetworkError error : NetworkValidator.findErrors(network)) {
+        Entry entry =
+            switch (error.section()) {
+              case NETWORK -> root;
+              case SUBSTATIONS -> substations.get(error.index());
+              case COMPONENTS -> components.get(error.index());
+            };
+        entry.get(error.key()).addErrorIfWellFormed(error.cause());
+      }
+    }
+    document.throwIfInvalid();
+    return new NetworkFile(network, artifacts);
+  }
+
+  /** A forgotten list must not read as a request to remove everything. */
+  private static List<Entry> readRequiredList(Entry entry) {
+    if (!entry.isPresent()) {
+      entry.addError("the value is missing; expected a list, or [] for none");
+    }
+    return entry.getElements();
+  }
+
+  private static long readDurationUs(Entry entry, double minMs) {
+    double maxMs = NetworkLimits.MAX_DURATION_US / MICROSECONDS_PER_MILLISECOND;
+    return Math.round(entry.getDouble(minMs, maxMs) * MICROSECONDS_PER_MILLISECOND);
+  }
+
+  private static SubstationSpec readSubstation(Entry entry) {
+    entry.checkKeys("name", "command_from", "group");
+    Entry group = entry.get("group");
+    return new SubstationSpec(
+        entry.get("name").getString(),
+        entry.get("command_from").getString(),
+        group.isPresent() ? group.getString() : null);
+  }
+
+  private ComponentSpec readComponent(Entry entry, int defaultReplicas) {
+    entry.checkKeys(
+        "name",
+        "type",
+        "artifact",
+        "version",
+        "inputs",
+        "delayed_inputs",
+        "wcet_us",
+        "replicas",
+        "nodes",
+        "params",
+        "on_failed_input",
+        "step_when_absent");
+    SortedMap<String, String> params = new TreeMap<>();
+    for (String key : entry.get("params").getKeys()) {
+      params.put(key, entry.get("params").get(key).getTextOrJson());
+    }
+    ComponentDefinition definition =
+        new ComponentDefinition(
+            entry.get("name").getString(),
+            entry.get("type").getString(),
+            readArtifact(entry.get("artifact")),
+            entry.get("version").getString(),
+            entry.get("inputs").getStrings(),
+            entry.get("delayed_inputs").getStrings(),
+            entry.get("wcet_us").getLong(1, NetworkLimits.MAX_DURATION_US),
+            Collections.unmodifiableSortedMap(params),
+            entry.get("on_failed_input").getEnum(FailedInputPolicy.FAIL),
+            entry.get("step_when_absent").getBoolean(false));
+    int replicas = entry.get("replicas").getInt(1, NetworkLimits.MAX_REPLICAS, defaultReplicas);
+    return new ComponentSpec(definition, replicas, entry.get("nodes").getStrings());
+  }
+
+  private @Nullable String readArtifact(Entry entry) {
+    Path path = entry.isPresent() ? entry.getPath().orElse(null) : null;
+    if (path != null && !hashesByPath.containsKey(path)) {
+      try {
+        byte[] jar = Document.readBytes(path, NetworkLimits.MAX_ARTIFACT_BYTES);
+        String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+        hashesByPath.put(path, sha256);
+        artifacts.put(sha256, jar);
+      } catch (IOException e) {
+        entry.addError("cannot read " + path + ": " + e.getMessage());
+      } catch (NoSuchAlgorithmException e) {
+        throw new IllegalStateException("every JDK provides SHA-256", e);
+      }
+    }
+    return hashesByPath.get(path);
+  }
+}

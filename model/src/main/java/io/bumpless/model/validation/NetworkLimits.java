@@ -1,0 +1,15 @@
+package io.bumpless.model.validation;
+
+/** The limits of a network, each well above the growth targets. */
+public final class NetworkLimits {
+  public static final int MAX_RATE_HZ = 1000;
+  public static final long MAX_DURATION_US = 60_000_000;
+  public static final int MAX_REPLICAS = 9;
+  public static final int MAX_SUBSTATIONS = 50_000;
+  public static final int MAX_COMPONENTS = 100_000;
+  public static final int MAX_INPUTS = 10_000;
+  public static final int MAX_NAME_LENGTH = 200;
+  public static final int MAX_ARTIFACT_BYTES = 32 << 20;
+
+  private NetworkLimits() {}
+}

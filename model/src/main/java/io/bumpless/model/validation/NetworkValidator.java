@@ -1,0 +1,200 @@
+package io.bumpless.model.validation;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.model.validation.NetworkError.Section;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jgrapht.Graph;
+import org.jgrapht.alg.connectivity.KosarajuStrongConnectivityInspector;
+import org.jgrapht.graph.DefaultDirectedGraph;
+import org.jgrapht.graph.DefaultEdge;
+
+/** Checks everything about a network that needs neither the cluster nor component code. */
+public final class NetworkValidator {
+  private static final Pattern NAME =
+      Pattern.compile("[^\\p{Cntrl}\\s](\\P{Cntrl}*[^\\p{Cntrl}\\s])?");
+  private static final int MAX_LISTED_LOOP_MEMBERS = 10;
+
+  private final Network network;
+  private final Set<String> substationNames = new HashSet<>();
+  private final Map<String, Integer> componentIndexes = new HashMap<>();
+  private final List<NetworkError> errors = new ArrayList<>();
+  private Section section = Section.NETWORK;
+  private int index;
+
+  private NetworkValidator(Network network) {
+    this.network = network;
+  }
+
+  /** Returns the entry and cause of each error; none if {@code network} is valid. */
+  public static List<String> validate(Network network) {
+    return findErrors(network).stream().map(error -> error.describe(network)).toList();
+  }
+
+  public static List<NetworkError> findErrors(Network network) {
+    NetworkValidator validator = new NetworkValidator(network);
+    validator.checkNetwork();
+    return validator.errors;
+  }
+
+  private void checkNetwork() {
+    List<ComponentSpec> components = network.components();
+    checkRange("rate_hz", network.timing().rateHz(), NetworkLimits.MAX_RATE_HZ);
+    checkTimeLimits(network.timing());
+    checkCount("substations", network.substations().size(), NetworkLimits.MAX_SUBSTATIONS);
+    checkCount("components", components.size(), NetworkLimits.MAX_COMPONENTS);
+    for (int i = 0; i < components.size(); i++) {
+      componentIndexes.putIfAbsent(components.get(i).name(), i);
+    }
+    section = Section.SUBSTATIONS;
+    for (index = 0; index < network.substations().size(); index++) {
+      checkSubstation(network.substations().get(index));
+    }
+    section = Section.COMPONENTS;
+    for (index = 0; index < components.size(); index++) {
+      checkDefinition(components.get(index).definition());
+      checkPlacement(components.get(index));
+    }
+    checkLoops(components);
+  }
+
+  private void checkTimeLimits(Timing timing) {
+    if (timing.inputWaitUs() < 0) {
+      addError("input_wait_ms", "must not be negative");
+    }
+    if (timing.deadlineUs() <= timing.inputWaitUs()
+        || timing.deadlineUs() > NetworkLimits.MAX_DURATION_US) {
+      addError(
+          "deadline_ms",
+          "must be above input_wait_ms and at most " + NetworkLimits.MAX_DURATION_US / 1000);
+    }
+  }
+
+  private void checkSubstation(SubstationSpec substation) {
+    checkName("name", substation.name());
+    if (!substationNames.add(substation.name())) {
+      addError("name", "duplicate name " + substation.name());
+    }
+    if (substation.group() != null) {
+      checkName("group", substation.group());
+    }
+    checkComponentExists("command_from", substation.commandFrom());
+  }
+
+  private void checkDefinition(ComponentDefinition definition) {
+    String name = definition.name();
+    checkName("name", name);
+    if (substationNames.contains(name) || componentIndexes.getOrDefault(name, index) != index) {
+      addError("name", "duplicate name " + name);
+    }
+    checkName("type", definition.type());
+    checkName("version", definition.version());
+    checkRange("wcet_us", definition.wcetUs(), NetworkLimits.MAX_DURATION_US);
+    String sha256 = definition.artifactSha256();
+    if (sha256 != null && !sha256.matches("[0-9a-f]{64}")) {
+      addError("artifact", "the SHA-256 must be 64 lowercase hexadecimal digits");
+    }
+    if (definition.inputs().isEmpty()) {
+      addError("inputs", "a component needs at least one input");
+    }
+    checkCount("inputs", definition.inputs().size(), NetworkLimits.MAX_INPUTS);
+    checkCount("delayed_inputs", definition.delayedInputs().size(), NetworkLimits.MAX_INPUTS);
+    for (String input : definition.inputs()) {
+      if (!substationNames.contains(input) && !componentIndexes.containsKey(input)) {
+        addError("inputs", "unknown component or substation " + input);
+      }
+    }
+    definition.delayedInputs().forEach(input -> checkComponentExists("delayed_inputs", input));
+    checkDistinct("inputs", definition.inputs());
+    checkDistinct("delayed_inputs", definition.delayedInputs());
+  }
+
+  private void checkPlacement(ComponentSpec component) {
+    checkRange("replicas", component.replicas(), NetworkLimits.MAX_REPLICAS);
+    List<String> nodes = component.nodes();
+    if (!nodes.isEmpty() && nodes.size() != component.replicas()) {
+      addError("nodes", "lists " + nodes.size() + " nodes for replicas=" + component.replicas());
+    }
+    checkDistinct("nodes", nodes);
+  }
+
+  private void checkLoops(List<ComponentSpec> components) {
+    Graph<Integer, DefaultEdge> graph = new DefaultDirectedGraph<>(null, DefaultEdge::new, false);
+    IntStream.range(0, components.size()).forEach(graph::addVertex);
+    for (int consumer = 0; consumer < components.size(); consumer++) {
+      for (String input : components.get(consumer).definition().inputs()) {
+        Integer producer = componentIndexes.get(input);
+        if (producer != null && !substationNames.contains(input)) {
+          graph.addEdge(producer, consumer);
+        }
+      }
+    }
+    for (Set<Integer> members :
+        new KosarajuStrongConnectivityInspector<>(graph).stronglyConnectedSets()) {
+      index = Collections.min(members);
+      if (members.size() > 1 || graph.containsEdge(index, index)) {
+        String names =
+            members.stream()
+                .sorted()
+                .limit(MAX_LISTED_LOOP_MEMBERS)
+                .map(member -> components.get(member).name())
+                .collect(
+                    Collectors.joining(
+                        ", ", "", members.size() > MAX_LISTED_LOOP_MEMBERS ? ", ..." : ""));
+        addError("inputs", "loop through " + names + "; move one link to delayed_inputs");
+      }
+    }
+  }
+
+  private void checkComponentExists(String key, String name) {
+    if (!componentIndexes.containsKey(name)) {
+      addError(key, "unknown component " + name);
+    }
+  }
+
+  private void checkDistinct(String key, List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        addError(key, "duplicate entry " + name);
+      }
+    }
+  }
+
+  private void checkName(String key, String name) {
+    if (name.length() > NetworkLimits.MAX_NAME_LENGTH || !NAME.matcher(name).matches()) {
+      addError(
+          key,
+          "must have 1 to %d characters, no control character and no space at either end"
+              .formatted(NetworkLimits.MAX_NAME_LENGTH));
+    }
+  }
+
+  private void checkRange(String key, long value, long max) {
+    if (value < 1 || value > max) {
+      addError(key, "the value is " + value + "; expected 1 to " + max);
+    }
+  }
+
+  private void checkCount(String key, int count, int maxCount) {
+    if (count > maxCount) {
+      addError(key, "has " + count + " entries; the limit is " + maxCount);
+    }
+  }
+
+  private void addError(String key, String cause) {
+    errors.add(new NetworkError(section, index, key, cause));
+  }
+}
