@@ -5,7 +5,7 @@ public final class ApiLimits {
   /** The first segment of every API path. */
   public static final String VERSION_PATH = "/v1";
 
-  public static final int MAX_BODY_BYTES = 32 << 20;
+  public static final int MAX_BODY_BYTES = 16 << 20;
   public static final int MAX_PAGE_CHANGES = 200;
   public static final int MAX_WAIT_MS = 10_000;
 

@@ -1,0 +1,186 @@
+package io.bumpless.node.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.ReplicatedLog;
+import io.bumpless.model.NodeRole;
+import io.bumpless.node.raft.RunningServer.Leadership;
+import io.bumpless.protocol.ManagerPeerMessage;
+import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
+import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.Recover;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.security.Credential;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The managers' log on Apache Ratis. A start has three phases: read the disk, run a {@link
+ * VoterRecovery}, and start Ratis on its result. Confined to the event loop, except for closing.
+ */
+public final class RatisLog implements ReplicatedLog, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Environment environment;
+  private final Executor eventLoop;
+  private final Cluster cluster;
+  private final Credential credential;
+  private final RaftDirectory directory;
+  private final ImageServer imageServer;
+  private @Nullable StateMachine stateMachine;
+  private @Nullable RaftSource source;
+  private @Nullable VoterRecovery recovery;
+  private volatile @Nullable RunningServer server;
+  private volatile boolean isClosed;
+  private Leadership reportedLeadership = new Leadership(null, 0);
+
+  /** Creates the log of the manager that {@code credential} names. */
+  public RatisLog(
+      Environment environment,
+      Executor eventLoop,
+      Cluster cluster,
+      Credential credential,
+      Path dataDirectory) {
+    this.environment = environment;
+    this.eventLoop = eventLoop;
+    this.cluster = cluster;
+    this.credential = credential;
+    directory = new RaftDirectory(dataDirectory.toAbsolutePath());
+    imageServer = new ImageServer(environment);
+  }
+
+  @Override
+  public void start(StateMachine stateMachine) {
+    this.stateMachine = stateMachine;
+    environment
+        .scheduler()
+        .submit(Scheduler.Lane.CONTROL, directory::readContent, this::startRecovery);
+    environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    if (server != null) {
+      server.proposeEntry(entry);
+    }
+  }
+
+  /** Answers peers even while this manager recovers, so that a total outage ends unattended. */
+  public void handleMessage(String sender, ManagerPeerMessage message) {
+    if (source == null) {
+      return;
+    }
+    switch (message) {
+      case Recover(long requestId) ->
+          environment.transport().send(sender, source.getPosition(requestId));
+      case FetchImage request -> imageServer.handleFetch(sender, request, source);
+      case Position position ->
+          Optional.ofNullable(recovery)
+              .ifPresent(active -> active.handlePosition(sender, position));
+      case ImageChunk chunk ->
+          Optional.ofNullable(recovery).ifPresent(active -> active.handleChunk(sender, chunk));
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  private void startRecovery(RaftDirectory.Content content) {
+    List<String> peers = new ArrayList<>(cluster.getTopology().getNames(NodeRole.MANAGER));
+    peers.remove(environment.nodeName());
+    if (content.corruption() != null) {
+      String problem = directory.getRoot() + " is corrupt: " + content.corruption();
+      if (peers.isEmpty()) {
+        throw new IllegalStateException(problem, content.corruption());
+      }
+      LOG.warn("{}; repairing it from peers", problem);
+    }
+    LOG.info("waiting for the Raft positions of {} before voting", peers);
+    source = RaftSource.ofImage(content.image());
+    recovery =
+        new VoterRecovery(
+            environment, peers, content.image(), result -> finishRecovery(content, result));
+    recovery.sendRequests();
+  }
+
+  private void finishRecovery(RaftDirectory.Content content, VoterRecovery.Result result) {
+    recovery = null;
+    RaftImage image = Objects.requireNonNullElse(result.peerImage(), content.image());
+    if (content.corruption() != null && image.getLogEnd().getIndex() < 0) {
+      throw new IllegalStateException(
+          directory.getRoot() + " is unreadable, and no peer has a log", content.corruption());
+    }
+    LOG.info("recovered Raft term {} and a log that ends at {}", result.term(), image.getLogEnd());
+    environment
+        .scheduler()
+        .execute(
+            Scheduler.Lane.CONTROL,
+            () -> {
+              if (result.peerImage() != null || content.corruption() != null) {
+                directory.replaceContent(image);
+              }
+              directory.abstainThroughTerm(result.term(), environment.nodeName());
+            },
+            () -> {
+              // Ratis can vote before its start returns, and the disk image is then out of date.
+              source = null;
+              environment
+                  .scheduler()
+                  .submit(
+                      Scheduler.Lane.CONTROL,
+                      this::startServer,
+                      started -> source = started.orElse(null));
+            });
+  }
+
+  private synchronized Optional<RunningServer> startServer() throws IOException {
+    if (!isClosed) {
+      server =
+          new RunningServer(
+              RatisSettings.createBuilder(cluster, credential, directory.getRoot()),
+              new StateMachineAdapter(
+                  requireNonNull(stateMachine), eventLoop, this::reportLeadership));
+    }
+    return Optional.ofNullable(server);
+  }
+
+  private void runPeriodicTasks() {
+    if (recovery != null) {
+      recovery.sendRequests();
+    }
+    imageServer.releaseIdleCaptures();
+    reportLeadership();
+  }
+
+  private void reportLeadership() {
+    if (server == null || isClosed) {
+      return;
+    }
+    Leadership leadership = server.getLeadership();
+    if (!leadership.equals(reportedLeadership)) {
+      reportedLeadership = leadership;
+      // Queued, so that it follows the entries that Ratis has passed to the event loop.
+      eventLoop.execute(
+          () -> requireNonNull(stateMachine).changeLeader(leadership.leader(), leadership.term()));
+    }
+  }
+}

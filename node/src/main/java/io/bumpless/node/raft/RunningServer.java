@@ -1,0 +1,123 @@
+package io.bumpless.node.raft;
+
+import io.bumpless.protocol.ManagerPeerMessage.Position;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A started Ratis server. */
+final class RunningServer implements RaftSource, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningServer.class);
+
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final StateMachineAdapter adapter;
+  private final ClientId clientId = ClientId.randomId();
+  private long nextCallId;
+
+  /** The leader of {@code term}, or null if none is known. */
+  record Leadership(@Nullable String leader, long term) {}
+
+  /** Starts the server, which blocks. */
+  RunningServer(RaftServer.Builder builder, StateMachineAdapter adapter) throws IOException {
+    this.adapter = adapter;
+    server = builder.setStateMachine(adapter).build();
+    server.start();
+    division = server.getDivision(RatisSettings.GROUP_ID);
+  }
+
+  /** Names this node only once Ratis has applied every entry of earlier terms. */
+  Leadership getLeadership() {
+    DivisionInfo info = division.getInfo();
+    if (!info.isAlive()) {
+      throw new IllegalStateException("the Ratis server has stopped; its log states the cause");
+    }
+    long term = info.getCurrentTerm();
+    String leader = Objects.toString(info.getLeaderId(), null);
+    boolean isUnready = server.getId().toString().equals(leader) && !info.isLeaderReady();
+    return new Leadership(isUnready || term != info.getCurrentTerm() ? null : leader, term);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The proposer sees the entry if it is applied.
+  void proposeEntry(byte[] entry) {
+    try {
+      server.submitClientRequestAsync(
+          RaftClientRequest.newBuilder()
+              .setClientId(clientId)
+              .setCallId(nextCallId++)
+              .setServerId(server.getId())
+              .setGroupId(RatisSettings.GROUP_ID)
+              .setType(RaftClientRequest.writeRequestType())
+              .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+              .build());
+    } catch (IOException e) {
+      LOG.warn("dropped a proposal of {} bytes", entry.length, e);
+    }
+  }
+
+  @Override
+  public Position getPosition(long requestId) {
+    TermIndex end = getLogEnd();
+    DivisionInfo info = division.getInfo();
+    String leader = Objects.toString(info.getLeaderId(), null);
+    return new Position(requestId, info.getCurrentTerm(), leader, end.getTerm(), end.getIndex());
+  }
+
+  /** Reads through Ratis, because a leader sends entries to peers before they are in its files. */
+  @Override
+  public Optional<RaftImage> captureImage() {
+    RaftLog log = division.getRaftLog();
+    TermIndex end = getLogEnd();
+    try {
+      RaftImage.Snapshot snapshot = SnapshotFiles.readLatest(adapter.getStateMachineStorage());
+      List<RaftImage.Entry> entries = new ArrayList<>();
+      for (long index = snapshot == null ? 0 : snapshot.index() + 1;
+          index <= end.getIndex();
+          index++) {
+        LogEntryProto entry = log.get(index);
+        if (entry == null) {
+          return Optional.empty();
+        }
+        entries.add(new RaftImage.Entry(entry.getTerm(), index, entry.toByteArray()));
+      }
+      // By Raft's log matching property, an unchanged last entry implies an unchanged prefix.
+      return entries.isEmpty() || log.contains(end)
+          ? Optional.of(new RaftImage(division.getInfo().getCurrentTerm(), snapshot, entries))
+          : Optional.empty();
+    } catch (IOException e) {
+      LOG.warn("cannot copy the Raft log for a recovering peer", e);
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private TermIndex getLogEnd() {
+    TermIndex last =
+        Objects.requireNonNullElse(
+            division.getRaftLog().getLastEntryTermIndex(), TermIndex.INITIAL_VALUE);
+    SnapshotInfo snapshot = adapter.getLatestSnapshot();
+    return snapshot != null && snapshot.getIndex() > last.getIndex()
+        ? snapshot.getTermIndex()
+        : last;
+  }
+}

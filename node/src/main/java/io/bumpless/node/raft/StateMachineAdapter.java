@@ -1,0 +1,103 @@
+package io.bumpless.node.raft;
+
+import io.bumpless.manager.ReplicatedLog;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.LifeCycle;
+
+/** Passes Ratis's callbacks, in order, to the manager's state machine on its event loop. */
+final class StateMachineAdapter extends BaseStateMachine {
+  private final ReplicatedLog.StateMachine target;
+  private final Executor eventLoop;
+  private final Runnable onLeaderEvent;
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+
+  StateMachineAdapter(
+      ReplicatedLog.StateMachine target, Executor eventLoop, Runnable onLeaderEvent) {
+    this.target = target;
+    this.eventLoop = eventLoop;
+    this.onLeaderEvent = onLeaderEvent;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  /** Ratis pauses the state machine before it installs a leader's snapshot. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::restoreLatestSnapshot, IOException.class);
+  }
+
+  @Override
+  public SimpleStateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    eventLoop.execute(() -> target.applyEntry(entry.getIndex(), content));
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    byte[] state = CompletableFuture.supplyAsync(target::captureSnapshot, eventLoop).join().get();
+    SnapshotFiles.writeSnapshot(
+        snapshots, new RaftImage.Snapshot(applied.getTerm(), applied.getIndex(), state));
+    return applied.getIndex();
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    eventLoop.execute(onLeaderEvent);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    eventLoop.execute(onLeaderEvent);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    eventLoop.execute(
+        () -> {
+          throw new IllegalStateException("cannot write the Raft log: " + cause, cause);
+        });
+  }
+
+  private void restoreLatestSnapshot() throws IOException {
+    RaftImage.Snapshot snapshot = SnapshotFiles.readLatest(snapshots);
+    if (snapshot != null) {
+      eventLoop.execute(() -> target.restoreSnapshot(snapshot.index(), snapshot.state()));
+      setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));
+    }
+  }
+}

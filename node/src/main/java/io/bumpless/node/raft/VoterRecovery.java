@@ -1,0 +1,151 @@
+package io.bumpless.node.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
+import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.Recover;
+import io.bumpless.runtime.Environment;
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the term and log with which a restarted manager may vote again. Its disk may be empty or
+ * old, which it cannot detect, so it always asks enough peers to intersect every quorum that it was
+ * part of, and adopts the highest term and the most recent log. See journal/manager-restart.md.
+ */
+final class VoterRecovery {
+  /** An attempt without progress starts again, so that it never depends on one dead peer. */
+  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long CHUNK_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Environment environment;
+  private final List<String> peers;
+  private final RaftImage localImage;
+  private final Consumer<Result> onCompletion;
+  private final Map<String, Position> positions = new TreeMap<>();
+  private final ByteArrayOutputStream receivedBytes = new ByteArrayOutputStream();
+  private long requestId;
+  private long lastProgressNs;
+  private long lastFetchNs;
+  private @Nullable String imageSource;
+
+  /** The term to adopt, and a peer's image if that is more recent than the local one. */
+  record Result(long term, @Nullable RaftImage peerImage) {}
+
+  VoterRecovery(
+      Environment environment,
+      List<String> peers,
+      RaftImage localImage,
+      Consumer<Result> onCompletion) {
+    this.environment = environment;
+    this.peers = peers;
+    this.localImage = localImage;
+    this.onCompletion = onCompletion;
+    startAttempt();
+  }
+
+  /** Sends the requests that are unanswered. Call it periodically until completion. */
+  void sendRequests() {
+    long nowNs = environment.clock().getMonotonicNs();
+    if (nowNs - lastProgressNs > STALL_TIMEOUT_NS) {
+      startAttempt();
+    }
+    if (peers.isEmpty()) {
+      onCompletion.accept(new Result(localImage.term(), null));
+    } else if (imageSource == null) {
+      peers.forEach(peer -> environment.transport().send(peer, new Recover(requestId)));
+    } else if (nowNs - lastFetchNs > CHUNK_RETRY_NS) {
+      fetchChunk(imageSource);
+    }
+  }
+
+  void handlePosition(String peer, Position position) {
+    if (position.requestId() != requestId || imageSource != null || !peers.contains(peer)) {
+      return;
+    }
+    positions.put(peer, position);
+    if (!hasEnoughPositions()) {
+      return;
+    }
+    Map.Entry<String, Position> mostRecent =
+        Collections.max(
+            positions.entrySet(), Comparator.comparing(entry -> getLogEnd(entry.getValue())));
+    if (getLogEnd(mostRecent.getValue()).compareTo(localImage.getLogEnd()) <= 0) {
+      onCompletion.accept(new Result(getHighestTerm(), null));
+      return;
+    }
+    imageSource = mostRecent.getKey();
+    lastProgressNs = environment.clock().getMonotonicNs();
+    fetchChunk(imageSource);
+  }
+
+  void handleChunk(String peer, ImageChunk chunk) {
+    if (chunk.requestId() != requestId
+        || !peer.equals(imageSource)
+        || chunk.offset() != receivedBytes.size()) {
+      return;
+    }
+    receivedBytes.writeBytes(chunk.bytes());
+    lastProgressNs = environment.clock().getMonotonicNs();
+    if (receivedBytes.size() < chunk.totalBytes()) {
+      fetchChunk(peer);
+      return;
+    }
+    RaftImage image = ImageServer.CODEC.decode(receivedBytes.toByteArray());
+    if (image.getLogEnd().compareTo(getLogEnd(requireNonNull(positions.get(peer)))) < 0) {
+      startAttempt();
+      return;
+    }
+    onCompletion.accept(new Result(Math.max(getHighestTerm(), image.term()), image));
+  }
+
+  private void startAttempt() {
+    requestId = environment.random().nextLong();
+    lastProgressNs = environment.clock().getMonotonicNs();
+    positions.clear();
+    receivedBytes.reset();
+    imageSource = null;
+  }
+
+  /** The current leader must answer too: it may still count acknowledgements from before. */
+  private boolean hasEnoughPositions() {
+    int managerCount = peers.size() + 1;
+    int majority = managerCount / 2 + 1;
+    long highestTerm = getHighestTerm();
+    return positions.size() >= managerCount - majority + 1
+        && positions.values().stream()
+            .filter(position -> position.term() == highestTerm)
+            .map(Position::leader)
+            .allMatch(
+                leader ->
+                    leader == null
+                        || leader.equals(environment.nodeName())
+                        || positions.containsKey(leader));
+  }
+
+  private long getHighestTerm() {
+    return positions.values().stream()
+        .mapToLong(Position::term)
+        .reduce(localImage.term(), Math::max);
+  }
+
+  private void fetchChunk(String peer) {
+    lastFetchNs = environment.clock().getMonotonicNs();
+    environment.transport().send(peer, new FetchImage(requestId, receivedBytes.size()));
+  }
+
+  private static TermIndex getLogEnd(Position position) {
+    return TermIndex.valueOf(position.lastTerm(), position.lastIndex());
+  }
+}

@@ -1,0 +1,178 @@
+package io.bumpless.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.node.TestClusters;
+import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RatisLogTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private enum DiskFault {
+    EMPTY,
+    OLD,
+    CORRUPT
+  }
+
+  @TempDir private Path temporaryDirectory;
+  private final Map<String, TestManager> managers = new TreeMap<>();
+  private final List<String> expectedEntries = new ArrayList<>();
+  private ClusterDirectory directory;
+
+  @AfterEach
+  void stopManagers() throws IOException {
+    for (String name : List.copyOf(managers.keySet())) {
+      stopManager(name);
+    }
+  }
+
+  @Test
+  void restartsSingleManagerFromSnapshotAndLog() throws Exception {
+    startCluster(1);
+    commitEntries(300, 1);
+    commitEntries(3, 1);
+
+    stopManagers();
+    startManager("manager-0");
+
+    commitEntries(1, 1);
+  }
+
+  @Test
+  void replicatesLargestEntryAndSurvivesTotalOutage() throws Exception {
+    startCluster(3);
+    commitEntries(1, ApiLimits.MAX_BODY_BYTES);
+
+    stopManagers();
+    FileUtils.deleteFully(directory.getDataDirectory("manager-1"));
+    startAllManagers();
+
+    commitEntries(1, 1);
+  }
+
+  /** Only the leader and the faulty manager ever store the second batch of entries. */
+  @ParameterizedTest
+  @CsvSource({"EMPTY, 300", "OLD, 3", "CORRUPT, 3"})
+  void keepsCommittedEntriesWhenLeaderDiesAfterPeerRecovers(DiskFault fault, int entryCount)
+      throws Exception {
+    startCluster(3);
+    commitEntries(2, 1);
+    String leader = awaitLeader().name;
+    List<String> followers =
+        managers.keySet().stream().filter(name -> !name.equals(leader)).toList();
+    Path faultyDirectory = directory.getDataDirectory(followers.get(1)).resolve("raft");
+    Map<Path, byte[]> oldFiles = readFiles(faultyDirectory);
+    stopManager(followers.get(0));
+    commitEntries(entryCount, 1000);
+    stopManager(followers.get(1));
+
+    injectFault(fault, faultyDirectory, oldFiles);
+    startManager(followers.get(0));
+    startManager(followers.get(1));
+    awaitReplication();
+    stopManager(leader);
+
+    commitEntries(1, 1);
+  }
+
+  private static void injectFault(DiskFault fault, Path root, Map<Path, byte[]> oldFiles)
+      throws IOException {
+    Map<Path, byte[]> files =
+        switch (fault) {
+          case EMPTY -> Map.of();
+          case OLD -> oldFiles;
+          case CORRUPT -> readFiles(root);
+        };
+    FileUtils.deleteFully(root);
+    for (Map.Entry<Path, byte[]> file : files.entrySet()) {
+      if (fault == DiskFault.CORRUPT && file.getKey().toString().contains("log_inprogress")) {
+        file.getValue()[1000] ^= 1;
+      }
+      Files.createDirectories(file.getKey().getParent());
+      Files.write(file.getKey(), file.getValue());
+    }
+  }
+
+  private static Map<Path, byte[]> readFiles(Path root) throws IOException {
+    Map<Path, byte[]> files = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        files.put(path, Files.readAllBytes(path));
+      }
+    }
+    return files;
+  }
+
+  private void startCluster(int managerCount) throws IOException {
+    directory = TestClusters.createCluster(temporaryDirectory, managerCount);
+    startAllManagers();
+  }
+
+  private void startAllManagers() throws IOException {
+    for (Member member : directory.readCluster().members()) {
+      startManager(member.name());
+    }
+  }
+
+  private void startManager(String name) throws IOException {
+    managers.put(name, new TestManager(directory, name));
+  }
+
+  private void stopManager(String name) throws IOException {
+    managers.remove(name).close();
+  }
+
+  private void commitEntries(int entryCount, int paddingBytes) throws InterruptedException {
+    TestManager leader = awaitLeader();
+    for (int index = 0; index < entryCount; index++) {
+      expectedEntries.add(expectedEntries.size() + "x".repeat(paddingBytes));
+      leader.proposeEntry(expectedEntries.getLast());
+    }
+    awaitReplication();
+  }
+
+  private void awaitReplication() throws InterruptedException {
+    for (TestManager manager : managers.values()) {
+      waitUntil(
+          manager.name + " has every entry",
+          () -> manager.appliedEntries.containsAll(expectedEntries));
+    }
+    assertThat(managers.values().stream().map(manager -> manager.appliedEntries).distinct().count())
+        .isOne();
+  }
+
+  private TestManager awaitLeader() throws InterruptedException {
+    waitUntil(
+        "a leader is elected", () -> managers.values().stream().anyMatch(TestManager::isLeader));
+    return managers.values().stream().filter(TestManager::isLeader).findFirst().orElseThrow();
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      managers.values().forEach(TestManager::assertRunning);
+      assertThat(System.nanoTime()).as(description).isLessThan(deadlineNs);
+      Thread.sleep(20);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.bumpless.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.manager.ReplicatedLog;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.host.RoleHost;
+import io.bumpless.runtime.security.Credential;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** A manager on real sockets and files whose state is the list of applied entries. */
+final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseable {
+  final String name;
+  final List<String> appliedEntries = new CopyOnWriteArrayList<>();
+  private final RoleHost host;
+  private final RatisLog log;
+  private volatile boolean isLeader;
+
+  TestManager(ClusterDirectory directory, String name) throws IOException {
+    this.name = name;
+    Cluster cluster = directory.readCluster();
+    Credential credential = directory.readCredential(name);
+    host = RoleHost.createNode(cluster, credential, directory.getDataDirectory(name));
+    log =
+        new RatisLog(
+            host.getEnvironment(), host, cluster, credential, directory.getDataDirectory(name));
+    host.start(new RaftRole(this, log));
+  }
+
+  boolean isLeader() {
+    return isLeader;
+  }
+
+  void assertRunning() {
+    assertThat(host.getTermination()).isNotDone();
+  }
+
+  void proposeEntry(String entry) {
+    host.execute(() -> log.propose(entry.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Override
+  public void start() {
+    log.start(this);
+  }
+
+  @Override
+  public void handleMessage(String sender, Message message) {
+    throw new AssertionError("unexpected message " + message);
+  }
+
+  @Override
+  public boolean finishTurn() {
+    return false;
+  }
+
+  @Override
+  public void applyEntry(long index, byte[] entry) {
+    appliedEntries.add(new String(entry, StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    String state = String.join("\n", appliedEntries);
+    return () -> state.getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public void restoreSnapshot(long index, byte[] snapshot) {
+    appliedEntries.clear();
+    appliedEntries.addAll(new String(snapshot, StandardCharsets.UTF_8).lines().toList());
+  }
+
+  @Override
+  public void changeLeader(String leader, long term) {
+    isLeader = name.equals(leader);
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+    host.close();
+  }
+}
