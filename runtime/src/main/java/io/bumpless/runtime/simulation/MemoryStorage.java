@@ -1,0 +1,123 @@
+package io.bumpless.runtime.simulation;
+
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A disk in memory that tracks what a power loss would leave of it. */
+public final class MemoryStorage implements Storage {
+
+  /** Unwinds the task that was running when the power failed. */
+  static final class PowerLoss extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final NavigableMap<String, FileContent> files = new TreeMap<>();
+  private boolean isPowerFailing;
+
+  /**
+   * Returns the disk that a power loss at this moment could leave. It also serves as an old disk.
+   */
+  public MemoryStorage copyAfterPowerLoss(RandomGenerator random) {
+    MemoryStorage copy = new MemoryStorage();
+    files.forEach(
+        (name, content) -> {
+          if (content.hasDurableName() || random.nextBoolean()) {
+            copy.files.put(name, content.copyAfterPowerLoss(random));
+          }
+        });
+    return copy;
+  }
+
+  public long getSizeBytes() {
+    return files.values().stream().mapToLong(FileContent::getSize).sum();
+  }
+
+  @Override
+  public StorageFile open(String name, AccessPattern accessPattern) {
+    return new Handle(files.computeIfAbsent(name, _ -> new FileContent()));
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    return files.tailMap(prefix).keySet().stream()
+        .takeWhile(name -> name.startsWith(prefix))
+        .toList();
+  }
+
+  @Override
+  public void rename(String sourceName, String targetName) throws IOException {
+    FileContent content = files.remove(sourceName);
+    if (content == null) {
+      throw new NoSuchFileException(sourceName);
+    }
+    content.syncName();
+    files.put(targetName, content);
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  void losePowerAtNextSync() {
+    isPowerFailing = true;
+  }
+
+  private final class Handle implements StorageFile {
+    private final FileContent content;
+    private boolean isClosed;
+
+    Handle(FileContent content) {
+      this.content = content;
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      return getOpenContent().getSize();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      if (position + target.remaining() > getSize()) {
+        throw new EOFException("the file ends at " + getSize());
+      }
+      content.read((int) position, target);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) throws IOException {
+      byte[] bytes = new byte[source.remaining()];
+      source.get(bytes);
+      getOpenContent().write(Math.toIntExact(position), bytes);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      if (isPowerFailing) {
+        throw new PowerLoss();
+      }
+      getOpenContent().sync();
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    private FileContent getOpenContent() throws IOException {
+      if (isClosed) {
+        throw new ClosedChannelException();
+      }
+      return content;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.bumpless.runtime.simulation;
+
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.Message;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Carries encoded messages between the nodes of a {@link Simulation}, with faults. */
+public final class SimulatedNetwork {
+  private static final Codec<Message> CODEC = Codec.of(Message.class);
+
+  /** What happens to each message. Independent delays reorder messages. */
+  public record Conditions(
+      long minDelayNs, long maxDelayNs, double lossProbability, double duplicateProbability) {
+    public static final Conditions HEALTHY = new Conditions(100_000, 400_000, 0, 0);
+  }
+
+  /** Sees every message as it is sent. */
+  @FunctionalInterface
+  public interface Filter {
+    /** Returns false to drop the message. */
+    boolean acceptMessage(String sender, String receiver, Message message);
+  }
+
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final List<Filter> filters = new ArrayList<>();
+  private final Map<String, Conditions> nodeConditions = new HashMap<>();
+  private final Map<String, Map<String, Long>> lastArrivalsNs = new HashMap<>();
+  private final CRC32C trafficChecksum = new CRC32C();
+  private Conditions conditions = Conditions.HEALTHY;
+
+  SimulatedNetwork(Simulation simulation, SplittableRandom random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  /** Sets the conditions of all links. Only {@link Conditions#HEALTHY} keeps messages in order. */
+  public void setConditions(Conditions conditions) {
+    this.conditions = conditions;
+  }
+
+  /** Overrides the conditions of the links of {@code node}; null removes the override. */
+  public void setNodeConditions(String node, @Nullable Conditions override) {
+    nodeConditions.compute(node, (_, _) -> override);
+  }
+
+  /** Adds {@code filter}, and returns the action that removes it. */
+  public Runnable addFilter(Filter filter) {
+    filters.add(filter);
+    return () -> filters.remove(filter);
+  }
+
+  /**
+   * Cuts {@code nodes} off from all others, and returns the action that heals the partition.
+   *
+   * @param isOneWay true if the nodes still receive
+   */
+  public Runnable partitionNodes(Collection<String> nodes, boolean isOneWay) {
+    return addFilter(
+        (sender, receiver, _) ->
+            nodes.contains(sender) == nodes.contains(receiver)
+                || (isOneWay && nodes.contains(receiver)));
+  }
+
+  /** Returns a checksum of every message so far. It is equal for equal seeds. */
+  public long getTrafficChecksum() {
+    return trafficChecksum.getValue();
+  }
+
+  void sendMessage(String sender, String receiver, Message message) {
+    byte[] bytes = CODEC.encode(message);
+    trafficChecksum.update(bytes);
+    boolean isAccepted = true;
+    for (int i = 0; i < filters.size(); i++) {
+      isAccepted &= filters.get(i).acceptMessage(sender, receiver, message);
+    }
+    Conditions link =
+        sender.equals(receiver)
+            ? Conditions.HEALTHY
+            : nodeConditions.getOrDefault(
+                sender, nodeConditions.getOrDefault(receiver, conditions));
+    if (isAccepted && random.nextDouble() >= link.lossProbability()) {
+      scheduleArrival(sender, receiver, bytes, link);
+      if (random.nextDouble() < link.duplicateProbability()) {
+        scheduleArrival(sender, receiver, bytes, link);
+      }
+    }
+  }
+
+  private void scheduleArrival(String sender, String receiver, byte[] bytes, Conditions link) {
+    long arrivalNs =
+        simulation.getNowNs() + random.nextLong(link.minDelayNs(), link.maxDelayNs() + 1);
+    if (link.equals(Conditions.HEALTHY)) {
+      arrivalNs =
+          lastArrivalsNs
+              .computeIfAbsent(sender, _ -> new HashMap<>())
+              .merge(receiver, arrivalNs, Math::max);
+    }
+    simulation.schedule(
+        arrivalNs - simulation.getNowNs(),
+        () -> {
+          SimulatedProcess process = simulation.findProcess(receiver);
+          if (process != null) {
+            process.deliverMessage(sender, CODEC.decode(bytes));
+          }
+        });
+  }
+}

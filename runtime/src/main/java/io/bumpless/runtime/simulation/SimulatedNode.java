@@ -1,0 +1,98 @@
+package io.bumpless.runtime.simulation;
+
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A machine of a {@link Simulation}: its disk and clock, and the process that runs its role. */
+public final class SimulatedNode {
+  private final Simulation simulation;
+  private final String name;
+  private final Function<Environment, ? extends Role> roleFactory;
+  private MemoryStorage storage = new MemoryStorage();
+  private @Nullable SimulatedProcess process;
+  private long clockOffsetUs;
+  private long maxTaskNs = 1_000_000;
+
+  SimulatedNode(
+      Simulation simulation, String name, Function<Environment, ? extends Role> roleFactory) {
+    this.simulation = simulation;
+    this.name = name;
+    this.roleFactory = roleFactory;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Starts a new process, unless one is running. */
+  public void start() {
+    if (process == null) {
+      process = new SimulatedProcess(simulation, this);
+      process.startRole(roleFactory);
+    }
+  }
+
+  /** Cuts the power: the process ends, and each unsynced write is kept, lost or torn. */
+  public void crash() {
+    process = null;
+    storage = storage.copyAfterPowerLoss(simulation.splitRandom());
+  }
+
+  /** Cuts the power in the middle of a task: when the node next syncs a file. */
+  public void crashAtNextSync() {
+    storage.losePowerAtNextSync();
+  }
+
+  /** Stops or continues the process. Its messages and timers wait, and its clocks run on. */
+  public void setPaused(boolean isPaused) {
+    if (process != null) {
+      process.setPaused(isPaused);
+    }
+  }
+
+  /** Runs {@code action} on the node's event loop, if the node is running. */
+  public void execute(Runnable action) {
+    if (process != null) {
+      process.schedule(0, action);
+    }
+  }
+
+  public MemoryStorage getStorage() {
+    return storage;
+  }
+
+  /** Replaces the disk of a stopped node, by an empty one or an earlier copy. */
+  public void setStorage(MemoryStorage storage) {
+    if (isRunning()) {
+      throw new IllegalStateException(name + " is running");
+    }
+    this.storage = storage;
+  }
+
+  public void setClockOffsetUs(long clockOffsetUs) {
+    this.clockOffsetUs = clockOffsetUs;
+  }
+
+  /** Sets the longest duration of a task on a lane; the default is 1 ms. */
+  public void setMaxTaskNs(long maxTaskNs) {
+    this.maxTaskNs = maxTaskNs;
+  }
+
+  long getClockOffsetUs() {
+    return clockOffsetUs;
+  }
+
+  long getMaxTaskNs() {
+    return maxTaskNs;
+  }
+
+  @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+}

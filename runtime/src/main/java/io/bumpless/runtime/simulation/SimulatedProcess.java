@@ -1,0 +1,161 @@
+package io.bumpless.runtime.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Clock;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a role, from a start to a crash: its event loop, lanes, clocks and transport. */
+final class SimulatedProcess implements Scheduler, Clock, Transport {
+  /** Events within this time share a turn. It is positive, so a busy role cannot stop time. */
+  private static final long TURN_NS = 50_000;
+
+  private final Simulation simulation;
+  private final SimulatedNode node;
+  private final SplittableRandom random;
+  private final long monotonicOriginNs;
+  private final long[] laneIdleNs = new long[Lane.values().length];
+  private final Deque<Runnable> suspendedActions = new ArrayDeque<>();
+  private @Nullable Role role;
+  private boolean isPaused;
+  private boolean isTurnOpen;
+
+  SimulatedProcess(Simulation simulation, SimulatedNode node) {
+    this.simulation = simulation;
+    this.node = node;
+    random = simulation.splitRandom();
+    monotonicOriginNs = simulation.getNowNs() - 1;
+  }
+
+  void startRole(Function<Environment, ? extends Role> roleFactory) {
+    Environment environment =
+        new Environment(node.getName(), this, this, this, node.getStorage(), random.split());
+    runTask(
+        () -> {
+          role = roleFactory.apply(environment);
+          role.start();
+          openTurn();
+        });
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    while (!this.isPaused && !suspendedActions.isEmpty()) {
+      suspendedActions.remove().run();
+    }
+  }
+
+  void deliverMessage(String sender, Message message) {
+    runInTurn(() -> requireNonNull(role).handleMessage(sender, message));
+  }
+
+  @Override
+  public void schedule(long delayNs, Runnable action) {
+    simulation.schedule(Math.max(delayNs, 1000), () -> runInTurn(action));
+  }
+
+  @Override
+  public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
+    long halfNs = 1 + random.nextLong(node.getMaxTaskNs()) / 2;
+    long effectDelayNs = Math.max(laneIdleNs[lane.ordinal()] - simulation.getNowNs(), 0) + halfNs;
+    laneIdleNs[lane.ordinal()] = simulation.getNowNs() + effectDelayNs + halfNs;
+    // The effect and the completion are separate events, so that a crash can fall between them.
+    List<T> result = new ArrayList<>(1);
+    simulation.schedule(effectDelayNs, () -> runTask(() -> result.add(task.call())));
+    simulation.schedule(
+        effectDelayNs + halfNs, () -> runInTurn(() -> onCompletion.accept(result.getFirst())));
+  }
+
+  @Override
+  public long getUnixUs() {
+    return simulation.getUnixUs() + node.getClockOffsetUs();
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return simulation.getNowNs() - monotonicOriginNs;
+  }
+
+  /** Computation takes no virtual time. */
+  @Override
+  public long getThreadCpuNs() {
+    return 0;
+  }
+
+  @Override
+  public void send(String peer, TrafficClass trafficClass, Message message) {
+    simulation.getNetwork().sendMessage(node.getName(), peer, message);
+  }
+
+  @Override
+  public boolean isWritable(String peer, TrafficClass trafficClass) {
+    return simulation.findProcess(peer) != null;
+  }
+
+  @Override
+  public boolean mayActFor(String peer, String substation) {
+    return true;
+  }
+
+  @Override
+  public boolean mayReadResults(String peer) {
+    return true;
+  }
+
+  private interface Action {
+    void run() throws Exception;
+  }
+
+  private void runInTurn(Runnable action) {
+    runTask(
+        () -> {
+          action.run();
+          openTurn();
+        });
+  }
+
+  private void openTurn() {
+    if (!isTurnOpen) {
+      isTurnOpen = true;
+      simulation.schedule(TURN_NS, () -> runTask(this::finishTurn));
+    }
+  }
+
+  private void finishTurn() {
+    isTurnOpen = false;
+    if (requireNonNull(role).finishTurn()) {
+      openTurn();
+    }
+  }
+
+  private void runTask(Action action) {
+    if (node.getProcess() != this) {
+      return;
+    }
+    if (isPaused) {
+      suspendedActions.add(() -> runTask(action));
+      return;
+    }
+    try {
+      action.run();
+    } catch (MemoryStorage.PowerLoss _) {
+      node.crash();
+    } catch (Exception e) {
+      throw new AssertionError(
+          simulation.describeMoment() + ": " + node.getName() + " stopped: " + e, e);
+    }
+  }
+}

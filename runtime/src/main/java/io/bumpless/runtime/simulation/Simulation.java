@@ -1,0 +1,112 @@
+package io.bumpless.runtime.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs roles on one thread in virtual time. Every choice derives from the seed, so equal seeds give
+ * equal runs. An exception that escapes a role ends the run with an {@link AssertionError}.
+ */
+public final class Simulation {
+  /** The true Unix time at the start: a whole second in January 2027. */
+  public static final long START_UNIX_US = 1_800_000_000_000_000L;
+
+  private record Event(long timeNs, long sequence, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNs != other.timeNs
+          ? Long.compare(timeNs, other.timeNs)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final SimulatedNetwork network;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<String, SimulatedNode> nodes = new HashMap<>();
+  private long nowNs;
+  private long eventCount;
+
+  public Simulation(long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+    network = new SimulatedNetwork(this, random.split());
+  }
+
+  /** Adds a stopped node. {@code roleFactory} runs at each {@link SimulatedNode#start}. */
+  public SimulatedNode addNode(String name, Function<Environment, ? extends Role> roleFactory) {
+    SimulatedNode node = new SimulatedNode(this, name, roleFactory);
+    nodes.put(name, node);
+    return node;
+  }
+
+  public SimulatedNode getNode(String name) {
+    return requireNonNull(nodes.get(name), name);
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SplittableRandom splitRandom() {
+    return random.split();
+  }
+
+  /** Returns the time since the start. */
+  public long getNowNs() {
+    return nowNs;
+  }
+
+  /** Returns the true time, from which a node's wall clock may differ. */
+  public long getUnixUs() {
+    return START_UNIX_US + nowNs / 1000;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  public void schedule(long delayNs, Runnable action) {
+    events.add(new Event(nowNs + Math.max(delayNs, 0), eventCount++, action));
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs events until {@code condition} holds; returns false if {@code timeout} passes first. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long endNs = nowNs + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (events.isEmpty() || events.element().timeNs() > endNs) {
+        nowNs = endNs;
+        return false;
+      }
+      Event event = events.remove();
+      nowNs = event.timeNs();
+      event.action().run();
+    }
+    return true;
+  }
+
+  /** Returns the seed and the time, for a failure message. */
+  public String describeMoment() {
+    return "seed " + seed + " at " + nowNs / 1_000_000 + " ms";
+  }
+
+  @Nullable SimulatedProcess findProcess(String name) {
+    SimulatedNode node = nodes.get(name);
+    return node == null ? null : node.getProcess();
+  }
+}
