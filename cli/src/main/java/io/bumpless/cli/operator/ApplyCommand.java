@@ -1,0 +1,79 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.PlanReport;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bumpless apply}. */
+@Command(name = "apply", description = "Change the running network to match a network file.")
+public final class ApplyCommand extends OperatorCommand {
+  @Parameters(paramLabel = "NETWORK", description = "The whole desired network, in YAML or JSON.")
+  private Path networkPath;
+
+  @Mixin private SubmissionOptions submission;
+
+  @Option(
+      names = "--base-epoch",
+      paramLabel = "EPOCH",
+      description = "Refuse the change unless this epoch still runs. Default: the current epoch.")
+  private @Nullable Long baseEpoch;
+
+  @Option(names = "--hold", description = "Stop after the rehearsal, until commit or cancel.")
+  private boolean isHeld;
+
+  @Option(
+      names = {"-y", "--yes"},
+      description = "Delete the state of removed components without asking.")
+  private boolean isDeletionConfirmed;
+
+  @Override
+  int runCommand(OperatorClient client) throws IOException {
+    Network network = PlanCommand.uploadNetwork(client, networkPath);
+    PlanReport plan = client.planChange(network);
+    if (!plan.refusals().isEmpty()) {
+      output.printResult(plan, () -> PlanCommand.describePlan(plan));
+      return ExitCode.FAILURE;
+    }
+    output.printProgress(PlanCommand.describePlan(plan));
+    if (!plan.deletedState().isEmpty() && !isDeletionConfirmed) {
+      confirmDeletion(plan);
+    }
+    // The base epoch makes sure that the change deletes only the state that was confirmed.
+    long expectedEpoch = baseEpoch == null ? plan.baseEpoch() : baseEpoch;
+    if (expectedEpoch > plan.baseEpoch()) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          "--base-epoch is " + expectedEpoch + ", but the newest epoch is " + plan.baseEpoch());
+    }
+    output.printProgress("submitting change " + submission.getId());
+    client.submitChange(
+        new ChangeRequest(
+            submission.getId(), network, expectedEpoch, isHeld, submission.getComment()));
+    return ChangeProgress.followChange(client, submission.getId(), output);
+  }
+
+  private static void confirmDeletion(PlanReport plan) {
+    String warning =
+        "components whose state this change deletes: "
+            + Text.formatNames(plan.deletedState().keySet());
+    Console console = System.console();
+    if (console == null || !console.isTerminal()) {
+      throw new CommandException(ExitCode.FAILURE, warning + "; confirm with --yes");
+    }
+    String answer = console.readLine("%s. Continue? [y/N] ", warning);
+    if (answer == null || !answer.strip().matches("(?i)y|yes")) {
+      throw new CommandException(ExitCode.FAILURE, "the change was not submitted");
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.cli.ExitCode;
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code bumpless history}. */
+@Command(
+    name = "history",
+    description = "List who changed what, when and why. With --json, export the audit record.")
+public final class HistoryCommand extends OperatorCommand {
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "Show only this change, in full.")
+  private @Nullable String id;
+
+  @Override
+  int runCommand(OperatorClient client) throws IOException {
+    if (id == null) {
+      List<ChangeStatus> changes = client.listChanges(0);
+      output.printResult(changes, () -> describeChanges(changes));
+    } else {
+      ChangeStatus change = client.getChange(id);
+      output.printResult(change, () -> describeChange(change));
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  static String describeChanges(List<ChangeStatus> changes) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("CHANGE", "STATE", "EPOCH", "SUBMITTED", "BY", "COMMENT", "REASON"));
+    for (ChangeStatus change : changes) {
+      rows.add(
+          List.of(
+              change.id(),
+              Text.formatEnum(change.state()),
+              change.state() == ChangeState.APPLIED ? change.epoch() : "-",
+              Text.formatTime(change.submittedUs()),
+              change.submittedBy(),
+              change.comment(),
+              change.reason()));
+    }
+    return Text.formatTable(rows);
+  }
+
+  private static String describeChange(ChangeStatus change) {
+    return Text.formatTable(
+            List.of(
+                List.of("submitted", Text.formatTime(change.submittedUs())),
+                List.of("submitted by", change.submittedBy()),
+                List.of("decided by", change.decidedBy()),
+                List.of("comment", change.comment()),
+                List.of("artifacts", String.join(", ", change.artifactSha256s())),
+                List.of("substations", Text.formatNames(change.substations()))))
+        + ChangeProgress.describeResult(change);
+  }
+}

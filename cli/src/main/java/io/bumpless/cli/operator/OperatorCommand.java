@@ -1,0 +1,77 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.cli.ClusterOptions;
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.OutputOptions;
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.security.Credential;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that talks to the manager leader. */
+abstract class OperatorCommand implements Callable<Integer> {
+  @Mixin OutputOptions output;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Option(
+      names = "--user",
+      paramLabel = "NAME",
+      defaultValue = "${env:BUMPLESS_USER:-" + ClusterDirectory.ADMINISTRATOR + "}",
+      description = "The credential to use. Default: BUMPLESS_USER, or administrator.")
+  private String user;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "15",
+      description = "How long each request is retried without a leader. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds;
+
+  /** Returns the {@link ExitCode}. */
+  abstract int runCommand(OperatorClient client) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(cluster.getDirectory());
+    if (!Files.exists(directory.getClusterFile())) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          directory.getClusterFile() + " does not exist; select a cluster with --cluster");
+    }
+    try (OperatorClient client =
+        new OperatorClient(
+            directory.readCluster(),
+            readCredential(directory),
+            Duration.ofSeconds(timeoutSeconds))) {
+      return runCommand(client);
+    } catch (ApiException e) {
+      throw new CommandException(
+          getExitCode(e.getCode()), Text.escapeControls(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private Credential readCredential(ClusterDirectory directory) {
+    try {
+      return directory.readCredential(user);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CommandException(ExitCode.INVALID_INPUT, "--user " + user + ": " + e.getMessage());
+    }
+  }
+
+  private static int getExitCode(ApiException.Code code) {
+    return switch (code) {
+      case INVALID, NOT_FOUND, TOO_LARGE -> ExitCode.INVALID_INPUT;
+      case FORBIDDEN, CONFLICT -> ExitCode.FAILURE;
+      case RATE_LIMITED, UNAVAILABLE -> ExitCode.UNAVAILABLE;
+      case INTERNAL -> ExitCode.INTERNAL_ERROR;
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.cli.ExitCode;
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.model.Network;
+import io.bumpless.model.file.NetworkFile;
+import io.bumpless.protocol.api.PlanReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code bumpless plan}. */
+@Command(name = "plan", description = "Show what applying a network file would do.")
+public final class PlanCommand extends OperatorCommand {
+  @Parameters(paramLabel = "NETWORK", description = "The whole desired network, in YAML or JSON.")
+  private Path networkPath;
+
+  @Override
+  int runCommand(OperatorClient client) throws IOException {
+    PlanReport plan = client.planChange(uploadNetwork(client, networkPath));
+    output.printResult(plan, () -> describePlan(plan));
+    return plan.refusals().isEmpty() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+  }
+
+  /** Reads and validates a network file, and uploads its artifacts. */
+  static Network uploadNetwork(OperatorClient client, Path networkPath) throws IOException {
+    NetworkFile file = NetworkFile.read(networkPath);
+    for (Map.Entry<String, byte[]> artifact : file.artifacts().entrySet()) {
+      client.uploadArtifact(artifact.getKey(), artifact.getValue());
+    }
+    return file.network();
+  }
+
+  static String describePlan(PlanReport plan) {
+    if (!plan.refusals().isEmpty()) {
+      return formatLines("refused: ", plan.refusals());
+    }
+    long deletedBytes = plan.deletedState().values().stream().mapToLong(Long::longValue).sum();
+    String margins =
+        "%s before, %s during, %s after"
+            .formatted(
+                Text.formatDuration(plan.marginBeforeUs()),
+                Text.formatDuration(plan.marginDuringUs()),
+                Text.formatDuration(plan.marginAfterUs()));
+    return Text.formatTable(
+            List.of(
+                List.of("base epoch", plan.baseEpoch()),
+                List.of("added", Text.formatNames(plan.addedComponents())),
+                List.of("changed", Text.formatNames(plan.changedComponents())),
+                List.of("moved", Text.formatNames(plan.movedComponents())),
+                List.of("removed", Text.formatNames(plan.removedComponents())),
+                List.of("affected substations", Text.formatNames(plan.affectedSubstations())),
+                List.of("state to move", Text.formatBytes(plan.movedStateBytes())),
+                List.of("state to migrate", Text.formatBytes(plan.migratedStateBytes())),
+                List.of("state to delete", Text.formatBytes(deletedBytes)),
+                List.of("deadline margin", margins),
+                List.of("expected duration", Text.formatDuration(plan.expectedDurationUs()))))
+        + formatLines("warning: ", plan.warnings());
+  }
+
+  private static String formatLines(String prefix, List<String> lines) {
+    return lines.stream()
+        .map(line -> prefix + Text.escapeControls(line) + "\n")
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,24 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.protocol.api.RevertRequest;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code bumpless revert}. */
+@Command(name = "revert", description = "Undo an applied change, with a new change.")
+public final class RevertCommand extends OperatorCommand {
+  @Parameters(paramLabel = "CHANGE", description = "Id of the applied change to undo.")
+  private String revertedId;
+
+  @Mixin private SubmissionOptions submission;
+
+  @Override
+  int runCommand(OperatorClient client) throws IOException {
+    output.printProgress("submitting change " + submission.getId());
+    client.revertChange(new RevertRequest(submission.getId(), revertedId, submission.getComment()));
+    return ChangeProgress.followChange(client, submission.getId(), output);
+  }
+}

@@ -1,0 +1,105 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.cli.ExitCode;
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.ComponentStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bumpless status}. */
+@Command(name = "status", description = "Show the nodes, the regions and the unfinished changes.")
+public final class StatusCommand extends OperatorCommand {
+  @Option(names = "--region", paramLabel = "NAME", description = "List this region's components.")
+  private @Nullable String regionName;
+
+  @Override
+  int runCommand(OperatorClient client) throws IOException {
+    if (regionName != null) {
+      List<ComponentStatus> components = client.listComponents(regionName);
+      output.printResult(components, () -> describeComponents(components));
+      return ExitCode.SUCCESS;
+    }
+    ClusterStatus status = client.getStatus();
+    output.printResult(
+        status,
+        () ->
+            String.join(
+                "\n",
+                "epoch " + status.epoch() + ", leader " + status.leader() + "\n",
+                describeNodes(status.nodes()),
+                describeRegions(status.regions()),
+                describeChanges(status.changes())));
+    return ExitCode.SUCCESS;
+  }
+
+  private static String describeNodes(List<ClusterStatus.Node> nodes) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("NODE", "ROLE", "ZONE", "STATE", "REPLICAS", "CLOCK OFFSET"));
+    for (ClusterStatus.Node node : nodes) {
+      String state = (node.isUp() ? "up" : "down") + (node.isDrained() ? ", drained" : "");
+      rows.add(
+          List.of(
+              node.name(),
+              Text.formatEnum(node.role()),
+              node.zone(),
+              state,
+              node.replicaCount(),
+              Text.formatDuration(node.clockOffsetUs())));
+    }
+    return Text.formatTable(rows);
+  }
+
+  private static String describeRegions(List<ClusterStatus.Region> regions) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("REGION", "HEALTH", "SUBSTATIONS", "COMPONENTS", "MISSED CYCLES", "LATENCY"));
+    for (ClusterStatus.Region region : regions) {
+      String health =
+          region.unavailableCount() > 0
+              ? "unavailable"
+              : region.degradedCount() > 0 ? "degraded" : "healthy";
+      rows.add(
+          List.of(
+              region.name(),
+              health,
+              region.substationCount(),
+              region.componentCount(),
+              region.missedCycleCount(),
+              Text.formatDuration(region.latencyUs())));
+    }
+    return Text.formatTable(rows);
+  }
+
+  private static String describeChanges(List<ChangeStatus> changes) {
+    return changes.stream()
+        .filter(change -> !change.state().isFinal())
+        .map(
+            change ->
+                new ChangeProgress()
+                    .describeStatus(change, 0)
+                    .orElseGet(() -> ChangeProgress.describeResult(change)))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static String describeComponents(List<ComponentStatus> components) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("COMPONENT", "TYPE", "VERSION", "STATE", "READY", "NODES"));
+    for (ComponentStatus component : components) {
+      rows.add(
+          List.of(
+              component.name(),
+              component.type(),
+              component.version(),
+              Text.formatBytes(component.stateBytes()),
+              component.readyNodes().size() + "/" + component.nodes().size(),
+              String.join(", ", component.nodes())));
+    }
+    return Text.formatTable(rows);
+  }
+}
