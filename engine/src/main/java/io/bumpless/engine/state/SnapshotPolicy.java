@@ -6,9 +6,9 @@ public enum SnapshotPolicy {
   OVERWRITE_LOG(13, 4096),
 
   /**
-   * Copies a 4 KiB page at its first write. It saves the log when steps rewrite whole pages one
-   * word at a time, but is not used because scattered writes soon copy the whole state. Consider it
-   * only for such dense writers; journal/snapshots.md has the measurements.
+   * Copies a 4 KiB page at its first write. It saves memory when steps rewrite whole pages one word
+   * at a time, but is not used because scattered writes soon copy the whole state. Consider it only
+   * for such dense writers; journal/snapshots.md has the measurements.
    */
   PAGE_COPY(9, 0);
 
