@@ -1,6 +1,11 @@
 package io.bumpless.cli;
 
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The mixin that selects the cluster on which a command acts. */
@@ -16,5 +21,29 @@ public final class ClusterOptions {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  /** Returns the nodes with these {@code names}, which the cluster must have. */
+  public List<Member> readMembers(List<String> names) throws IOException {
+    try {
+      return names.stream().map(openDirectory().readCluster()::getMember).toList();
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(ExitCode.INVALID_INPUT, String.valueOf(e.getMessage()));
+    }
+  }
+
+  public ClusterDirectory openDirectory() throws IOException {
+    return openDirectory(directory);
+  }
+
+  /** Returns {@code directory}, which must have a cluster file. */
+  public static ClusterDirectory openDirectory(Path directory) throws IOException {
+    Path clusterFile = new ClusterDirectory(directory).getClusterFile();
+    if (!Files.isRegularFile(clusterFile)) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          clusterFile + " does not exist; pass --cluster, or run `bumpless cluster start`");
+    }
+    return new ClusterDirectory(directory.toRealPath());
   }
 }

@@ -1,11 +1,13 @@
 package io.bumpless.cli;
 
 import static java.util.Objects.requireNonNull;
+
+import io.bumpless.model.file.InvalidFileException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IExecutionExceptionHandler;
 import picocli.CommandLine.ParseResult;
@@ -17,7 +19,9 @@ final class FailureHandler implements IExecutionExceptionHandler {
     PrintWriter stderr = command.getErr();
     return switch (failure) {
       case CommandException e -> printError(stderr, e.getMessage(), e.getExitCode());
-      case UncheckedIOException e -> handleExecutionException(requireNonNull(e.getCause()), command, parsed);
+      case InvalidFileException e -> printError(stderr, e.getMessage(), ExitCode.INVALID_INPUT);
+      case UncheckedIOException e ->
+          handleExecutionException(requireNonNull(e.getCause()), command, parsed);
       // The message of a FileSystemException may be only a path; its class names the cause.
       case FileSystemException e -> printError(stderr, e.toString(), ExitCode.UNAVAILABLE);
       case IOException e -> printError(stderr, e.getMessage(), ExitCode.UNAVAILABLE);

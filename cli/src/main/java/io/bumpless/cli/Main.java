@@ -1,5 +1,9 @@
 package io.bumpless.cli;
 
+import io.bumpless.cli.cluster.ClusterCommand;
+import io.bumpless.cli.cluster.NodeCommand;
+import io.bumpless.cli.rig.DemoCommand;
+import io.bumpless.cli.rig.RigCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -13,6 +17,11 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
+      ValidateCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      RigCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

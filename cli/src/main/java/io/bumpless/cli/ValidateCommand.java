@@ -1,0 +1,39 @@
+package io.bumpless.cli;
+
+import io.bumpless.model.file.InvalidFileException;
+import io.bumpless.model.file.NetworkFile;
+import io.bumpless.rig.scenario.ComponentTypeChecker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "validate", description = "Check a network file offline.")
+final class ValidateCommand implements Callable<Integer> {
+  record Result(int substationCount, int componentCount) {}
+
+  @Parameters(paramLabel = "NETWORK", description = "A YAML or JSON network file.")
+  private Path file;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    NetworkFile content = NetworkFile.read(file);
+    List<String> errors = ComponentTypeChecker.findErrors(file, content);
+    if (!errors.isEmpty()) {
+      throw new InvalidFileException(errors);
+    }
+    Result result =
+        new Result(content.network().substations().size(), content.network().components().size());
+    output.printResult(
+        result,
+        () ->
+            "%s is valid: %d substations, %d components"
+                .formatted(file, result.substationCount, result.componentCount));
+    return ExitCode.SUCCESS;
+  }
+}

@@ -1,0 +1,117 @@
+package io.bumpless.rig.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.bumpless.model.NodeRole;
+import io.bumpless.rig.process.NodeJvm;
+import io.bumpless.rig.scenario.ClusterSize;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** A cluster on this machine whose processes and data outlive the command that starts it. */
+public final class LocalCluster {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+
+  private final ClusterDirectory directory;
+
+  /** Opens the existing cluster directory at {@code path}. */
+  public LocalCluster(Path path) throws IOException {
+    this.directory = new ClusterDirectory(path.toRealPath());
+  }
+
+  /** Writes the cluster file and credentials of a new cluster that listens on loopback only. */
+  public static void createDirectory(ClusterDirectory directory, ClusterSize size)
+      throws IOException {
+    directory.createCluster(createLayout(size, new LoopbackAddresses()));
+  }
+
+  /** Each node is its own zone. Nodes share the memory, so any one may use half of it for state. */
+  static Cluster createLayout(ClusterSize size, LoopbackAddresses addresses) throws IOException {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
+    List<Member> members = new ArrayList<>();
+    for (NodeRole role : NodeRole.values()) {
+      boolean isManager = role == NodeRole.MANAGER;
+      for (String name : size.getNames(role)) {
+        int port = addresses.allocatePort();
+        int raftPort = isManager ? addresses.allocatePort() : 0;
+        int httpPort = isManager ? addresses.allocatePort() : 0;
+        members.add(
+            new Member(
+                name, role, name, memoryBytes, addresses.getNodeHost(), port, raftPort, httpPort));
+      }
+    }
+    return new Cluster(members, List.of());
+  }
+
+  public Path getLogDirectory() {
+    return directory.path().resolve("logs");
+  }
+
+  /**
+   * Starts the {@code nodes} that are not running, and returns their names. If one fails, none is
+   * left.
+   */
+  public List<String> startNodes(List<Member> nodes) throws IOException, InterruptedException {
+    Set<String> runningNames = findProcesses().keySet();
+    List<Member> members =
+        nodes.stream().distinct().filter(member -> !runningNames.contains(member.name())).toList();
+    Map<NodeLog, Process> processes = new LinkedHashMap<>();
+    try {
+      for (Member member : members) {
+        ProcessBuilder builder =
+            NodeJvm.createBuilder(NodeJvm.createCommand(directory, member, List.of()));
+        processes.put(
+            NodeLog.redirectOutput(builder, getLogDirectory(), member.name()), builder.start());
+      }
+      for (Map.Entry<NodeLog, Process> started : processes.entrySet()) {
+        started.getKey().awaitReady(started.getValue()::isAlive);
+      }
+    } catch (IOException | InterruptedException e) {
+      processes.values().forEach(Process::destroyForcibly);
+      throw e;
+    }
+    return members.stream().map(Member::name).toList();
+  }
+
+  /** Stops the running nodes with SIGTERM, or SIGKILL after a timeout, and returns their names. */
+  public List<String> stopNodes() {
+    Map<String, ProcessHandle> processes = findProcesses();
+    processes.values().forEach(ProcessHandle::destroy);
+    long deadlineNs = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    for (ProcessHandle process : processes.values()) {
+      process
+          .onExit()
+          .completeOnTimeout(process, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .join();
+      process.destroyForcibly();
+    }
+    return List.copyOf(processes.keySet());
+  }
+
+  /** Finds this directory's nodes by their arguments, which unlike a pid file cannot be stale. */
+  public Map<String, ProcessHandle> findProcesses() {
+    List<String> prefix = List.of(NodeJvm.MAIN_CLASS, directory.path().toString());
+    Map<String, ProcessHandle> processes = new TreeMap<>();
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+      int prefixIndex = Collections.indexOfSubList(arguments, prefix);
+      if (prefixIndex >= 0 && prefixIndex + prefix.size() + 1 == arguments.size()) {
+        processes.put(arguments.getLast(), process);
+      }
+    }
+    return processes;
+  }
+}

@@ -1,0 +1,53 @@
+package io.bumpless.rig.demo;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.sdk.ComponentType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+
+/** Packs a built-in type into a JAR of its own, as its author's build would. */
+final class ComponentJar {
+  private static final String COMPONENTS_PACKAGE = "io/bumpless/components/";
+
+  private ComponentJar() {}
+
+  static void writeJar(Path file, String typeClassName) throws IOException {
+    try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + ComponentType.class.getName()));
+      jar.write(typeClassName.getBytes(StandardCharsets.UTF_8));
+      addClass(jar, typeClassName.replace('.', '/'), new HashSet<>());
+    }
+  }
+
+  /** Adds a class and the component classes to which it refers. */
+  private static void addClass(JarOutputStream jar, String internalName, Set<String> addedNames)
+      throws IOException {
+    if (!internalName.startsWith(COMPONENTS_PACKAGE) || !addedNames.add(internalName)) {
+      return;
+    }
+    byte[] bytes;
+    try (InputStream input =
+        requireNonNull(
+            ComponentJar.class.getResourceAsStream("/" + internalName + ".class"), internalName)) {
+      bytes = input.readAllBytes();
+    }
+    jar.putNextEntry(new JarEntry(internalName + ".class"));
+    jar.write(bytes);
+    for (PoolEntry entry : ClassFile.of().parse(bytes).constantPool()) {
+      if (entry instanceof ClassEntry reference) {
+        addClass(jar, reference.asInternalName(), addedNames);
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.bumpless.rig.feed;
+
+import io.bumpless.protocol.SubstationRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Reads a CSV recording. A row's payload is its values as little-endian doubles. */
+public final class RecordingReader {
+  private static final long MAX_FILE_BYTES = 256L << 20;
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d++([.,]\\d*+)?|[.,]\\d++)(e[+-]?\\d++)?");
+  private static final Pattern GROUPED_INTEGER = Pattern.compile("[+-]?[1-9]\\d{0,2},\\d{3}");
+
+  private RecordingReader() {}
+
+  public static Recording readRecording(Path file) throws IOException {
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new RecordingException(
+          "the file has %d bytes; the limit is %d".formatted(Files.size(file), MAX_FILE_BYTES));
+    }
+    CsvTable table = CsvTable.parse(Files.readAllBytes(file));
+    int maxValueCount = SubstationRequest.MAX_INPUT_BYTES / Double.BYTES;
+    if (table.header().cells().size() - 1 > maxValueCount) {
+      throw new RecordingException(
+          table.header(), "an input holds at most " + maxValueCount + " columns");
+    }
+    long[] offsetsNs = Timestamps.parseOffsetsNs(table);
+    NavigableMap<Long, byte[]> payloads = new TreeMap<>();
+    for (int index = 0; index < offsetsNs.length; index++) {
+      payloads.put(offsetsNs[index], encodeRow(table, table.rows().get(index)));
+    }
+    return new Recording(payloads);
+  }
+
+  private static byte[] encodeRow(CsvTable table, CsvTable.Row row) throws RecordingException {
+    int columnCount = table.header().cells().size();
+    if (row.cells().size() > columnCount) {
+      throw new RecordingException(
+          row,
+          "the row has %d cells, but the header has %d".formatted(row.cells().size(), columnCount));
+    }
+    byte[] payload = new byte[(columnCount - 1) * Double.BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
+    for (int column = 1; column < columnCount; column++) {
+      try {
+        buffer.putDouble(parseValue(row.getCell(column), table.separator()));
+      } catch (NumberFormatException e) {
+        throw new RecordingException(
+            row,
+            "\"%s\" in column \"%s\" %s"
+                .formatted(row.getCell(column), table.header().getCell(column), e.getMessage()));
+      }
+    }
+    return payload;
+  }
+
+  private static double parseValue(String cell, char separator) {
+    String text = cell.toLowerCase(Locale.ROOT).replace('−', '-');
+    return switch (text) {
+      case "", "nan" -> Double.NaN;
+      case "true" -> 1;
+      case "false" -> 0;
+      case "inf", "infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> {
+        if (!NUMBER.matcher(text).matches()) {
+          throw new NumberFormatException("is not a number, true, false or empty");
+        }
+        if (separator != ';' && GROUPED_INTEGER.matcher(text).matches()) {
+          throw new NumberFormatException(
+              "is ambiguous; use a decimal point and no thousands separator");
+        }
+        yield Double.parseDouble(text.replace(',', '.'));
+      }
+    };
+  }
+}

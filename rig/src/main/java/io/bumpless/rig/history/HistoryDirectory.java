@@ -1,0 +1,128 @@
+package io.bumpless.rig.history;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.cfg.MapperBuilder;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads and writes the history files in {@code path}. */
+public record HistoryDirectory(Path path) {
+  private static final String CYCLES = "cycles.csv";
+  private static final String ABSENT_LINKS = "absent_links.csv";
+  private static final String CHANGES = "changes.jsonl";
+  private static final String FAULTS = "faults.jsonl";
+  private static final String RUN = "run.json";
+  private static final String VERDICT = "verdict.json";
+  private static final String REPORT = "report.html";
+  private static final JsonMapper JSON =
+      buildMapper(
+          JsonMapper.builder()
+              .defaultPropertyInclusion(
+                  JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_NULL)));
+  private static final CsvMapper CSV =
+      buildMapper(
+          CsvMapper.builder()
+              .enable(CsvParser.Feature.EMPTY_STRING_AS_NULL)
+              .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING));
+
+  /** Creates the directory, and deletes an earlier history so that two runs never mix. */
+  public void prepare() throws IOException {
+    Files.createDirectories(path);
+    for (String name : List.of(RUN, CYCLES, ABSENT_LINKS, CHANGES, FAULTS, VERDICT, REPORT)) {
+      Files.deleteIfExists(path.resolve(name));
+    }
+  }
+
+  /** Returns true if the directory holds the history of a run that finished. */
+  public boolean isComplete() {
+    return Files.isRegularFile(path.resolve(RUN));
+  }
+
+  public Path getReportFile() {
+    return path.resolve(REPORT);
+  }
+
+  /** Opens cycles.csv for {@link CycleRow}s in tick order. */
+  public SequenceWriter writeCycles() throws IOException {
+    return writeCsv(CYCLES, CycleRow.class);
+  }
+
+  public MappingIterator<CycleRow> readCycles() throws IOException {
+    return readCsv(CYCLES, CycleRow.class);
+  }
+
+  public void writeHistory(History history) throws IOException {
+    try (SequenceWriter writer = writeCsv(ABSENT_LINKS, AbsentLinkRow.class)) {
+      writer.writeAll(history.absentLinks());
+    }
+    writeJsonLines(CHANGES, history.changes());
+    writeJsonLines(FAULTS, history.faults());
+    writeJson(RUN, history.run());
+  }
+
+  public History readHistory() throws IOException {
+    try (MappingIterator<AbsentLinkRow> links = readCsv(ABSENT_LINKS, AbsentLinkRow.class)) {
+      return new History(
+          JSON.readValue(path.resolve(RUN).toFile(), RunRecord.class),
+          readJsonLines(CHANGES, ChangeRecord.class),
+          readJsonLines(FAULTS, FaultRecord.class),
+          links.readAll());
+    }
+  }
+
+  public void writeVerdict(Record verdict) throws IOException {
+    writeJson(VERDICT, verdict);
+  }
+
+  private SequenceWriter writeCsv(String name, Class<?> type) throws IOException {
+    return CSV.writerFor(type)
+        .with(CSV.schemaFor(type).withHeader())
+        .writeValues(path.resolve(name).toFile());
+  }
+
+  private <T> MappingIterator<T> readCsv(String name, Class<T> type) throws IOException {
+    return CSV.readerFor(type).with(CSV.schemaWithHeader()).readValues(path.resolve(name).toFile());
+  }
+
+  private void writeJson(String name, Record value) throws IOException {
+    Files.writeString(
+        path.resolve(name), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+  }
+
+  private void writeJsonLines(String name, List<?> values) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Object value : values) {
+      lines.add(JSON.writeValueAsString(value));
+    }
+    Files.write(path.resolve(name), lines);
+  }
+
+  private <T> List<T> readJsonLines(String name, Class<T> type) throws IOException {
+    try (MappingIterator<T> values = JSON.readerFor(type).readValues(path.resolve(name).toFile())) {
+      return values.readAll();
+    }
+  }
+
+  private static <M extends ObjectMapper, B extends MapperBuilder<M, B>> M buildMapper(B builder) {
+    return builder
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+        .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+        .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+        .build();
+  }
+}

@@ -1,0 +1,71 @@
+package io.bumpless.rig.process;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The JVM options of a node process; journal/node-jvm-options.md has the measurements. */
+public final class NodeJvm {
+  public static final String MAIN_CLASS = "io.bumpless.node.NodeMain";
+  private static final String EXTRA_OPTIONS_VARIABLE = "BUMPLESS_NODE_JAVA_OPTIONS";
+
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Dio.netty.leakDetection.level=disabled",
+          // The performance counters are a mapped file, and writing one can wait for the disk.
+          "-XX:-UsePerfData",
+          // Component state is off the heap, so a small young generation is collected in
+          // milliseconds.
+          "-XX:+UseSerialGC",
+          "-Xmn24m",
+          // Growing the old generation or the metaspace would each take a full collection.
+          "-Xms256m",
+          "-XX:MetaspaceSize=192m");
+
+  /**
+   * Managers are not on the path of a cycle, so their code does not repay the optimizing compiler.
+   */
+  private static final List<String> MANAGER_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
+  private NodeJvm() {}
+
+  public static List<String> getOptions(NodeRole role) {
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (role == NodeRole.MANAGER) {
+      options.addAll(MANAGER_OPTIONS);
+    }
+    return options;
+  }
+
+  /** Returns the command that runs a node with this process's JDK and class path. */
+  public static List<String> createCommand(
+      ClusterDirectory directory, Member node, List<String> extraOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(getOptions(node.role()));
+    command.addAll(extraOptions);
+    Stream.of(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.addAll(List.of(MAIN_CLASS, directory.path().toString(), node.name()));
+    return command;
+  }
+
+  /**
+   * Returns a builder of {@code command}. The class path is in the environment, to keep ps
+   * readable.
+   */
+  public static ProcessBuilder createBuilder(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
+  }
+}

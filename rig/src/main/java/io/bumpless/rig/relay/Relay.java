@@ -1,0 +1,122 @@
+package io.bumpless.rig.relay;
+
+import io.bumpless.rig.scenario.FaultEffect;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A TCP proxy that partitions, delays and rate-limits traffic without privileges. The address on
+ * which it accepts a connection tells it both ends. It starts no thread until it has a route.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+public final class Relay implements AutoCloseable {
+  private final EventLoopGroup eventLoop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+  private final LinkConditions conditions = new LinkConditions();
+  private final Set<Forwarder> forwarders = new LinkedHashSet<>();
+
+  /** Accepts the connections of {@code client} to {@code server} on {@code listenAddress}. */
+  public record Route(
+      String client,
+      InetSocketAddress listenAddress,
+      String server,
+      InetSocketAddress serverAddress) {}
+
+  /** Returns the bound address, which differs from the route's only if that has port 0. */
+  public InetSocketAddress addRoute(Route route) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    connectServer(route, channel);
+                  }
+                })
+            .bind(route.listenAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "the relay cannot listen on " + route.listenAddress + ": " + binding.cause(),
+          binding.cause());
+    }
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /**
+   * Applies {@code effect} to the traffic of {@code nodes}, and returns the action that undoes it.
+   */
+  public Runnable applyEffect(FaultEffect.LinkEffect effect, Set<String> nodes) {
+    LinkConditions.Condition condition = new LinkConditions.Condition(effect, nodes);
+    updateConditions(() -> conditions.add(condition));
+    return () -> updateConditions(() -> conditions.remove(condition));
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private void updateConditions(Runnable update) {
+    Runnable task =
+        () -> {
+          update.run();
+          List.copyOf(forwarders).forEach(Forwarder::forwardData);
+        };
+    eventLoop.submit(task).syncUninterruptibly();
+  }
+
+  private void connectServer(Route route, Channel client) {
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(route.serverAddress);
+    connection.addListener(
+        _ -> {
+          Channel server = connection.channel();
+          if (!connection.isSuccess()) {
+            server.close();
+          }
+          startForwarder(route.client, client, route.server, server);
+          startForwarder(route.server, server, route.client, client);
+        });
+  }
+
+  private void startForwarder(String sender, Channel source, String receiver, Channel destination) {
+    Forwarder forwarder = new Forwarder(conditions, sender, source, receiver, destination);
+    source.pipeline().addLast(forwarder);
+    forwarders.add(forwarder);
+    destination
+        .closeFuture()
+        .addListener(
+            _ -> {
+              forwarders.remove(forwarder);
+              forwarder.forwardData();
+            });
+    forwarder.forwardData();
+  }
+}

@@ -1,0 +1,63 @@
+package io.bumpless.rig.run;
+
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.rig.cluster.AttachedCluster;
+import io.bumpless.rig.cluster.ClusterAccess;
+import io.bumpless.rig.cluster.TargetCluster;
+import io.bumpless.rig.cluster.TestCluster;
+import io.bumpless.rig.history.CycleRecorder;
+import io.bumpless.rig.history.HistoryDirectory;
+import io.bumpless.rig.report.HtmlReport;
+import io.bumpless.rig.scenario.Scenario;
+import io.bumpless.rig.verify.Verdict;
+import io.bumpless.rig.verify.Verifier;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Runs {@code scenario} as real clients of a real cluster, and verifies what they saw. */
+public record Rig(Scenario scenario, HistoryDirectory output, Consumer<String> progress) {
+  /** Records a history on a new local cluster, of which only the logs remain. */
+  public void runOnLocalCluster(RunOptions options) throws IOException, InterruptedException {
+    output.prepare();
+    progress.accept("starting " + scenario.cluster().getNames().size() + " nodes");
+    try (TestCluster cluster = new TestCluster(output.path())) {
+      cluster.startNodes(scenario);
+      recordHistory(cluster, options);
+    }
+  }
+
+  /** Records a history on a running cluster. The scenario must have no fault. */
+  public void runOnAttachedCluster(ClusterAccess access, RunOptions options)
+      throws IOException, InterruptedException {
+    output.prepare();
+    recordHistory(new AttachedCluster(access), options);
+  }
+
+  /** Verifies the recorded history, and writes the verdict and the report next to it. */
+  public Verdict verifyHistory() throws IOException {
+    progress.accept("verifying the history");
+    Verifier.Result result = Verifier.verifyHistory(scenario, output);
+    output.writeVerdict(result.verdict());
+    HtmlReport.writeReport(scenario.getTiming(), result, output.getReportFile());
+    return result.verdict();
+  }
+
+  private void recordHistory(TargetCluster cluster, RunOptions options)
+      throws IOException, InterruptedException {
+    // The managers may be down for the whole load.
+    Duration retryTimeout =
+        ScenarioRun.RESULT_TIMEOUT.plusNanos(
+            TimeUnit.MICROSECONDS.toNanos(scenario.warmupUs() + scenario.durationUs()));
+    try (CycleRecorder recorder = new CycleRecorder(output);
+        OperatorClient operator = cluster.getAccess().connectOperator(retryTimeout);
+        SubstationClients substations =
+            new SubstationClients(cluster.getAccess(), scenario.getTiming());
+        BackgroundTasks tasks = new BackgroundTasks()) {
+      substations.connectClients(scenario, options, recorder);
+      var resources = new ScenarioRun.Resources(cluster, operator, substations, recorder, tasks);
+      output.writeHistory(new ScenarioRun(scenario, options, resources, progress).recordHistory());
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.bumpless.rig.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.SensorInput;
+import io.bumpless.client.substation.SubstationClient;
+import io.bumpless.client.substation.SubstationListener;
+import io.bumpless.client.substation.SubstationOptions;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
+import io.bumpless.rig.cluster.ClusterAccess;
+import io.bumpless.rig.history.AbsentLinkRow;
+import io.bumpless.rig.history.CycleRecorder;
+import io.bumpless.rig.scenario.Scenario;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The clients of all simulated substations: one for all, or one each. */
+final class SubstationClients implements AutoCloseable {
+  /** Covers the interval at which a client reports results. */
+  private static final long REPORT_MARGIN_US = 250_000;
+
+  private final ClusterAccess access;
+  private final SubstationOptions clientOptions;
+  private final List<SubstationClient> clients = new ArrayList<>();
+  private final Map<String, SubstationClient> clientsBySubstation = new HashMap<>();
+
+  SubstationClients(ClusterAccess access, Timing timing) {
+    this.access = access;
+    this.clientOptions =
+        new SubstationOptions(access.addresses().getTopology().getNames(NodeRole.GATEWAY), timing);
+  }
+
+  /** Connects for the substations of every network of {@code scenario}, also those added later. */
+  void connectClients(Scenario scenario, RunOptions options, CycleRecorder recorder)
+      throws IOException {
+    SubstationListener listener =
+        new SubstationListener() {
+          @Override
+          public void handleResult(CycleResult result) {
+            recorder.recordResult(result);
+          }
+        };
+    Set<String> substations = new LinkedHashSet<>();
+    scenario
+        .getChanges()
+        .values()
+        .forEach(change -> change.findSubstations().ifPresent(substations::addAll));
+    substations.removeIf(substation -> !options.isInShard(substation));
+    for (String substation : substations) {
+      if (clients.isEmpty() || options.connectionPerSubstation()) {
+        clients.add(access.connectSubstations(clientOptions, listener));
+      }
+      clientsBySubstation.put(substation, clients.getLast());
+    }
+    groupByClient(substations, Function.identity()).forEach(SubstationClient::addSubstations);
+  }
+
+  /** Returns the time after the start of a tick by which its resolved cycles have been reported. */
+  long getResultDelayUs() {
+    return clientOptions.timing().deadlineUs()
+        + clientOptions.comparisonWindowUs()
+        + REPORT_MARGIN_US;
+  }
+
+  void awaitLocations(List<String> substations) throws IOException, InterruptedException {
+    List<CompletableFuture<Void>> requests = new ArrayList<>();
+    groupByClient(substations, Function.identity())
+        .forEach((client, names) -> requests.add(client.waitUntilLocated(names)));
+    awaitAll(requests, "locating the substations");
+  }
+
+  void sendInputs(List<SensorInput> inputs) {
+    groupByClient(inputs, SensorInput::substation).forEach(SubstationClient::sendInputs);
+  }
+
+  List<AbsentLinkRow> readAbsentLinks(long firstTick, long endTick)
+      throws IOException, InterruptedException {
+    var requests =
+        clients.stream().map(client -> client.readAbsentLinks(firstTick, endTick)).toList();
+    awaitAll(requests, "reading the absent delayed inputs");
+    return AbsentLinkRow.mergeRows(
+        requests.stream()
+            .flatMap(request -> request.join().stream())
+            .map(link -> new AbsentLinkRow(link.tick(), link.producer(), link.consumer())));
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(SubstationClient::close);
+  }
+
+  private <T> Map<SubstationClient, List<T>> groupByClient(
+      Collection<T> items, Function<T, String> getSubstation) {
+    return items.stream()
+        .collect(
+            Collectors.groupingBy(
+                item -> requireNonNull(clientsBySubstation.get(getSubstation.apply(item)))));
+  }
+
+  private static void awaitAll(List<? extends CompletableFuture<?>> requests, String description)
+      throws IOException, InterruptedException {
+    try {
+      CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+          .get(ScenarioRun.RESULT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(description + " failed: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.bumpless.rig.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.engine.Interpreter;
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.rig.history.AbsentLinkRow;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+
+/** Recomputes a run sequentially, switching networks at the reported activation ticks. */
+final class Replay implements AutoCloseable {
+  private record Link(String producer, String consumer) {}
+
+  private final Deque<Activation> pendingActivations;
+  private final Set<AbsentLinkRow> absentLinks;
+  private final Map<String, ComponentCode> codeBySha256 = new HashMap<>();
+  private final Interpreter interpreter = new Interpreter(this::getCode);
+  private final Set<Long> activeEpochs = new HashSet<>();
+  private final Map<String, Long> minimumEpochs = new HashMap<>();
+  private Network network;
+  private Set<String> substations = Set.of();
+  private Set<Link> links = Set.of();
+  private List<Link> producedLinks = List.of();
+  private int linkCount;
+  private int droppedLinkCount;
+
+  Replay(Timing timing, List<Activation> activations, List<AbsentLinkRow> absentLinks) {
+    this.network = new Network(timing, List.of(), List.of());
+    this.pendingActivations = new ArrayDeque<>(activations);
+    this.absentLinks = new HashSet<>(absentLinks);
+  }
+
+  /** Runs the next tick on the accepted payloads, by substation. */
+  void runTick(long tick, Map<String, byte[]> payloads) {
+    while (!pendingActivations.isEmpty() && pendingActivations.getFirst().tick() <= tick) {
+      switchNetwork(pendingActivations.removeFirst());
+    }
+    BiPredicate<String, String> isAbsent =
+        (producer, consumer) -> absentLinks.contains(new AbsentLinkRow(tick, producer, consumer));
+    List<Link> expectedLinks = producedLinks.stream().filter(links::contains).toList();
+    linkCount = expectedLinks.size();
+    droppedLinkCount =
+        (int)
+            expectedLinks.stream()
+                .filter(link -> isAbsent.test(link.producer, link.consumer))
+                .count();
+    interpreter.runTick(tick, payloads::get, isAbsent);
+    producedLinks =
+        links.stream()
+            .filter(link -> interpreter.getOutput(link.producer).kind() == ValueKind.PRESENT)
+            .toList();
+  }
+
+  /** Returns the command at the last tick; absent if the network does not have the substation. */
+  Value getCommand(String substation) {
+    return hasSubstation(substation) ? interpreter.getCommand(substation) : new Value();
+  }
+
+  boolean hasSubstation(String substation) {
+    return substations.contains(substation);
+  }
+
+  /** Records the tag of a command. Returns false if the epoch is not active yet, or is outdated. */
+  boolean advanceEpoch(String substation, long epoch) {
+    if (!activeEpochs.contains(epoch) || epoch < minimumEpochs.getOrDefault(substation, epoch)) {
+      return false;
+    }
+    minimumEpochs.put(substation, epoch);
+    return true;
+  }
+
+  Timing getTiming() {
+    return network.timing();
+  }
+
+  /** Returns the count of delayed inputs at the last tick whose producers had an output. */
+  int getLinkCount() {
+    return linkCount;
+  }
+
+  /** Returns how many of {@link #getLinkCount} were nevertheless absent. */
+  int getDroppedLinkCount() {
+    return droppedLinkCount;
+  }
+
+  @Override
+  public void close() {
+    interpreter.close();
+  }
+
+  private void switchNetwork(Activation activation) {
+    activeEpochs.add(activation.epoch());
+    activation
+        .findAffectedSubstations(network)
+        .forEach(name -> minimumEpochs.put(name, activation.epoch()));
+    Map<String, byte[]> artifacts = activation.content().artifacts();
+    codeBySha256.keySet().retainAll(artifacts.keySet());
+    artifacts.forEach(
+        (sha256, jar) -> codeBySha256.computeIfAbsent(sha256, _ -> ComponentCode.loadJar(jar)));
+    network = activation.content().network();
+    interpreter.switchNetwork(network);
+    substations =
+        network.substations().stream().map(SubstationSpec::name).collect(Collectors.toSet());
+    links =
+        network.components().stream()
+            .flatMap(
+                consumer ->
+                    consumer.definition().delayedInputs().stream()
+                        .map(producer -> new Link(producer, consumer.name())))
+            .collect(Collectors.toSet());
+  }
+
+  private ComponentCode getCode(ComponentDefinition definition) {
+    String sha256 = definition.artifactSha256();
+    return sha256 == null ? ComponentCode.getBuiltIn() : requireNonNull(codeBySha256.get(sha256));
+  }
+}

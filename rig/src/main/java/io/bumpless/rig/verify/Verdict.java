@@ -1,0 +1,57 @@
+package io.bumpless.rig.verify;
+
+import io.bumpless.protocol.api.ChangeState;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of verifying a history.
+ *
+ * @param violations safety violations by kind
+ * @param overMissLimit the timeliness checks that failed
+ * @param cyclesPerCpuSecond measured cycles over the CPU time of all nodes; null if that is unknown
+ */
+public record Verdict(
+    Outcome outcome,
+    Map<String, Violation> violations,
+    List<String> overMissLimit,
+    Window measuredRun,
+    Window insideChanges,
+    Window outsideChanges,
+    List<ChangeWindow> changes,
+    @Nullable Long cyclesPerCpuSecond) {
+
+  /** The overall result. */
+  public enum Outcome {
+    PASS,
+    /** Every safety check holds, but a timeliness check failed. */
+    TOO_SLOW,
+    VIOLATION
+  }
+
+  /** How often a kind of violation occurred, and the details of its first occurrence. */
+  public record Violation(long count, String first) {}
+
+  /**
+   * The sent cycles of a set of ticks, without exempt feeds. A latency is null if it falls on a
+   * cycle with no command, or if there is no cycle.
+   *
+   * @param sentAfterInputWait inputs that the load generator sent so late that they may be refused
+   * @param droppedLinks those of {@code delayedLinks} that were absent although they had an output
+   */
+  public record Window(
+      long cycles,
+      long missed,
+      long maxConsecutiveMissed,
+      long sentAfterInputWait,
+      long delayedLinks,
+      long droppedLinks,
+      @Nullable Double p50Ms,
+      @Nullable Double p999Ms,
+      @Nullable Double maxMs) {}
+
+  /** A change, and the cycles from one deadline before its submission to one after its end. */
+  public record ChangeWindow(
+      String id, ChangeState state, long durationMs, @Nullable String reason, Window window) {}
+}
