@@ -1,5 +1,6 @@
 package io.bumpless.gateway.delivery.log;
 
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.ResultBlock;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
@@ -25,6 +26,8 @@ final class SegmentFile implements Closeable {
 
   record Index(List<BlockLocation> locations) {}
 
+  private static final Codec<ResultBlock> BLOCK_CODEC = Codec.of(ResultBlock.class);
+  private static final Codec<Index> INDEX_CODEC = Codec.of(Index.class);
   private static final byte HEADER_RECORD = 'R';
   private static final byte BLOCK_RECORD = 'B';
   private static final byte INDEX_RECORD = 'I';
@@ -67,7 +70,7 @@ final class SegmentFile implements Closeable {
 
   BlockLocation appendBlock(ResultBlock block) throws IOException {
     BlockLocation location = locateBlock(block, sizeBytes);
-    appendRecord(BLOCK_RECORD, SegmentCodec.encodeBlock(block));
+    appendRecord(BLOCK_RECORD, BLOCK_CODEC.encode(block));
     return location;
   }
 
@@ -75,7 +78,7 @@ final class SegmentFile implements Closeable {
   void appendIndex(List<BlockLocation> locations) throws IOException {
     file.sync();
     long position = sizeBytes;
-    appendRecord(INDEX_RECORD, SegmentCodec.encodeIndex(locations));
+    appendRecord(INDEX_RECORD, INDEX_CODEC.encode(new Index(locations)));
     appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(0, position));
     file.sync();
   }
@@ -83,7 +86,7 @@ final class SegmentFile implements Closeable {
   /** Returns null if the block is corrupt. */
   @Nullable ResultBlock readBlock(BlockLocation location) throws IOException {
     byte[] bytes = readRecord(BLOCK_RECORD, location.position());
-    return bytes == null ? null : SegmentCodec.decodeBlock(bytes);
+    return bytes == null ? null : BLOCK_CODEC.decode(bytes);
   }
 
   /** Returns null if the file has no intact index. */
@@ -93,7 +96,7 @@ final class SegmentFile implements Closeable {
     }
     byte[] bytes =
         readRecord(INDEX_RECORD, readBytes(sizeBytes - Long.BYTES, Long.BYTES).getLong());
-    return bytes == null ? null : SegmentCodec.decodeIndex(bytes);
+    return bytes == null ? null : INDEX_CODEC.decode(bytes).locations();
   }
 
   /** Returns the blocks before the first torn or corrupt one. */
@@ -102,7 +105,7 @@ final class SegmentFile implements Closeable {
     long position = PREFIX_BYTES + Integer.BYTES;
     byte[] bytes;
     while ((bytes = readRecord(BLOCK_RECORD, position)) != null) {
-      locations.add(locateBlock(SegmentCodec.decodeBlock(bytes), position));
+      locations.add(locateBlock(BLOCK_CODEC.decode(bytes), position));
       position += PREFIX_BYTES + bytes.length;
     }
     return locations;
