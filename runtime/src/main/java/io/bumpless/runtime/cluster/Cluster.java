@@ -3,6 +3,7 @@ package io.bumpless.runtime.cluster;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,10 +11,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.io.StringReader;
-import java.util.Properties;
 
 /** The nodes of a cluster and their addresses: the content of the cluster file. */
 public record Cluster(List<Member> members, List<Topology.Link> links) {
@@ -30,7 +30,9 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
     }
   }
 
-  /** Reads a cluster file. It has the format of {@link Properties}, which costs no start-up time. */
+  /**
+   * Reads a cluster file. It has the format of {@link Properties}, which costs no start-up time.
+   */
   public static Cluster readFile(Path file) throws IOException {
     Properties properties = new Properties();
     try {
@@ -99,7 +101,9 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
   public Topology getTopology() {
     return new Topology(
         members.stream()
-            .map(each -> new Topology.Node(each.name(), each.role(), each.zone(), each.memoryBytes()))
+            .map(
+                each ->
+                    new Topology.Node(each.name(), each.role(), each.zone(), each.memoryBytes()))
             .toList(),
         links);
   }
@@ -111,7 +115,10 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
         Arrays.stream(NodeRole.values())
             .filter(each -> each.name().equalsIgnoreCase(roleName))
             .findFirst()
-            .orElseThrow(() -> new IllegalArgumentException(prefix + ".role=" + roleName + " is not manager, gateway or worker"));
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        prefix + ".role=" + roleName + " is not manager, gateway or worker"));
     boolean isManager = role == NodeRole.MANAGER;
     return new Member(
         name,

@@ -11,7 +11,14 @@ import io.bumpless.model.NodeRole;
  * @param raftPort like {@code httpPort}, 0 unless the node is a manager
  */
 public record Member(
-    String name, NodeRole role, String zone, long memoryBytes, String host, int port, int raftPort, int httpPort) {
+    String name,
+    NodeRole role,
+    String zone,
+    long memoryBytes,
+    String host,
+    int port,
+    int raftPort,
+    int httpPort) {
 
   public Member {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {

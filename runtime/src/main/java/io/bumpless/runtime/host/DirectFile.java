@@ -31,7 +31,8 @@ final class DirectFile implements StorageFile {
     this.file = file;
     this.sizeBytes = file.getSize();
     this.memory = PooledByteBufAllocator.DEFAULT.directBuffer(WINDOW_BYTES + BLOCK_BYTES);
-    this.window = memory.nioBuffer(0, memory.capacity()).alignedSlice(BLOCK_BYTES).slice(0, WINDOW_BYTES);
+    this.window =
+        memory.nioBuffer(0, memory.capacity()).alignedSlice(BLOCK_BYTES).slice(0, WINDOW_BYTES);
   }
 
   @Override
@@ -54,7 +55,8 @@ final class DirectFile implements StorageFile {
   @Override
   public synchronized void write(long position, ByteBuffer source) throws IOException {
     if (position != sizeBytes) {
-      throw new IOException("position=" + position + " is not the end of a sequential file of size=" + sizeBytes);
+      throw new IOException(
+          "position=" + position + " is not the end of a sequential file of size=" + sizeBytes);
     }
     while (source.hasRemaining()) {
       int offset = moveWindow(sizeBytes);

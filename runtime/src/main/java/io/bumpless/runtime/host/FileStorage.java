@@ -1,12 +1,15 @@
 package io.bumpless.runtime.host;
 
 import static java.util.Objects.requireNonNull;
+
+import com.sun.nio.file.ExtendedOpenOption;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -15,8 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import com.sun.nio.file.ExtendedOpenOption;
-import java.nio.file.OpenOption;
 
 /** A data directory on a local file system, which one process at a time may use. */
 public final class FileStorage implements Storage, Closeable {
@@ -58,7 +59,10 @@ public final class FileStorage implements Storage, Closeable {
 
   @Override
   public void rename(String sourceName, String targetName) throws IOException {
-    Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(
+        directory.resolve(sourceName),
+        directory.resolve(targetName),
+        StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(directory);
   }
 
@@ -100,7 +104,8 @@ public final class FileStorage implements Storage, Closeable {
 
   private FileChannel openChannel(String name, OpenOption... extraOptions) throws IOException {
     Set<OpenOption> options = new HashSet<>(List.of(extraOptions));
-    Collections.addAll(options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    Collections.addAll(
+        options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     return FileChannel.open(directory.resolve(name), options);
   }
 }

@@ -1,15 +1,17 @@
 package io.bumpless.runtime.host;
 
-import java.util.concurrent.ThreadFactory;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Creates daemon threads with a Linux nice value, because the JVM ignores thread priorities there. */
+/**
+ * Creates daemon threads with a Linux nice value, because the JVM ignores thread priorities there.
+ */
 record NiceThreadFactory(String name, int niceness) implements ThreadFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(NiceThreadFactory.class);
   private static final int PRIO_PROCESS = 0;
@@ -21,7 +23,11 @@ record NiceThreadFactory(String name, int niceness) implements ThreadFactory {
         Linker.nativeLinker()
             .downcallHandle(
                 Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+                FunctionDescriptor.of(
+                    ValueLayout.JAVA_INT,
+                    ValueLayout.JAVA_INT,
+                    ValueLayout.JAVA_INT,
+                    ValueLayout.JAVA_INT));
   }
 
   @Override

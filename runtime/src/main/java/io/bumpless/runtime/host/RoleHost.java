@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,7 +25,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.security.SecureRandom;
 
 /** Runs one {@link Role} on real threads, sockets and files. */
 public final class RoleHost implements Executor, AutoCloseable {
@@ -43,8 +43,12 @@ public final class RoleHost implements Executor, AutoCloseable {
     // A restarted process must never repeat a random identifier, whatever its clock says.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     var threads = new TransportThreads(cycleLoop, bulkLoop, connector);
-    transport = new NettyTransport(cluster, credential, random.nextLong(), threads, roleLoop::deliverMessage);
-    environment = new Environment(credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
+    transport =
+        new NettyTransport(
+            cluster, credential, random.nextLong(), threads, roleLoop::deliverMessage);
+    environment =
+        new Environment(
+            credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
   }
 
   /** Creates the host of the node that {@code credential} names, and locks its data directory. */
@@ -54,7 +58,8 @@ public final class RoleHost implements Executor, AutoCloseable {
     Member member = cluster.getMember(identity.name());
     if (identity.kind() != Identity.Kind.fromRole(member.role())) {
       throw new IllegalArgumentException(
-          "node %s has role=%s, but its certificate has kind=%s".formatted(member.name(), member.role(), identity.kind()));
+          "node %s has role=%s, but its certificate has kind=%s"
+              .formatted(member.name(), member.role(), identity.kind()));
     }
     return new RoleHost(cluster, credential, new FileStorage(dataDirectory));
   }
@@ -62,7 +67,8 @@ public final class RoleHost implements Executor, AutoCloseable {
   /** Creates the host of a client, which has no port and no storage. */
   public static RoleHost createClient(Cluster cluster, Credential credential) throws IOException {
     if (credential.identity().kind().isNode()) {
-      throw new IllegalArgumentException("a client cannot use the credential of node " + credential.identity().name());
+      throw new IllegalArgumentException(
+          "a client cannot use the credential of node " + credential.identity().name());
     }
     return new RoleHost(cluster, credential, new NoStorage());
   }
@@ -87,7 +93,9 @@ public final class RoleHost implements Executor, AutoCloseable {
                 })
             .awaitUninterruptibly();
     if (!startup.isSuccess()) {
-      throw new IOException(environment.nodeName() + " cannot start: " + startup.cause().getMessage(), startup.cause());
+      throw new IOException(
+          environment.nodeName() + " cannot start: " + startup.cause().getMessage(),
+          startup.cause());
     }
     transport.start();
   }
@@ -109,7 +117,8 @@ public final class RoleHost implements Executor, AutoCloseable {
     termination.complete(null);
     try {
       for (EventLoop loop : List.of(cycleLoop, bulkLoop)) {
-        loop.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).await(STOP_TIMEOUT.toMillis());
+        loop.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .await(STOP_TIMEOUT.toMillis());
       }
       connector.shutdown();
       roleLoop.stopLanes(STOP_TIMEOUT);
@@ -124,6 +133,8 @@ public final class RoleHost implements Executor, AutoCloseable {
   }
 
   private static EventLoop createEventLoop(String name, int niceness) {
-    return new MultiThreadIoEventLoopGroup(1, new NiceThreadFactory(name, niceness), EpollIoHandler.newFactory()).next();
+    return new MultiThreadIoEventLoopGroup(
+            1, new NiceThreadFactory(name, niceness), EpollIoHandler.newFactory())
+        .next();
   }
 }

@@ -1,6 +1,7 @@
 package io.bumpless.runtime.host;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Scheduler;
@@ -61,7 +62,9 @@ final class RoleLoop implements Scheduler {
     runInTurn(() -> requireNonNull(role).handleMessage(sender, message));
   }
 
-  /** Runs {@code action} later on the event loop, unless that has stopped. Any thread may call it. */
+  /**
+   * Runs {@code action} later on the event loop, unless that has stopped. Any thread may call it.
+   */
   void enqueueAction(Runnable action) {
     try {
       eventLoop.execute(() -> runInTurn(action));

@@ -2,12 +2,12 @@ package io.bumpless.runtime.host;
 
 import io.bumpless.runtime.Clock;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Instant;
 
 /** The machine's clocks. */
@@ -33,7 +33,10 @@ public final class SystemClock implements Clock {
       offsetUs = ByteBuffer.allocate(Long.BYTES);
     } else {
       try (FileChannel channel = FileChannel.open(Path.of(offsetFile))) {
-        offsetUs = channel.map(FileChannel.MapMode.READ_ONLY, 0, Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        offsetUs =
+            channel
+                .map(FileChannel.MapMode.READ_ONLY, 0, Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
       }
     }
   }

@@ -1,11 +1,9 @@
 package io.bumpless.runtime.security;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Locale;
-import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -14,8 +12,10 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Locale;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -71,7 +71,8 @@ public final class CertificateAuthority {
   }
 
   /** Writes a credential that is valid until {@code expiry} to {@code directory}. */
-  public Credential issueCredential(Identity identity, Path directory, Instant expiry) throws IOException {
+  public Credential issueCredential(Identity identity, Path directory, Instant expiry)
+      throws IOException {
     X500Name subject =
         new X500NameBuilder()
             .addRDN(BCStyle.OU, identity.kind().name().toLowerCase(Locale.ROOT))
@@ -79,8 +80,10 @@ public final class CertificateAuthority {
             .build();
     try {
       KeyPair subjectKeys = generateKeys();
-      writeFiles(directory, subjectKeys, signCertificate(subject, subjectKeys.getPublic(), keys, expiry));
-      PemFiles.writeFile(directory.resolve(PemFiles.AUTHORITY_FILE), "CERTIFICATE", certificate.getEncoded());
+      writeFiles(
+          directory, subjectKeys, signCertificate(subject, subjectKeys.getPublic(), keys, expiry));
+      PemFiles.writeFile(
+          directory.resolve(PemFiles.AUTHORITY_FILE), "CERTIFICATE", certificate.getEncoded());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a credential for " + identity.name(), e);
     }
@@ -93,7 +96,8 @@ public final class CertificateAuthority {
     return generator.generateKeyPair();
   }
 
-  private static byte[] signCertificate(X500Name subject, PublicKey key, KeyPair issuerKeys, Instant expiry)
+  private static byte[] signCertificate(
+      X500Name subject, PublicKey key, KeyPair issuerKeys, Instant expiry)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     boolean isAuthority = subject.equals(SUBJECT);
     BigInteger serial = new BigInteger(127, new SecureRandom());
@@ -103,14 +107,20 @@ public final class CertificateAuthority {
     return new JcaX509v3CertificateBuilder(SUBJECT, serial, start, Date.from(expiry), subject, key)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
         .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
-        .addExtension(Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(key))
-        .addExtension(Extension.authorityKeyIdentifier, false, extensions.createAuthorityKeyIdentifier(issuerKeys.getPublic()))
+        .addExtension(
+            Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(key))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            extensions.createAuthorityKeyIdentifier(issuerKeys.getPublic()))
         .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKeys.getPrivate()))
         .getEncoded();
   }
 
-  private static void writeFiles(Path directory, KeyPair keys, byte[] certificate) throws IOException {
-    PemFiles.writeFile(directory.resolve(PemFiles.KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
+  private static void writeFiles(Path directory, KeyPair keys, byte[] certificate)
+      throws IOException {
+    PemFiles.writeFile(
+        directory.resolve(PemFiles.KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
     PemFiles.writeFile(directory.resolve(PemFiles.CERTIFICATE_FILE), "CERTIFICATE", certificate);
   }
 }

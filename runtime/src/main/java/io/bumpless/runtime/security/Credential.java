@@ -3,12 +3,12 @@ package io.bumpless.runtime.security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Predicate;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.function.Predicate;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -23,7 +23,8 @@ public record Credential(
     if (!Files.isDirectory(directory)) {
       throw new IOException("there is no credential at " + directory);
     }
-    X509Certificate certificate = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE));
+    X509Certificate certificate =
+        PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE));
     try {
       return new Credential(
           Identity.fromCertificate(certificate),
@@ -45,7 +46,8 @@ public record Credential(
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);
       store.setKeyEntry("key", key, new char[0], new X509Certificate[] {certificate});
-      KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      KeyManagerFactory factory =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       factory.init(store, new char[0]);
       return factory;
     } catch (GeneralSecurityException e) {

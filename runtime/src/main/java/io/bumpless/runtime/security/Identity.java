@@ -1,11 +1,11 @@
 package io.bumpless.runtime.security;
 
 import io.bumpless.model.NodeRole;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;

@@ -1,10 +1,11 @@
 package io.bumpless.runtime.security;
 
 import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.ByteArrayInputStream;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -34,7 +35,8 @@ final class PemFiles {
 
   static PrivateKey readKey(Path file) throws IOException {
     try {
-      byte[] bytes = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----.*-----", ""));
+      byte[] bytes =
+          Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----.*-----", ""));
       return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(bytes));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not a PKCS #8 EC private key: " + e.getMessage(), e);
@@ -46,7 +48,8 @@ final class PemFiles {
     String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
     Path directory = Files.createDirectories(requireNonNull(file.getParent()));
     Path temporary = Files.createTempFile(directory, ".", ".tmp");
-    Files.writeString(temporary, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+    Files.writeString(
+        temporary, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
  * The unit of checksummed files: the payload's length, the CRC-32C of length and payload, and the
  * payload.
  */
-final class ChecksummedFrame {
-  static final int HEADER_BYTES = 2 * Integer.BYTES;
+public final class ChecksummedFrame {
+  public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private ChecksummedFrame() {}
 
-  static void put(ByteBuffer payload, ByteBuffer target) {
+  public static void put(ByteBuffer payload, ByteBuffer target) {
     target.putInt(payload.remaining()).putInt(computeChecksum(payload.duplicate())).put(payload);
   }
 
   /** Returns the payload of the frame at {@code offset}, or null if there is no intact frame. */
-  static @Nullable ByteBuffer read(StorageFile file, long offset, long fileSize)
+  public static @Nullable ByteBuffer read(StorageFile file, long offset, long fileSize)
       throws IOException {
     if (offset + HEADER_BYTES > fileSize) {
       return null;
@@ -38,7 +38,7 @@ final class ChecksummedFrame {
         : null;
   }
 
-  static void checkVersion(String fileName, int actualVersion, int expectedVersion)
+  public static void checkVersion(String fileName, int actualVersion, int expectedVersion)
       throws IOException {
     if (actualVersion != expectedVersion) {
       throw new IOException(

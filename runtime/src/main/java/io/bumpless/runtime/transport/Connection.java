@@ -1,7 +1,9 @@
 package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
 import io.netty.buffer.ByteBuf;
@@ -9,18 +11,17 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.codec.ByteSink;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.net.ProtocolException;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 
 /**
  * One TLS connection. Each frame is a 32-bit length and a body. The first body in each direction is
@@ -60,7 +61,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int silentSweepCount;
 
   /** Takes over {@code channel}. {@code dialedMember} is null if the peer opened it. */
-  Connection(ConnectionPool pool, Endpoint endpoint, Channel channel, @Nullable Member dialedMember) {
+  Connection(
+      ConnectionPool pool, Endpoint endpoint, Channel channel, @Nullable Member dialedMember) {
     this.pool = pool;
     this.endpoint = endpoint;
     this.channel = channel;
@@ -87,7 +89,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void sendMessage(Message message) {
     boolean isNode = dialedMember != null;
-    if (channel.isOpen() && queuedBytes.get() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES)) {
+    if (channel.isOpen()
+        && queuedBytes.get() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES)) {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
       ByteBuffer body = sink.toByteBuffer();
@@ -135,7 +138,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException, CertificateException {
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws IOException, CertificateException {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
       if (handshake.isSuccess()) {
         authenticatePeer(context);
@@ -177,15 +181,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     closeWithCause(cause);
   }
 
-  private void authenticatePeer(ChannelHandlerContext context) throws IOException, CertificateException {
+  private void authenticatePeer(ChannelHandlerContext context)
+      throws IOException, CertificateException {
     var session = context.pipeline().get(SslHandler.class).engine().getSession();
-    Identity identity = Identity.fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
-    if (dialedMember != null && !(identity.kind().isNode() && identity.name().equals(dialedMember.name()))) {
+    Identity identity =
+        Identity.fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+    if (dialedMember != null
+        && !(identity.kind().isNode() && identity.name().equals(dialedMember.name()))) {
       throw new CertificateException("the peer's certificate has name=" + identity.name());
     }
     int maxFrameBytes = identity.kind().isNode() ? MAX_NODE_FRAME_BYTES : MAX_CLIENT_FRAME_BYTES;
-    context.pipeline().addBefore(context.name(), null,
-        new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES));
+    context
+        .pipeline()
+        .addBefore(
+            context.name(),
+            null,
+            new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES));
     peer = identity;
     flushFrames();
   }
@@ -194,14 +205,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     int version = hello.readInt();
     if (version != PROTOCOL_VERSION) {
       throw new ProtocolException(
-          "the peer has protocol version " + version + "; this build has version " + PROTOCOL_VERSION);
+          "the peer has protocol version "
+              + version
+              + "; this build has version "
+              + PROTOCOL_VERSION);
     }
     Identity identity = requireNonNull(peer);
     // Node names have no slash, so a client cannot be mistaken for a node.
     String name =
         identity.kind().isNode()
             ? identity.name()
-            : String.join("/", identity.kind().name(), identity.name(), Long.toHexString(hello.readLong()));
+            : String.join(
+                "/", identity.kind().name(), identity.name(), Long.toHexString(hello.readLong()));
     peerName = name;
     if (dialedMember == null) {
       pool.registerInbound(name, identity, this);
@@ -211,7 +226,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void handleMessage(String sender, Message message) throws ProtocolException {
     Identity.Kind kind = requireNonNull(peer).kind();
     if (!MessagePolicy.isAllowed(kind, endpoint.identity.kind(), message)) {
-      throw new ProtocolException("kind=" + kind + " may not send " + message.getClass().getSimpleName());
+      throw new ProtocolException(
+          "kind=" + kind + " may not send " + message.getClass().getSimpleName());
     }
     EventLoop cycleLoop = endpoint.threads.cycleLoop();
     if (cycleLoop.inEventLoop()) {

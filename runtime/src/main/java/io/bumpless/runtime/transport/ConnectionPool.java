@@ -1,6 +1,8 @@
 package io.bumpless.runtime.transport;
 
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.codec.ByteSink;
+import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
 import io.netty.channel.Channel;
@@ -21,8 +23,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.bumpless.protocol.codec.ByteSink;
-import io.bumpless.runtime.Transport.TrafficClass;
 
 /**
  * The connections of one traffic class, confined to that class's event loop unless a method says
@@ -59,7 +59,9 @@ final class ConnectionPool {
   }
 
   void startSweeps() {
-    var _ = eventLoop.scheduleWithFixedDelay(this::sweep, SWEEP_INTERVAL_MS, SWEEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            this::sweep, SWEEP_INTERVAL_MS, SWEEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   void sendMessage(String peer, Message message) {
@@ -97,7 +99,8 @@ final class ConnectionPool {
   void acceptChannel(Channel channel) {
     Connection connection = addConnection(channel, null);
     if (connections.size() > MAX_CONNECTION_COUNT) {
-      connection.closeWithCause(new IOException("the limit of " + MAX_CONNECTION_COUNT + " connections is reached"));
+      connection.closeWithCause(
+          new IOException("the limit of " + MAX_CONNECTION_COUNT + " connections is reached"));
     } else {
       connection.startHandshake();
     }
@@ -125,12 +128,17 @@ final class ConnectionPool {
       previous.closeWithCause(new IOException("the peer has connected again"));
     }
     if (identity.kind() == Identity.Kind.SUBSTATION) {
-      Deque<Connection> own = inboundBySubstation.computeIfAbsent(identity.name(), _ -> new ArrayDeque<>());
+      Deque<Connection> own =
+          inboundBySubstation.computeIfAbsent(identity.name(), _ -> new ArrayDeque<>());
       own.removeIf(each -> !connections.contains(each));
       own.addLast(connection);
       if (own.size() > MAX_CONNECTIONS_PER_SUBSTATION) {
-        own.removeFirst().closeWithCause(
-            new IOException("the substation has more than " + MAX_CONNECTIONS_PER_SUBSTATION + " connections"));
+        own.removeFirst()
+            .closeWithCause(
+                new IOException(
+                    "the substation has more than "
+                        + MAX_CONNECTIONS_PER_SUBSTATION
+                        + " connections"));
       }
     }
   }
@@ -147,15 +155,25 @@ final class ConnectionPool {
   /** Logging formats text and may block, so it runs off the event loop. */
   void logFailure(@Nullable Object peer, Throwable cause) {
     if (loggedFailureCount++ < MAX_LOGGED_FAILURES_PER_SWEEP) {
-      endpoint.threads.connector().execute(
-          () -> LOGGER.warn("Closed the {} connection with {}: {}", trafficClass, peer, cause.toString()));
+      endpoint
+          .threads
+          .connector()
+          .execute(
+              () ->
+                  LOGGER.warn(
+                      "Closed the {} connection with {}: {}",
+                      trafficClass,
+                      peer,
+                      cause.toString()));
     }
   }
 
   private @Nullable Dialer findDialer(String peer) {
     Dialer dialer = dialersByName.get(peer);
     Member member = dialer == null ? endpoint.findMember(peer) : null;
-    return member == null ? dialer : dialersByName.computeIfAbsent(peer, _ -> new Dialer(this, endpoint, member));
+    return member == null
+        ? dialer
+        : dialersByName.computeIfAbsent(peer, _ -> new Dialer(this, endpoint, member));
   }
 
   private void removeConnection(Connection connection) {
@@ -170,7 +188,8 @@ final class ConnectionPool {
   private void sweep() {
     loggedFailureCount = 0;
     for (Connection connection : List.copyOf(connections)) {
-      connection.sweep(trafficClass == TrafficClass.CYCLE ? MAX_SILENT_CYCLE_SWEEPS : MAX_SILENT_BULK_SWEEPS);
+      connection.sweep(
+          trafficClass == TrafficClass.CYCLE ? MAX_SILENT_CYCLE_SWEEPS : MAX_SILENT_BULK_SWEEPS);
     }
     flushConnections();
   }

@@ -67,7 +67,9 @@ final class Dialer {
         .addListener(
             attempt -> {
               if (attempt.isSuccess()) {
-                var _ = channel.writeAndFlush(Unpooled.buffer(1).writeByte(pool.trafficClass.ordinal()));
+                var _ =
+                    channel.writeAndFlush(
+                        Unpooled.buffer(1).writeByte(pool.trafficClass.ordinal()));
                 opening.startHandshake();
               } else {
                 opening.closeWithCause(attempt.cause());

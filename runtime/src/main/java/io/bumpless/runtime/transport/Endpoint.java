@@ -35,7 +35,12 @@ final class Endpoint {
   private final SslContext clientContext;
   private final SslContext serverContext;
 
-  Endpoint(Cluster cluster, Credential credential, long instanceId, TransportThreads threads, BiConsumer<String, Message> receiver)
+  Endpoint(
+      Cluster cluster,
+      Credential credential,
+      long instanceId,
+      TransportThreads threads,
+      BiConsumer<String, Message> receiver)
       throws IOException {
     this.identity = credential.identity();
     this.instanceId = instanceId;
@@ -54,10 +59,12 @@ final class Endpoint {
   }
 
   SslHandler createSslHandler(Channel channel, boolean isOutbound) {
-    return (isOutbound ? clientContext : serverContext).newHandler(channel.alloc(), threads.connector());
+    return (isOutbound ? clientContext : serverContext)
+        .newHandler(channel.alloc(), threads.connector());
   }
 
-  private SslContext buildContext(SslContextBuilder builder, Credential credential) throws IOException {
+  private SslContext buildContext(SslContextBuilder builder, Credential credential)
+      throws IOException {
     return builder
         .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")

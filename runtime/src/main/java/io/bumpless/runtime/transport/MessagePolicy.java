@@ -24,7 +24,8 @@ final class MessagePolicy {
       case StreamMessage _ -> hasStreams(sender) && hasStreams(receiver);
       case SubstationRequest _ -> !sender.isNode() && receiver == Kind.GATEWAY;
       case SubstationReply _ -> sender == Kind.GATEWAY && !receiver.isNode();
-      case GatewayPeerMessage _, ResultPeerMessage _ -> sender == Kind.GATEWAY && receiver == Kind.GATEWAY;
+      case GatewayPeerMessage _, ResultPeerMessage _ ->
+          sender == Kind.GATEWAY && receiver == Kind.GATEWAY;
       case WorkerPeerMessage _ -> sender == Kind.WORKER && receiver == Kind.WORKER;
       case ManagerPeerMessage _ -> sender == Kind.MANAGER && receiver == Kind.MANAGER;
       case WorkerCommand _ -> sender == Kind.MANAGER && receiver == Kind.WORKER;

@@ -1,6 +1,7 @@
 package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.cluster.Cluster;
@@ -26,7 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class NettyTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
 
-  /** Bulk messages have no known size until the bulk loop encodes them, so their count is bounded. */
+  /**
+   * Bulk messages have no known size until the bulk loop encodes them, so their count is bounded.
+   */
   private static final int MAX_UNENCODED_BULK_COUNT = 64;
 
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
@@ -43,7 +46,11 @@ public final class NettyTransport implements Transport {
    * @param receiver takes each message and the name of its sender, on the cycle loop
    */
   public NettyTransport(
-      Cluster cluster, Credential credential, long instanceId, TransportThreads threads, BiConsumer<String, Message> receiver)
+      Cluster cluster,
+      Credential credential,
+      long instanceId,
+      TransportThreads threads,
+      BiConsumer<String, Message> receiver)
       throws IOException {
     this.endpoint = new Endpoint(cluster, credential, instanceId, threads, receiver);
     this.cyclePool = new ConnectionPool(endpoint, TrafficClass.CYCLE, threads.cycleLoop());
@@ -135,7 +142,8 @@ public final class NettyTransport implements Transport {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(
-          "cannot listen on %s:%d: %s".formatted(member.host(), member.port(), binding.cause()), binding.cause());
+          "cannot listen on %s:%d: %s".formatted(member.host(), member.port(), binding.cause()),
+          binding.cause());
     }
     LOGGER.info("{} listens on {}:{}", member.name(), member.host(), member.port());
   }

@@ -1,12 +1,12 @@
 package io.bumpless.runtime.transport;
 
+import io.bumpless.runtime.Transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import io.bumpless.runtime.Transport.TrafficClass;
 
 /**
  * Reads the byte that precedes TLS on an accepted connection, and hands the connection to the event
@@ -46,10 +46,19 @@ final class TrafficClassReader extends ChannelInboundHandlerAdapter {
       handOver(cyclePool, channel, bytes);
     } else if (ordinal == TrafficClass.BULK.ordinal()) {
       channel.config().setAutoRead(false);
-      channel.deregister().addListener(_ -> bulkPool.eventLoop.register(channel).addListener(_ -> handOver(bulkPool, channel, bytes)));
+      channel
+          .deregister()
+          .addListener(
+              _ ->
+                  bulkPool
+                      .eventLoop
+                      .register(channel)
+                      .addListener(_ -> handOver(bulkPool, channel, bytes)));
     } else {
       bytes.release();
-      cyclePool.logFailure(channel.remoteAddress(), new IOException("the first byte is " + ordinal + ", not a traffic class"));
+      cyclePool.logFailure(
+          channel.remoteAddress(),
+          new IOException("the first byte is " + ordinal + ", not a traffic class"));
       var _ = channel.close();
     }
   }

@@ -2,6 +2,7 @@ package io.bumpless.runtime.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.EOFException;
@@ -17,7 +18,8 @@ class FileStorageTest {
 
   @ParameterizedTest
   @EnumSource
-  void readsBackUnalignedWritesAfterRename(Storage.AccessPattern pattern, @TempDir Path directory) throws IOException {
+  void readsBackUnalignedWritesAfterRename(Storage.AccessPattern pattern, @TempDir Path directory)
+      throws IOException {
     Random random = new Random(1);
     byte[] expected = new byte[1_500_001];
     random.nextBytes(expected);
@@ -39,7 +41,8 @@ class FileStorageTest {
         ByteBuffer actual = ByteBuffer.allocate(expected.length - 7);
         file.read(7, actual);
         assertThat(actual.flip()).isEqualTo(ByteBuffer.wrap(expected).position(7));
-        assertThatThrownBy(() -> file.read(expected.length, ByteBuffer.allocate(1))).isInstanceOf(EOFException.class);
+        assertThatThrownBy(() -> file.read(expected.length, ByteBuffer.allocate(1)))
+            .isInstanceOf(EOFException.class);
       }
     }
   }

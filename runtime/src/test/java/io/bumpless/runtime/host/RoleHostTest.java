@@ -2,6 +2,7 @@ package io.bumpless.runtime.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.Message;
@@ -11,6 +12,7 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
@@ -28,9 +30,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import io.bumpless.runtime.Transport.TrafficClass;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class RoleHostTest {
@@ -67,7 +68,8 @@ class RoleHostTest {
     }
 
     /** Repeats a message, as protocols do, and returns the first that {@code receiver} gets. */
-    Received sendUntilReceived(String name, Peer receiver, TrafficClass trafficClass, Message message)
+    Received sendUntilReceived(
+        String name, Peer receiver, TrafficClass trafficClass, Message message)
         throws InterruptedException {
       while (true) {
         sendMessage(name, trafficClass, message);
@@ -93,7 +95,10 @@ class RoleHostTest {
   void createCluster(@TempDir Path path) throws IOException {
     directory = new ClusterDirectory(path);
     directory.createCluster(
-        new Cluster(List.of(createMember("gateway", NodeRole.GATEWAY), createMember("worker", NodeRole.WORKER)), List.of()));
+        new Cluster(
+            List.of(
+                createMember("gateway", NodeRole.GATEWAY), createMember("worker", NodeRole.WORKER)),
+            List.of()));
   }
 
   @AfterEach
@@ -109,7 +114,8 @@ class RoleHostTest {
       assertThat(worker.sendUntilReceived("gateway", gateway, trafficClass, NODE_MESSAGE))
           .isEqualTo(new Received("worker", NODE_MESSAGE));
       for (int index = 0; index < 200; index++) {
-        worker.sendMessage("gateway", trafficClass, new StreamMessage.Entries(new byte[index * 1_000]));
+        worker.sendMessage(
+            "gateway", trafficClass, new StreamMessage.Entries(new byte[index * 1_000]));
       }
       for (int index = 0; index < 200; index++) {
         assertThat(gateway.takeMessage(StreamMessage.Entries.class).batch()).hasSize(index * 1_000);
@@ -126,19 +132,29 @@ class RoleHostTest {
 
     Peer restarted = startNode("gateway");
 
-    assertThat(worker.sendUntilReceived("gateway", restarted, TrafficClass.CYCLE, NODE_MESSAGE).sender()).isEqualTo("worker");
+    assertThat(
+            worker
+                .sendUntilReceived("gateway", restarted, TrafficClass.CYCLE, NODE_MESSAGE)
+                .sender())
+        .isEqualTo("worker");
   }
 
   @Test
   void repliesToSubstationAndAuthorizesOnlyItsOwnName() throws Exception {
     Peer gateway = startNode("gateway");
-    Credential credential = directory.issueCredential(new Identity(Identity.Kind.SUBSTATION, "sub-1"));
+    Credential credential =
+        directory.issueCredential(new Identity(Identity.Kind.SUBSTATION, "sub-1"));
     Peer client = startPeer(RoleHost.createClient(directory.readCluster(), credential));
 
-    String sender = client.sendUntilReceived("gateway", gateway, TrafficClass.BULK, new SubstationRequest.Heartbeat(1)).sender();
+    String sender =
+        client
+            .sendUntilReceived(
+                "gateway", gateway, TrafficClass.BULK, new SubstationRequest.Heartbeat(1))
+            .sender();
     gateway.sendMessage(sender, TrafficClass.BULK, new SubstationReply.Rejected("reason"));
 
-    assertThat(client.inbox.take()).isEqualTo(new Received("gateway", new SubstationReply.Rejected("reason")));
+    assertThat(client.inbox.take())
+        .isEqualTo(new Received("gateway", new SubstationReply.Rejected("reason")));
     assertThat(gateway.getTransport().mayActFor(sender, "sub-1")).isTrue();
     assertThat(gateway.getTransport().mayActFor(sender, "sub-2")).isFalse();
     assertThat(gateway.getTransport().mayReadResults(sender)).isFalse();
@@ -151,21 +167,33 @@ class RoleHostTest {
 
     worker.sendMessage("gateway", TrafficClass.CYCLE, new GatewayCommand.Poll(1));
 
-    assertThat(worker.sendUntilReceived("gateway", gateway, TrafficClass.CYCLE, NODE_MESSAGE).message()).isEqualTo(NODE_MESSAGE);
+    assertThat(
+            worker
+                .sendUntilReceived("gateway", gateway, TrafficClass.CYCLE, NODE_MESSAGE)
+                .message())
+        .isEqualTo(NODE_MESSAGE);
   }
 
   @Test
   void stopsWithCauseOfFailedLaneTask() throws Exception {
     RoleHost host = startNode("worker").host;
-    Scheduler.Task task = () -> { throw new IOException("disk full"); };
+    Scheduler.Task task =
+        () -> {
+          throw new IOException("disk full");
+        };
 
-    host.execute(() -> host.getEnvironment().scheduler().execute(Scheduler.Lane.DISK, task, () -> {}));
+    host.execute(
+        () -> host.getEnvironment().scheduler().execute(Scheduler.Lane.DISK, task, () -> {}));
 
     assertThatThrownBy(() -> host.getTermination().get()).hasRootCauseMessage("disk full");
   }
 
   private Peer startNode(String name) throws IOException {
-    return startPeer(RoleHost.createNode(directory.readCluster(), directory.readCredential(name), directory.getDataDirectory(name)));
+    return startPeer(
+        RoleHost.createNode(
+            directory.readCluster(),
+            directory.readCredential(name),
+            directory.getDataDirectory(name)));
   }
 
   private Peer startPeer(RoleHost host) throws IOException {
@@ -176,7 +204,15 @@ class RoleHostTest {
 
   private static Member createMember(String name, NodeRole role) throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Member(name, role, "zone", 0, socket.getInetAddress().getHostAddress(), socket.getLocalPort(), 0, 0);
+      return new Member(
+          name,
+          role,
+          "zone",
+          0,
+          socket.getInetAddress().getHostAddress(),
+          socket.getLocalPort(),
+          0,
+          0);
     }
   }
 }

@@ -68,7 +68,12 @@ public final class SubstationServer {
       }
     } catch (RequestRejectedException e) {
       usage.units += RateLimiter.QUERY_UNITS;
-      transport.send(client, new SubstationReply.Rejected(requireNonNull(e.getMessage())));
+      // A client that only reads logged results has no cycle connection.
+      boolean hasCycleConnection = transport.isWritable(client, Transport.TrafficClass.CYCLE);
+      transport.send(
+          client,
+          hasCycleConnection ? Transport.TrafficClass.CYCLE : Transport.TrafficClass.BULK,
+          new SubstationReply.Rejected(requireNonNull(e.getMessage())));
     }
   }
 

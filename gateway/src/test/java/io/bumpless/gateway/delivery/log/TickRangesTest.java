@@ -1,9 +1,10 @@
 package io.bumpless.gateway.delivery.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import java.util.BitSet;
 
 class TickRangesTest {
   private static final int TICK_COUNT = 60;
@@ -26,7 +27,8 @@ class TickRangesTest {
       for (int tick = 0; tick < TICK_COUNT; tick++) {
         long presentTick = expected.nextSetBit(tick);
         assertThat(ranges.findMissingTick(tick)).isEqualTo(expected.nextClearBit(tick));
-        assertThat(ranges.findPresentTick(tick)).isEqualTo(presentTick < 0 ? Long.MAX_VALUE : presentTick);
+        assertThat(ranges.findPresentTick(tick))
+            .isEqualTo(presentTick < 0 ? Long.MAX_VALUE : presentTick);
       }
     }
   }

@@ -1,0 +1,270 @@
+"""The client of one substation: inputs, commands, deadlines and resolution."""
+
+from __future__ import annotations
+
+import asyncio
+import random
+import secrets
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from . import wire
+from .connection import BULK, CYCLE, Connection, create_ssl_context, logger
+
+SWEEP_INTERVAL_S = 0.25
+COMPARISON_WINDOW_US = 1_000_000
+RESOLUTION_TIMEOUT_US = 3_600_000_000
+MAX_TICKS_PER_READ = 128
+
+
+class Command(NamedTuple):
+    tick: int
+    epoch: int
+    payload: bytes
+
+
+class CycleResult(NamedTuple):
+    """`answer` is accepted, refused or unknown. `status` is on_time, late, refused or failed."""
+
+    tick: int
+    answer: str
+    status: str
+    command: Command | None
+    conflict_count: int
+
+
+class Listener:
+    """The application's side of a client. Its methods run on the event loop and must not block."""
+
+    def execute_command(self, command: Command) -> None:
+        """Take a command that is safe to execute: on time, at most once per tick, in tick order."""
+
+    def handle_status(self, tick: int, status: str) -> None:
+        """Take the status of a sent cycle, exactly once, at its deadline at the latest."""
+
+    def handle_result(self, result: CycleResult) -> None:
+        """Take the final result of a sent cycle, with its command even if that was not executed."""
+
+    def enter_fail_safe(self) -> None:
+        """React to `fail_safe_miss_count` consecutive cycles that were not on time."""
+
+
+@dataclass
+class _Cycle:
+    group_id: int | None
+    deadline_us: int
+    sent_digest: int | None = None
+    entry: wire.ResultEntry | None = None
+    is_command_on_time: bool = False
+    status: str = ""
+    conflict_count: int = 0
+
+    def get_answer(self) -> str:
+        if self.entry:
+            return "accepted" if self.entry.input_digest == self.sent_digest else "refused"
+        # An input without a group never left this client.
+        return "refused" if self.group_id is None else "unknown"
+
+    def get_output(self) -> wire.Output | None:
+        return self.entry.output if self.entry else None
+
+    def get_command(self) -> Command | None:
+        output = self.get_output()
+        is_present = output and output.kind == wire.PRESENT
+        return Command(self.entry.tick, output.epoch, output.payload) if is_present else None
+
+
+class SubstationClient:
+    """Await `serve_forever` in a task, and call the other methods on the same event loop."""
+
+    def __init__(
+        self,
+        substation: str,
+        gateways: dict[str, tuple[str, int]],
+        credential_directory: Path,
+        listener: Listener,
+        *,
+        rate_hz: int,
+        deadline_ms: float,
+        fail_safe_miss_count: int = 3,
+    ) -> None:
+        """`gateways` has the host and port of every gateway. `deadline_ms` applies until one answers."""
+        self._substation = substation
+        self._context = create_ssl_context(credential_directory)
+        self._connections = {
+            (gateway, traffic_class): Connection(gateway, address, traffic_class)
+            for gateway, address in gateways.items()
+            for traffic_class in (CYCLE, BULK)
+        }
+        self._listener = listener
+        self._rate_hz = rate_hz
+        self._deadline_us = int(deadline_ms * 1000)
+        self._fail_safe_miss_count = fail_safe_miss_count
+        self._session_id = secrets.randbits(63)
+        # The group's identifier is also the handle, so a handle never changes its meaning.
+        self._group_id: int | None = None
+        self._gateways_by_group_id: dict[int, list[str]] = {}
+        self._location_version = 0
+        self._attached = asyncio.Event()
+        self._cycles: dict[int, _Cycle] = {}
+        self._answered_tick = self._executed_tick = self._on_time_tick = -1
+        self._miss_count = 0
+
+    def get_current_tick(self) -> int:
+        return time.time_ns() * self._rate_hz // 10**9
+
+    def get_elapsed_us(self, tick: int) -> int:
+        """Return the time since the start of `tick`; negative before it."""
+        return time.time_ns() // 1000 - tick * 10**6 // self._rate_hz
+
+    async def wait_until_attached(self) -> None:
+        await self._attached.wait()
+
+    async def serve_forever(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for connection in self._connections.values():
+                tasks.create_task(connection.receive_replies(self._context, self._session_id, self._handle_reply))
+            while True:
+                await asyncio.sleep(SWEEP_INTERVAL_S)
+                for connection in self._connections.values():
+                    connection.send_request(wire.HEARTBEAT, self._session_id)
+                self._resolve_cycles()
+
+    def send_input(self, tick: int, payload: bytes) -> None:
+        if len(payload) > wire.MAX_INPUT_BYTES:
+            raise ValueError(f"payload has {len(payload)} bytes; the limit is {wire.MAX_INPUT_BYTES}")
+        cycle = self._cycles.setdefault(tick, _Cycle(self._group_id, self._deadline_us))
+        if cycle.sent_digest is not None:
+            raise ValueError(f"tick={tick} already has an input")
+        cycle.sent_digest = wire.compute_input_digest(payload)
+        for connection in self._get_connections(cycle.group_id, CYCLE):
+            connection.send_request(wire.INPUTS, self._session_id, wire.pack_input(cycle.group_id, tick, payload))
+        self._check_deadline(tick, cycle)
+
+    def _get_connections(self, group_id: int | None, traffic_class: int) -> list[Connection]:
+        return [self._connections[gateway, traffic_class] for gateway in self._gateways_by_group_id.get(group_id, [])]
+
+    def _handle_reply(self, connection: Connection, reader: wire.Reader) -> None:
+        match reader.read_integer(), reader.read_integer():
+            case wire.REPLY, wire.RESULTS if reader.read_integer() == self._session_id:
+                for entry in wire.unpack_results(reader.read_bytes()):
+                    self._handle_entry(entry)
+            case wire.REPLY, wire.SESSION_STATUS if reader.read_integer() == self._session_id:
+                self._handle_session_status(connection, reader)
+            case wire.REPLY, wire.LOCATIONS:
+                self._handle_locations(reader)
+            case wire.REPLY, wire.REJECTED:
+                logger.error("%s rejected a request: %s", connection.gateway, reader.read_bytes().decode())
+
+    def _handle_session_status(self, connection: Connection, reader: wire.Reader) -> None:
+        generation, directory_version, rate_hz = (reader.read_integer() for _ in range(3))
+        if rate_hz not in (0, self._rate_hz):
+            raise ValueError(f"rate_hz={self._rate_hz} differs from the cluster's rate_hz={rate_hz}")
+        if directory_version > self._location_version:
+            connection.send_request(wire.LOCATE, [self._substation])
+        if connection in self._get_connections(self._group_id, CYCLE):
+            if generation == self._location_version:
+                self._attached.set()
+            else:
+                self._send_attach(connection)
+
+    def _handle_locations(self, reader: wire.Reader) -> None:
+        version, group_count = reader.read_integer(), reader.read_integer()
+        if version <= self._location_version:
+            return
+        self._location_version, self._group_id = version, None
+        if group_count:
+            self._group_id, gateways = reader.read_integer(), reader.read_strings()
+            if missing := [gateway for gateway in gateways if (gateway, CYCLE) not in self._connections]:
+                raise ValueError(f"gateways has no address for {missing}")
+            self._gateways_by_group_id[self._group_id] = gateways
+        for connection in self._get_connections(self._group_id, CYCLE):
+            self._send_attach(connection)
+
+    def _send_attach(self, connection: Connection) -> None:
+        binding = (self._group_id, self._group_id, self._substation)
+        connection.send_request(wire.ATTACH, self._session_id, self._location_version, [binding])
+
+    def _handle_entry(self, entry: wire.ResultEntry) -> None:
+        elapsed_us = self.get_elapsed_us(entry.tick)
+        if entry.deadline_us and entry.tick > self._answered_tick:
+            self._answered_tick, self._deadline_us = entry.tick, entry.deadline_us
+        if elapsed_us < entry.deadline_us + COMPARISON_WINDOW_US:
+            self._cycles.setdefault(entry.tick, _Cycle(entry.handle, self._deadline_us))
+        cycle = self._cycles.get(entry.tick)
+        if not cycle or cycle.group_id != entry.handle:
+            return
+        first = cycle.entry or entry
+        if first.input_digest != entry.input_digest or (first.output and entry.output not in (None, first.output)):
+            cycle.conflict_count += 1
+        elif not cycle.get_output():
+            cycle.entry = entry
+            cycle.deadline_us = entry.deadline_us or cycle.deadline_us
+            command = cycle.get_command()
+            cycle.is_command_on_time = bool(command) and elapsed_us <= cycle.deadline_us
+            if cycle.is_command_on_time and entry.tick > self._executed_tick:
+                self._executed_tick = entry.tick
+                self._listener.execute_command(command)
+            self._update_status(entry.tick, cycle)
+
+    def _check_deadline(self, tick: int, cycle: _Cycle) -> None:
+        self._update_status(tick, cycle)
+        if not cycle.status:
+            delay_s = (cycle.deadline_us - self.get_elapsed_us(tick)) / 1e6
+            asyncio.get_running_loop().call_later(delay_s, self._check_deadline, tick, cycle)
+
+    def _update_status(self, tick: int, cycle: _Cycle) -> None:
+        if cycle.status or cycle.sent_digest is None:
+            return
+        output = cycle.get_output()
+        if cycle.get_answer() == "refused":
+            cycle.status = "refused"
+        elif output and output.kind == wire.FAILED:
+            cycle.status = "failed"
+        elif cycle.is_command_on_time:
+            cycle.status = "on_time"
+        elif self.get_elapsed_us(tick) > cycle.deadline_us:
+            cycle.status = "late"
+            for connection in self._get_connections(cycle.group_id, CYCLE):
+                connection.send_request(wire.REPORT_LATE, self._session_id, [cycle.group_id])
+        else:
+            return
+        self._listener.handle_status(tick, cycle.status)
+        if tick > self._on_time_tick:
+            self._count_miss(tick, cycle.status)
+
+    def _count_miss(self, tick: int, status: str) -> None:
+        if status == "on_time":
+            self._on_time_tick, self._miss_count = tick, 0
+            return
+        self._miss_count += 1
+        if self._miss_count == self._fail_safe_miss_count:
+            self._listener.enter_fail_safe()
+
+    def _resolve_cycles(self) -> None:
+        """Report the final cycles, and ask one gateway for a range of the unresolved ones."""
+        unresolved_ticks = []
+        for tick, cycle in list(self._cycles.items()):
+            overdue_us = self.get_elapsed_us(tick) - cycle.deadline_us
+            is_sent = cycle.sent_digest is not None
+            is_resolved = not is_sent or cycle.get_answer() == "refused" or cycle.get_output()
+            if overdue_us > (COMPARISON_WINDOW_US if is_resolved else RESOLUTION_TIMEOUT_US):
+                del self._cycles[tick]
+                if is_sent:
+                    self._update_status(tick, cycle)
+                    self._listener.handle_result(
+                        CycleResult(tick, cycle.get_answer(), cycle.status, cycle.get_command(), cycle.conflict_count)
+                    )
+            elif overdue_us > 0 and not is_resolved:
+                unresolved_ticks.append(tick)
+        if unresolved_ticks:
+            # A random choice lets no tick that the gateways lack block the others.
+            tick = random.choice(unresolved_ticks)
+            group_id = self._cycles[tick].group_id
+            first_tick = tick - tick % MAX_TICKS_PER_READ
+            bindings = [(group_id, group_id, self._substation)]
+            random.choice(self._get_connections(group_id, BULK)).send_request(
+                wire.READ_CYCLES, self._session_id, first_tick, first_tick + MAX_TICKS_PER_READ, bindings
+            )

@@ -1,0 +1,85 @@
+"""A mutual TLS connection to one gateway that reopens itself."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import ssl
+import struct
+from pathlib import Path
+from typing import Callable
+
+from . import wire
+
+PROTOCOL_VERSION = 1
+CYCLE, BULK = 0, 1
+# Gateways answer each heartbeat, so this much silence means that the connection is dead.
+TIMEOUT_S = 3
+RETRY_INTERVAL_S = 0.2
+MAX_QUEUE_BYTES = 1 << 20
+logger = logging.getLogger("bumpless")
+
+
+def create_ssl_context(credential_directory: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # Certificates name nodes, not hosts. Connection checks that name.
+    context.check_hostname = False
+    context.load_verify_locations(credential_directory / "authority.pem")
+    context.load_cert_chain(credential_directory / "certificate.pem", credential_directory / "key.pem")
+    return context
+
+
+class Connection:
+    def __init__(self, gateway: str, address: tuple[str, int], traffic_class: int) -> None:
+        self.gateway = gateway
+        self.traffic_class = traffic_class
+        self._address = address
+        self._writer: asyncio.StreamWriter | None = None
+
+    def send_request(self, tag: int, *fields: object) -> None:
+        """Send a request, or drop it while the connection is down or slow."""
+        if self._writer and self._writer.transport.get_write_buffer_size() < MAX_QUEUE_BYTES:
+            body = wire.encode_value((wire.REQUEST, tag, *fields))
+            self._writer.write(struct.pack(">I", len(body)) + body)
+
+    async def receive_replies(
+        self, context: ssl.SSLContext, instance_id: int, handle_reply: Callable[[Connection, wire.Reader], None]
+    ) -> None:
+        """Keep the connection open and pass on its replies, until the task is cancelled."""
+        while True:
+            writer = None
+            try:
+                async with asyncio.timeout(TIMEOUT_S):
+                    reader, writer = await asyncio.open_connection(*self._address)
+                    await self._exchange_hellos(reader, writer, context, instance_id)
+                self._writer = writer
+                while True:
+                    if body := await self._read_frame(reader):
+                        handle_reply(self, wire.Reader(body))
+            except (OSError, EOFError) as error:
+                logger.warning("connection to %s failed: %r", self.gateway, error)
+            finally:
+                self._writer = None
+                if writer:
+                    writer.transport.abort()
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _exchange_hellos(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, context: ssl.SSLContext, instance_id: int
+    ) -> None:
+        writer.write(bytes([self.traffic_class]))
+        await writer.start_tls(context)
+        subject = dict(attribute for (attribute,) in writer.get_extra_info("peercert")["subject"])
+        if subject != {"organizationalUnitName": "gateway", "commonName": self.gateway}:
+            raise ConnectionError(f"the peer's certificate has subject={subject}")
+        writer.write(struct.pack(">Iiq", 12, PROTOCOL_VERSION, instance_id))
+        (version,) = struct.unpack_from(">i", await self._read_frame(reader))
+        if version != PROTOCOL_VERSION:
+            raise ConnectionError(f"the gateway has protocol version {version}; this client has {PROTOCOL_VERSION}")
+
+    @staticmethod
+    async def _read_frame(reader: asyncio.StreamReader) -> bytes:
+        async with asyncio.timeout(TIMEOUT_S):
+            (length,) = struct.unpack(">I", await reader.readexactly(4))
+            return await reader.readexactly(length)
