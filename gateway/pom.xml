@@ -18,5 +18,11 @@
       <artifactId>bumpless-stream</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

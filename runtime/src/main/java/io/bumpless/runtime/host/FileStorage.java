@@ -2,7 +2,6 @@ package io.bumpless.runtime.host;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.Closeable;
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 /** A data directory on a local file system, which one process at a time may use. */
 public final class FileStorage implements Storage, Closeable {
   private static final String LOCK_FILE = ".lock";
+  private static final OpenOption DIRECT = findDirectOption();
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -42,7 +42,7 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public StorageFile open(String name, AccessPattern accessPattern) throws IOException {
     return accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo
-        ? new DirectFile(new ChannelFile(directory, openChannel(name, ExtendedOpenOption.DIRECT)))
+        ? new DirectFile(new ChannelFile(directory, openChannel(name, DIRECT)))
         : new ChannelFile(directory, openChannel(name));
   }
 
@@ -83,6 +83,16 @@ public final class FileStorage implements Storage, Closeable {
     }
   }
 
+  /** The JDK exports this option, but javac gives a warning for it that cannot be suppressed. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("the Java runtime lacks the module jdk.unsupported", e);
+    }
+  }
+
   private static void createDirectory(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = requireNonNull(directory.getParent());
@@ -95,7 +105,7 @@ public final class FileStorage implements Storage, Closeable {
   /** Some file systems, such as older versions of tmpfs, refuse to bypass the page cache. */
   private boolean probeDirectIo() {
     try {
-      openChannel(LOCK_FILE, ExtendedOpenOption.DIRECT).close();
+      openChannel(LOCK_FILE, DIRECT).close();
       return DirectFile.BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
     } catch (IOException | UnsupportedOperationException e) {
       return false;

@@ -1,0 +1,118 @@
+package io.bumpless.client.substation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.CycleRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CycleTest {
+  private static final long DEADLINE_US = 100_000;
+  private static final long DIGEST = 42;
+
+  private final List<String> events = new ArrayList<>();
+  private final Substation substation = new Substation("a", 0, new ActuatorGuard("a", new RecordingListener(), 2));
+  private final Substation.Route route =
+      new Substation.Route(substation, new SubstationRequest.Binding(0, 1, "a"), new Substation.Group(1, List.of()));
+
+  @Test
+  void executesOnlyTheFirstCopyAndCountsDifferentOnes() {
+    Cycle cycle = sendInput(1);
+
+    receiveCommand(cycle, DIGEST, 7, 10_000);
+    receiveCommand(cycle, DIGEST, 7, 11_000);
+    receiveCommand(cycle, DIGEST, 8, 12_000);
+
+    assertThat(events).containsExactly("execute 1", "status 1 ON_TIME", "withhold 1 DUPLICATE");
+    assertThat(cycle.finish().conflictCount()).isEqualTo(1);
+  }
+
+  @Test
+  void withholdsLateAndOutOfOrderCommands() {
+    receiveCommand(sendInput(3), DIGEST, 7, DEADLINE_US);
+    receiveCommand(sendInput(2), DIGEST, 7, DEADLINE_US);
+    receiveCommand(sendInput(4), DIGEST, 7, DEADLINE_US + 1);
+
+    assertThat(events)
+        .containsExactly("execute 3", "status 3 ON_TIME", "withhold 2 OUT_OF_ORDER", "status 2 ON_TIME", "withhold 4 LATE", "status 4 LATE");
+  }
+
+  @Test
+  void refusesInputIfAnotherPayloadWasSealed() {
+    Cycle cycle = sendInput(1);
+
+    receiveCommand(cycle, DIGEST + 1, 7, 10_000);
+
+    assertThat(events).containsExactly("execute 1", "status 1 REFUSED");
+    assertThat(cycle.finish().input()).isEqualTo(InputAnswer.REFUSED);
+  }
+
+  @Test
+  void refusesAtDeadlineOnlyIfInputWasNeverTransmitted() {
+    Cycle unlocated = new Cycle(substation, 1);
+    unlocated.setInput(new byte[1], DIGEST, 0);
+    unlocated.transmitInput();
+    Cycle transmitted = sendInput(2);
+
+    unlocated.updateStatus(DEADLINE_US + 1, DEADLINE_US);
+    transmitted.updateStatus(DEADLINE_US + 1, DEADLINE_US);
+
+    assertThat(unlocated.finish().input()).isEqualTo(InputAnswer.REFUSED);
+    assertThat(transmitted.finish().input()).isEqualTo(InputAnswer.UNKNOWN);
+  }
+
+  @Test
+  void entersFailSafeOnlyAfterMissesOfConsecutiveTicks() {
+    receiveCommand(sendInput(2), DIGEST, 7, 10_000);
+    sendInput(1).updateStatus(DEADLINE_US + 1, DEADLINE_US);
+    sendInput(3).updateStatus(DEADLINE_US + 1, DEADLINE_US);
+    assertThat(events).doesNotContain("fail-safe");
+
+    sendInput(4).updateStatus(DEADLINE_US + 1, DEADLINE_US);
+    sendInput(5).updateStatus(DEADLINE_US + 1, DEADLINE_US);
+
+    assertThat(events).endsWith("status 4 LATE", "fail-safe", "status 5 LATE");
+  }
+
+  private Cycle sendInput(long tick) {
+    substation.route = route;
+    Cycle cycle = new Cycle(substation, tick);
+    cycle.setInput(new byte[1], DIGEST, 0);
+    cycle.transmitInput();
+    return cycle;
+  }
+
+  private void receiveCommand(Cycle cycle, long sealedDigest, int payload, long elapsedUs) {
+    Value value = new Value();
+    value.wrap(ValueKind.PRESENT, new byte[] {(byte) payload}, 0, 1);
+    CycleRecord record = new CycleRecord();
+    record.setAnswer(sealedDigest);
+    record.setCommand(1, 0, value);
+    cycle.handleRecord(route, record, elapsedUs, DEADLINE_US);
+  }
+
+  private final class RecordingListener implements SubstationListener {
+    @Override
+    public void executeCommand(Command command) {
+      events.add("execute " + command.tick());
+    }
+
+    @Override
+    public void handleWithheldCommand(Command command, WithholdReason reason) {
+      events.add("withhold " + command.tick() + " " + reason);
+    }
+
+    @Override
+    public void handleStatus(String substation, long tick, CycleStatus status) {
+      events.add("status " + tick + " " + status);
+    }
+
+    @Override
+    public void enterFailSafe(String substation) {
+      events.add("fail-safe");
+    }
+  }
+}

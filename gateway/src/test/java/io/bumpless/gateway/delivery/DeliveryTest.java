@@ -1,0 +1,157 @@
+package io.bumpless.gateway.delivery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNetwork;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import static io.bumpless.gateway.delivery.DeliveryFixture.FIRST_TICK;
+import static io.bumpless.gateway.delivery.DeliveryFixture.GATEWAYS;
+import static io.bumpless.gateway.delivery.DeliveryFixture.GROUP_ID;
+import static io.bumpless.gateway.delivery.DeliveryFixture.TIMING;
+
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.CycleStatus;
+import io.bumpless.client.substation.InputAnswer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeliveryTest {
+  private DeliveryFixture fixture = new DeliveryFixture(1);
+
+  @Test
+  void keepsEveryCycleOnTimeWhileOneGatewayRestarts() {
+    fixture.runForSeconds(1);
+    getNode("gateway-0").crash();
+    fixture.runForSeconds(2);
+    getNode("gateway-0").start();
+    fixture.runForSeconds(1);
+    getNode("gateway-1").crash();
+    getNode("gateway-2").crash();
+    fixture.runForSeconds(1);
+
+    assertThat(fixture.drainResults()).extracting(CycleResult::status).containsOnly(CycleStatus.ON_TIME);
+    assertThat(fixture.events).isEmpty();
+  }
+
+  @Test
+  void switchesCommandSourcesAndSubstationsAtTheActivationTick() {
+    fixture.fedSubstations.add("c");
+    fixture.runForSeconds(1);
+    long activationTick = fixture.addRevision(TIMING, Map.of("a", 2, "c", ScriptedWorker.FAILING_STREAM_ID));
+    fixture.runForSeconds(2);
+
+    for (CycleResult result : fixture.drainResults()) {
+      boolean isNew = result.tick() >= activationTick;
+      switch (result.substation()) {
+        case "a" -> assertThat(result.status()).isEqualTo(CycleStatus.ON_TIME);
+        case "b" -> assertThat(result.status() == CycleStatus.ON_TIME).isEqualTo(!isNew);
+        default -> assertThat(result.status() == CycleStatus.FAILED).isEqualTo(isNew);
+      }
+    }
+  }
+
+  @Test
+  void appliesTheDeadlineOfEachEpoch() {
+    long shortenedTick = fixture.addRevision(new Timing(20, 40_001, 40_000), Map.of("a", 0, "b", 1));
+    fixture.runForSeconds(2);
+
+    assertThat(fixture.drainResults())
+        .allMatch(result -> result.status() == (result.tick() < shortenedTick ? CycleStatus.ON_TIME : CycleStatus.LATE));
+  }
+
+  @Test
+  void answersInputsAndResolvesCommandsAcrossWorkerOutageLongerThanTheWindow() {
+    fixture.runForSeconds(1);
+    getNode("worker").crash();
+    fixture.runForSeconds(PendingWindow.CAPACITY_TICKS / TIMING.rateHz() + 10);
+    GatewayReport.CycleStatistics statistics = getDelivery("gateway-0").getStatistics(GROUP_ID);
+    assertThat(statistics.acceptedCount()).isEqualTo(2 * (fixture.sealer.endTick - FIRST_TICK));
+    assertThat(statistics.lateCount()).isGreaterThan(2 * PendingWindow.CAPACITY_TICKS);
+
+    getNode("worker").start();
+    fixture.runForSeconds(4);
+
+    assertThat(fixture.drainResults()).extracting(CycleResult::input).containsOnly(InputAnswer.ACCEPTED);
+    assertThat(fixture.workers.getLast().replayCount).isPositive();
+    assertThat(fixture.executedCommands).allMatch(command -> command.receivedUs() <= TIMING.deadlineUs());
+    assertThat(fixture.events).containsExactlyInAnyOrder("enter a", "enter b", "leave a", "leave b");
+  }
+
+  @Test
+  void servesResultsFromBeforeTheCutAfterRepairingEmptyDisk() {
+    fixture.runForSeconds(1);
+    Runnable heal = fixture.simulation.getNetwork().partitionNodes(List.of("client"), false);
+    fixture.runForSeconds(20);
+    fixture.cutTick = getDelivery("gateway-1").getResultTick(GROUP_ID);
+    assertThat(fixture.cutTick).isBetween(fixture.sealer.endTick - 40, fixture.sealer.endTick - 1);
+    getNode("gateway-0").crash();
+    getNode("gateway-0").setStorage(new MemoryStorage());
+    getNode("gateway-0").start();
+    fixture.runForSeconds(3);
+    getNode("gateway-1").crash();
+    getNode("gateway-2").crash();
+    heal.run();
+
+    assertThat(fixture.drainResults()).extracting(CycleResult::input).contains(InputAnswer.REFUSED);
+    long endTick = fixture.sealer.endTick;
+    assertThat(fixture.readAbsentLinkTicks(FIRST_TICK, endTick)).isEqualTo(getAbsentLinkTicks(endTick));
+  }
+
+  @Test
+  void answersForTicksBeforeAndAfterTheLifeOfGroup() {
+    fixture.runForSeconds(1);
+    long removalTick = fixture.addRevision(TIMING, Map.of());
+    fixture.runForSeconds(2);
+
+    assertThat(fixture.drainResults()).allMatch(result -> (result.input() == InputAnswer.REFUSED) == (result.tick() >= removalTick));
+    assertThat(fixture.readAbsentLinkTicks(0, removalTick + 1_000_000)).isEqualTo(getAbsentLinkTicks(removalTick));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void resolvesEveryCycleAfterRandomCrashesAndMessageLoss(long seed) {
+    fixture = new DeliveryFixture(seed);
+    Random random = new Random(seed);
+    fixture.simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(100_000, 30_000_000, 0.2, 0.05));
+    for (int step = 0; step < 30; step++) {
+      SimulatedNode node = getNode(random.nextInt(5) == 0 ? "worker" : GATEWAYS.get(random.nextInt(3)));
+      if (node.isRunning()) {
+        node.crash();
+      } else {
+        node.start();
+      }
+      if (step % 5 == 0) {
+        fixture.addRevision(TIMING, Map.of("a", random.nextInt(4), "b", random.nextInt(4)));
+      }
+      fixture.runForSeconds(1);
+    }
+    fixture.simulation.getNetwork().setConditions(SimulatedNetwork.Conditions.HEALTHY);
+    GATEWAYS.forEach(gateway -> getNode(gateway).start());
+    getNode("worker").start();
+
+    assertThat(fixture.drainResults()).extracting(CycleResult::status).contains(CycleStatus.LATE);
+    long endTick = fixture.sealer.endTick;
+    fixture.runForSeconds(10);
+    assertThat(GATEWAYS).allMatch(gateway -> getDelivery(gateway).getResultTick(GROUP_ID) >= endTick);
+  }
+
+  private static List<Long> getAbsentLinkTicks(long endTick) {
+    return LongStream.range(FIRST_TICK, endTick).filter(tick -> tick % ScriptedSealer.ABSENT_LINK_INTERVAL == 0).boxed().toList();
+  }
+
+  private SimulatedNode getNode(String name) {
+    return fixture.simulation.getNode(name);
+  }
+
+  private Delivery getDelivery(String gateway) {
+    return requireNonNull(fixture.deliveries.get(gateway));
+  }
+}

@@ -1,0 +1,68 @@
+package io.bumpless.gateway.delivery;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+
+/** Stands in for consensus: one table of decided ticks that every gateway of a test shares. */
+final class ScriptedSealer implements Sealer {
+
+  /** The delayed link is absent at the multiples of this tick. */
+  static final int ABSENT_LINK_INTERVAL = 7;
+
+  final List<GroupRevision> revisions = new ArrayList<>();
+  private final Map<String, byte[]> payloadsByCycle = new HashMap<>();
+  long endTick;
+
+  @Override
+  public void submitInput(int groupId, String substation, long tick, Value payload) {
+    if (tick >= endTick) {
+      payloadsByCycle.putIfAbsent(substation + "@" + tick, payload.copyPayload());
+    }
+  }
+
+  @Override
+  public long getReleasedEndTick(int groupId) {
+    return endTick;
+  }
+
+  @Override
+  public SealedTick readTick(int groupId, long tick) {
+    return new SealedTick() {
+      @Override
+      public @Nullable GroupRevision getRevision() {
+        return findRevision(tick);
+      }
+
+      @Override
+      public void readInput(int index, Value target) {
+        String substation = requireNonNull(getRevision()).substations().get(index).name();
+        byte[] payload = payloadsByCycle.get(substation + "@" + tick);
+        if (payload == null) {
+          target.setMarker(ValueKind.ABSENT);
+        } else {
+          target.wrap(ValueKind.PRESENT, payload, 0, payload.length);
+        }
+      }
+
+      @Override
+      public boolean isLinkPresent(int index) {
+        return tick % ABSENT_LINK_INTERVAL != 0;
+      }
+    };
+  }
+
+  @Nullable GroupRevision findRevision(long tick) {
+    return revisions.reversed().stream().filter(each -> each.epoch().activationTick() <= tick).findFirst().orElse(null);
+  }
+
+  boolean hasInput(String substation, long tick) {
+    return payloadsByCycle.containsKey(substation + "@" + tick);
+  }
+}

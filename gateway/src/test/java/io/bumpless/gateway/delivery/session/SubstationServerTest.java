@@ -1,0 +1,145 @@
+package io.bumpless.gateway.delivery.session;
+
+import io.bumpless.gateway.Gateway;
+import io.bumpless.gateway.GatewaySettings;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.gateway.delivery.log.ResultLog;
+import io.bumpless.gateway.delivery.log.ResultRetention;
+import io.bumpless.model.Value;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.InputEntry;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import io.bumpless.protocol.SubstationRequest.Binding;
+
+class SubstationServerTest {
+  private static final long SESSION_ID = 7;
+
+  private final List<Message> replies = new ArrayList<>();
+  private final List<String> submittedSubstations = new ArrayList<>();
+  private final Transport transport = new RecordingTransport();
+  private SubstationServer server;
+
+  @BeforeEach
+  void attachSubstations() {
+    List<Environment> environments = new ArrayList<>();
+    Simulation simulation = new Simulation(1);
+    simulation.addNode("gateway", environment -> {
+      environments.add(environment);
+      return new Gateway(environment, GatewaySettings.DEFAULT);
+    }).start();
+    simulation.runFor(Duration.ofMillis(1));
+    var log = new ResultLog(environments.getFirst(), new ResultRetention(Duration.ofHours(1), 1 << 20));
+    server = new SubstationServer(transport, new SessionTable(transport), log, new RecordingGroups());
+    for (String substation : List.of("a", "b")) {
+      server.handleRequest(substation, new SubstationRequest.Attach(SESSION_ID, 1, List.of(new Binding(0, 1, substation))));
+    }
+  }
+
+  @Test
+  void rejectsEveryRequestAboutAnotherSubstation() {
+    List<Binding> bindings = List.of(new Binding(0, 1, "b"));
+    List<SubstationRequest> requests =
+        List.of(
+            new SubstationRequest.Locate(List.of("a", "b")),
+            new SubstationRequest.Attach(SESSION_ID, 2, bindings),
+            new SubstationRequest.ReadCycles(SESSION_ID, 0, 1, bindings),
+            new SubstationRequest.ReadAbsentLinks(1, 0, 1),
+            new SubstationRequest.Explain("b", 0));
+
+    requests.forEach(request -> server.handleRequest("a", request));
+    server.handleRequest("a", createInputs(0, 1));
+
+    assertThat(getRejections()).hasSameSizeAs(requests).allMatch(reason -> reason.contains("does not authorize"));
+    assertThat(submittedSubstations).containsExactly("a");
+  }
+
+  @Test
+  void rejectsTruncatedAndOversizedInputs() {
+    byte[] batch = createInputs(0, 8).batch();
+    for (int length = 1; length < batch.length; length++) {
+      server.handleRequest("a", new SubstationRequest.Inputs(SESSION_ID, Arrays.copyOf(batch, length)));
+    }
+    server.handleRequest("a", createInputs(0, SubstationRequest.MAX_INPUT_BYTES + 1));
+
+    assertThat(getRejections()).hasSize(batch.length).last().asString().contains("the limit is 65536");
+    assertThat(submittedSubstations).isEmpty();
+  }
+
+  @Test
+  void reportsGenerationForUnboundHandle() {
+    server.handleRequest("a", createInputs(1, 1));
+
+    assertThat(replies).containsExactly(new SubstationReply.SessionStatus(SESSION_ID, 1, 0, 0));
+    assertThat(submittedSubstations).isEmpty();
+  }
+
+  @Test
+  void limitsOnlyTheFloodingClientAndOnlyForOneSecond() {
+    for (int count = 0; count < 10_000; count++) {
+      server.handleRequest("a", createInputs(0, 1));
+    }
+    server.handleRequest("b", createInputs(0, 1));
+    server.startNextSecond();
+    server.handleRequest("a", createInputs(0, 1));
+
+    // The attach was a query, and a message with one input costs two units.
+    int admittedCount = (RateLimiter.UNITS_PER_SUBSTATION - RateLimiter.QUERY_UNITS) / 2;
+    assertThat(submittedSubstations).hasSize(admittedCount + 2).endsWith("b", "a");
+    assertThat(getRejections()).hasSize(1);
+  }
+
+  private List<String> getRejections() {
+    return replies.stream().map(reply -> ((SubstationReply.Rejected) reply).reason()).toList();
+  }
+
+  private static SubstationRequest.Inputs createInputs(int handle, int payloadBytes) {
+    BatchBuffer batch = new BatchBuffer();
+    InputEntry.writeEntry(batch, handle, 1, new byte[payloadBytes]);
+    return new SubstationRequest.Inputs(SESSION_ID, batch.takeBytes());
+  }
+
+  /** Authorizes each client for the substation of its own name. */
+  private final class RecordingTransport implements Transport {
+    @Override
+    public void send(String peer, TrafficClass trafficClass, Message message) {
+      replies.add(message);
+    }
+
+    @Override
+    public boolean isWritable(String peer, TrafficClass trafficClass) {
+      return true;
+    }
+
+    @Override
+    public boolean mayActFor(String peer, String substation) {
+      return peer.equals(substation);
+    }
+  }
+
+  private final class RecordingGroups implements HostedGroups {
+    @Override
+    public void submitInput(int groupId, String substation, long tick, Value payload) {
+      submittedSubstations.add(substation);
+    }
+
+    @Override
+    public void countLateCycle(int groupId) {}
+
+    @Override
+    public void writePendingCycles(int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {}
+  }
+}
