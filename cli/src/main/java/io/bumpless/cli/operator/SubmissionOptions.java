@@ -1,5 +1,6 @@
 package io.bumpless.cli.operator;
 
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,7 +23,7 @@ final class SubmissionOptions {
 
   String getId() {
     if (id == null) {
-      id = HexFormat.of().toHexDigits(new java.security.SecureRandom().nextLong(), 12);
+      id = HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 12);
     }
     return id;
   }

@@ -9,6 +9,7 @@ import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.security.Identity;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -132,6 +133,6 @@ final class Dispatcher implements HttpHandler {
     exchange.getResponseBody().write(response.body());
     exchange.getResponseBody().flush();
     // Closing with unread bytes resets the connection, and the client would lose the response.
-    exchange.getRequestBody().transferTo(java.io.OutputStream.nullOutputStream());
+    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
   }
 }

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RatisLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_PROPOSAL_ATTEMPTS = 3;
 
   private enum DiskFault {
     EMPTY,
@@ -142,10 +143,20 @@ class RatisLogTest {
   }
 
   private void commitEntries(int entryCount, int paddingBytes) throws InterruptedException {
-    TestManager leader = awaitLeader();
+    List<String> pendingEntries = new ArrayList<>();
     for (int index = 0; index < entryCount; index++) {
       expectedEntries.add(expectedEntries.size() + "x".repeat(paddingBytes));
-      leader.proposeEntry(expectedEntries.getLast());
+      pendingEntries.add(expectedEntries.getLast());
+    }
+    // The log may lose an uncommitted proposal when the leader changes, but never a committed one.
+    for (int attempt = 0; attempt < MAX_PROPOSAL_ATTEMPTS && !pendingEntries.isEmpty(); attempt++) {
+      TestManager leader = awaitLeader();
+      pendingEntries.removeAll(leader.appliedEntries);
+      pendingEntries.forEach(leader::proposeEntry);
+      waitUntil(
+          "the leader applies the entries",
+          () -> !leader.isLeader() || leader.appliedEntries.containsAll(pendingEntries));
+      pendingEntries.removeAll(leader.appliedEntries);
     }
     awaitReplication();
   }

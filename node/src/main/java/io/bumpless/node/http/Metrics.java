@@ -1,0 +1,166 @@
+package io.bumpless.node.http;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.ClusterStatus.Node;
+import io.bumpless.protocol.api.ClusterStatus.Region;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.runtime.security.Credential;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** One scrape of {@code /metrics}. Only the leader reports the cluster, so sums count it once. */
+final class Metrics {
+  private static final String PREFIX = "bumpless_";
+
+  private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+  private Metrics() {}
+
+  static Route createRoute(OperatorService service, Credential credential) {
+    return Route.of(
+        "GET", "/metrics", Permission.READ, _ -> new Metrics().collectMetrics(service, credential));
+  }
+
+  private Response collectMetrics(OperatorService service, Credential credential)
+      throws IOException {
+    Optional<ClusterStatus> status = findStatus(service);
+    new Series<>(List.of(credential), _ -> Labels.EMPTY)
+        .addGauge("manager_leader", "1 if this manager leads", _ -> status.isPresent() ? 1 : 0)
+        .addGauge(
+            "certificate_expiry_timestamp_seconds",
+            "When this manager's certificate expires",
+            own -> own.certificate().getNotAfter().toInstant().toEpochMilli() / 1e3);
+    status.ifPresent(this::addClusterMetrics);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(body, snapshots.build());
+    return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+  }
+
+  private static Optional<ClusterStatus> findStatus(OperatorService service) {
+    try {
+      return Optional.of(OperatorRoutes.awaitResult(service.getStatus()));
+    } catch (ApiException e) {
+      if (e.getCode() != ApiException.Code.UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void addClusterMetrics(ClusterStatus status) {
+    new Series<>(List.of(status), _ -> Labels.EMPTY)
+        .addGauge("epoch", "The running epoch", ClusterStatus::epoch);
+    List<ChangeState> unfinishedStates =
+        Stream.of(ChangeState.values()).filter(state -> !state.isFinal()).toList();
+    new Series<>(unfinishedStates, state -> Labels.of("state", formatEnum(state)))
+        .addGauge("changes", "Unfinished changes", state -> findChanges(status, state).count())
+        .addGauge(
+            "change_age_seconds",
+            "Time since the oldest change was committed, or else submitted",
+            state ->
+                findChanges(status, state)
+                        .mapToLong(
+                            change ->
+                                status.unixUs()
+                                    - Math.max(change.submittedUs(), change.committedUs()))
+                        .max()
+                        .orElse(0)
+                    / 1e6);
+    new Series<>(
+            status.nodes(), node -> Labels.of("node", node.name(), "role", formatEnum(node.role())))
+        .addGauge("node_up", "1 if the node answers the leader", node -> node.isUp() ? 1 : 0)
+        .addGauge("node_replicas", "Hosted components or input groups", Node::replicaCount)
+        .addGauge(
+            "node_clock_offset_seconds",
+            "The node's clock minus the leader's",
+            node -> node.clockOffsetUs() / 1e6)
+        .addCounter("node_divergences", "Outputs whose copies differed", Node::divergenceCount)
+        .addCounter("node_failed_steps", "Steps that threw or hung", Node::failedStepCount);
+    if (status.timing() != null) {
+      addRegionMetrics(status, status.timing());
+    }
+  }
+
+  private void addRegionMetrics(ClusterStatus status, Timing timing) {
+    new Series<>(List.of(timing), _ -> Labels.EMPTY)
+        .addGauge("deadline_seconds", "The deadline of a cycle", _ -> timing.deadlineUs() / 1e6);
+    new Series<>(status.regions(), region -> Labels.of("region", region.name()))
+        .addGauge("region_substations", "Substations", Region::substationCount)
+        .addGauge(
+            "region_degraded", "Components and groups that lack a replica", Region::degradedCount)
+        .addGauge(
+            "region_unavailable", "Components and groups that cannot run", Region::unavailableCount)
+        .addGauge(
+            "region_latency_seconds",
+            "Worst recent cycle latency at a gateway",
+            region -> region.latencyUs() / 1e6)
+        .addGauge(
+            "region_checkpoint_timestamp_seconds",
+            "Time of the last complete checkpoint, or 0",
+            region -> timing.getStartUs(region.cutTick()) / 1e6)
+        .addCounter(
+            "region_missed_cycles", "Late, refused and failed cycles", Region::missedCycleCount);
+  }
+
+  private static Stream<ChangeStatus> findChanges(ClusterStatus status, ChangeState state) {
+    return status.changes().stream().filter(change -> change.state() == state);
+  }
+
+  private static String formatEnum(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Adds metrics that have one sample for each of the same items. */
+  private final class Series<T> {
+    private final List<T> items;
+    private final Function<T, Labels> labeler;
+
+    Series(List<T> items, Function<T, Labels> labeler) {
+      this.items = items;
+      this.labeler = labeler;
+    }
+
+    Series<T> addGauge(String name, String help, ToDoubleFunction<T> getter) {
+      GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+      for (T item : items) {
+        gauge.dataPoint(
+            GaugeDataPointSnapshot.builder()
+                .labels(labeler.apply(item))
+                .value(getter.applyAsDouble(item))
+                .build());
+      }
+      snapshots.metricSnapshot(gauge.build());
+      return this;
+    }
+
+    Series<T> addCounter(String name, String help, ToDoubleFunction<T> getter) {
+      CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+      for (T item : items) {
+        counter.dataPoint(
+            CounterDataPointSnapshot.builder()
+                .labels(labeler.apply(item))
+                .value(getter.applyAsDouble(item))
+                .build());
+      }
+      snapshots.metricSnapshot(counter.build());
+      return this;
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.bumpless.node.http;
+
+import static io.bumpless.node.http.TestApi.sendRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bumpless.model.Network;
+import io.bumpless.node.TestClusters;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.http.ApiJson;
+import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.security.CertificateAuthority;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ApiServerTest {
+  private static final String READERS = "viewer operator approver administrator";
+  private static final String EMPTY_SHA256 =
+      "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+  private static final Network NETWORK = new Network(FakeManager.TIMING, List.of(), List.of());
+  private static final Map<String, Object> BODIES =
+      Map.of(
+          "/v1/plans",
+          NETWORK,
+          "/v1/changes",
+          new ChangeRequest("id", NETWORK, null, false, ""),
+          "/v1/reverts",
+          new RevertRequest("id", "swap", ""));
+
+  @TempDir private Path temporaryDirectory;
+  private ClusterDirectory directory;
+  private Credential administrator;
+  private TestApi api;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    directory = TestClusters.createCluster(temporaryDirectory, 1);
+    administrator = directory.readCredential(ClusterDirectory.ADMINISTRATOR);
+    api = new TestApi(directory, "manager-0");
+  }
+
+  @AfterEach
+  void stopServer() {
+    api.close();
+  }
+
+  @Test
+  void authorizesEveryKindForEveryOperation() throws IOException {
+    Map<String, String> allowedKinds = new TreeMap<>();
+    Stream.of(
+            "/",
+            "/status.js",
+            "/metrics",
+            "/v1/status",
+            "/v1/changes",
+            "/v1/changes/id",
+            "/v1/regions/north/components",
+            "/v1/nodes/worker-0/safe-to-stop")
+        .forEach(path -> allowedKinds.put("GET " + path, READERS));
+    Stream.of(
+            "PUT /v1/artifacts/" + EMPTY_SHA256,
+            "POST /v1/plans",
+            "POST /v1/changes",
+            "POST /v1/reverts")
+        .forEach(operation -> allowedKinds.put(operation, "operator administrator"));
+    Stream.of("POST /v1/changes/id/commit", "POST /v1/changes/id/cancel")
+        .forEach(operation -> allowedKinds.put(operation, "operator approver administrator"));
+    Stream.of("PUT /v1/nodes/worker-0/drain", "DELETE /v1/nodes/worker-0/drain")
+        .forEach(operation -> allowedKinds.put(operation, "administrator"));
+
+    for (Route route : OperatorRoutes.createRoutes(api.manager.createService())) {
+      assertThat(allowedKinds.keySet())
+          .anyMatch(operation -> operation.matches(route.method() + " " + route.path()));
+    }
+    for (Identity.Kind kind : Identity.Kind.values()) {
+      String kindName = kind.name().toLowerCase(Locale.ROOT);
+      SSLContext context =
+          directory
+              .issueCredential(new Identity(kind, "test-" + kindName))
+              .createSslContext(_ -> true);
+      for (Map.Entry<String, String> operation : allowedKinds.entrySet()) {
+        String[] words = operation.getKey().split(" ", -1);
+        String body =
+            BODIES.containsKey(words[1]) && words[0].equals("POST")
+                ? new String(ApiJson.writeValue(BODIES.get(words[1])), StandardCharsets.UTF_8)
+                : "";
+        boolean isAllowed = operation.getValue().contains(kindName);
+        api.manager.calls.clear();
+
+        HttpResponse<String> response =
+            sendRequest(context, api.createRequest(words[0], words[1], body));
+
+        assertThat(response.statusCode())
+            .as("%s: %s: %s", kind, operation.getKey(), response.body())
+            .isEqualTo(isAllowed ? 200 : 403);
+        assertThat(isAllowed || api.manager.calls.isEmpty()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void refusesMissingForeignAndExpiredCertificates() throws Exception {
+    Identity identity = administrator.identity();
+    Credential foreign =
+        CertificateAuthority.createAuthority(temporaryDirectory.resolve("other-authority"))
+            .issueCredential(identity, temporaryDirectory.resolve("foreign"));
+    Credential expired =
+        CertificateAuthority.readDirectory(directory.getAuthorityDirectory())
+            .issueCredential(
+                identity, temporaryDirectory.resolve("expired"), Instant.now().minusSeconds(60));
+    TrustManager[] trustManagers = {administrator.createTrustManager(_ -> true)};
+
+    for (Credential credential : Arrays.asList(null, foreign, expired)) {
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(
+          credential == null ? null : credential.createKeyManagerFactory().getKeyManagers(),
+          trustManagers,
+          null);
+      assertThatThrownBy(() -> sendRequest(context, api.createRequest("GET", "/v1/status", "")))
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(api.manager.calls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          POST | /v1/changes                   | {                              | 400 | JSON
+          POST | /v1/changes                   | null                           | 400 | expected an object
+          POST | /v1/changes                   | {"id": "a"}                    | 400 | network: a value is required
+          POST | /v1/plans                     | {"components": [null]}         | 400 | components[0]: a value is required
+          POST | /v1/plans                     | {"timing": {}}                 | 400 | timing.rate_hz: a value is required
+          POST | /v1/reverts | {"id": "a", "reverted_id": "b", "comment": "", "x": 1} | 400 | x: unknown key
+          PUT  | /v1/artifacts/00              | jar                            | 400 | expected 00
+          GET  | /v1/changes?after=-1          | ''                             | 400 | expected an integer
+          GET  | /v1/changes/a?known_state=odd | ''                             | 400 | unknown change state
+          GET  | /v2/status                    | ''                             | 404 | serves the API at /v1
+          """)
+  void namesTheCauseOfBadInput(
+      String method, String path, String body, int expectedStatus, String expectedMessage)
+      throws IOException {
+    assertRefused(api.createRequest(method, path, body), expectedStatus, expectedMessage);
+  }
+
+  @Test
+  void refusesOversizedBody() throws IOException {
+    String body = " ".repeat(ApiLimits.MAX_BODY_BYTES + 1);
+
+    assertRefused(api.createRequest("POST", "/v1/changes", body), 413, "exceeds");
+  }
+
+  @Test
+  void refusesPostThatAnHtmlFormCanSend() throws IOException {
+    assertRefused(
+        api.createRequest("POST", "/v1/changes/id/commit", "")
+            .setHeader("Content-Type", "text/plain"),
+        400,
+        "Content-Type");
+  }
+
+  @Test
+  void reportsClusterMetricsOnlyOnTheLeader() throws IOException {
+    HttpRequest.Builder request = api.createRequest("GET", "/metrics", "");
+
+    assertThat(sendRequest(administrator, request).body())
+        .contains(
+            "bumpless_manager_leader 1.0",
+            "bumpless_node_up{node=\"worker-4\",role=\"worker\"} 0.0",
+            "bumpless_change_age_seconds{state=\"preparing\"} 5.0",
+            "bumpless_region_missed_cycles_total{region=\"<b id=\\\"injected\\\">markup</b>\"} 7.0");
+    api.manager.forcedResult =
+        () ->
+            CompletableFuture.failedFuture(
+                new ApiException(ApiException.Code.UNAVAILABLE, "follower"));
+    assertThat(sendRequest(administrator, request).body())
+        .contains("bumpless_manager_leader 0.0")
+        .doesNotContain("bumpless_node_up");
+  }
+
+  private void assertRefused(
+      HttpRequest.Builder request, int expectedStatus, String expectedMessage) throws IOException {
+    HttpResponse<String> response = sendRequest(administrator, request);
+
+    assertThat(response.body()).contains(expectedMessage);
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(api.manager.calls).isEmpty();
+  }
+}

@@ -1,0 +1,138 @@
+package io.bumpless.node.http;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.OperatorService;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** An {@link OperatorService} that records its calls, and reports a grid of 2,420 components. */
+final class FakeManager {
+  static final String MARKUP = "<b id=\"injected\">markup</b>";
+  static final Timing TIMING = new Timing(20, 100_000, 40_000);
+
+  private static final long NOW_US = 1_800_000_000_000_000L;
+
+  /** Each call, as the method name followed by the arguments. */
+  final List<List<Object>> calls = new CopyOnWriteArrayList<>();
+
+  /** Replaces the result of every call, unless it is null. */
+  volatile Supplier<CompletableFuture<?>> forcedResult;
+
+  OperatorService createService() {
+    return (OperatorService)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {OperatorService.class},
+            (_, method, arguments) -> {
+              calls.add(
+                  Stream.concat(
+                          Stream.of(method.getName()),
+                          Stream.ofNullable(arguments).flatMap(Arrays::stream))
+                      .toList());
+              return forcedResult != null
+                  ? forcedResult.get()
+                  : CompletableFuture.completedFuture(createResult(method.getName()));
+            });
+  }
+
+  private static Object createResult(String methodName) {
+    return switch (methodName) {
+      case "getStatus" -> createStatus();
+      case "listComponents" -> createComponents();
+      default -> createChange("swap", ChangeState.APPLIED, "", List.of());
+    };
+  }
+
+  static ClusterStatus createStatus() {
+    List<ClusterStatus.Node> nodes =
+        IntStream.range(0, 6)
+            .mapToObj(
+                index ->
+                    new ClusterStatus.Node(
+                        "worker-" + index,
+                        NodeRole.WORKER,
+                        "zone",
+                        index != 4,
+                        false,
+                        1210,
+                        0,
+                        0,
+                        0))
+            .toList();
+    List<ClusterStatus.Region> regions =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    new ClusterStatus.Region(
+                        index == 7 ? MARKUP : "region-" + index,
+                        20,
+                        121,
+                        index == 7 ? 1 : 0,
+                        0,
+                        index,
+                        9_000,
+                        0))
+            .toList();
+    ChangeStatus.Transfer transfer =
+        new ChangeStatus.Transfer("estimator", "worker-1", false, 1 << 29, 1L << 31);
+    List<ChangeStatus> changes =
+        List.of(
+            createChange("faulty", ChangeState.ROLLED_BACK, MARKUP, List.of()),
+            createChange("move", ChangeState.PREPARING, "", List.of(transfer)));
+    return new ClusterStatus("manager-0", NOW_US, 3, TIMING, nodes, regions, changes);
+  }
+
+  private static ChangeStatus createChange(
+      String id, ChangeState state, String reason, List<ChangeStatus.Transfer> transfers) {
+    return new ChangeStatus(
+        id,
+        1,
+        state,
+        "operator",
+        "",
+        "",
+        reason,
+        NOW_US - 5_000_000,
+        0,
+        0,
+        3,
+        0,
+        List.of(),
+        List.of(),
+        transfers,
+        List.of());
+  }
+
+  private static List<ComponentStatus> createComponents() {
+    List<ComponentStatus> components = new ArrayList<>();
+    List<String> estimatorInputs = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      String input = "sub-" + index;
+      for (int stage = 0; stage < 6; stage++) {
+        String name = "stage-" + stage + "-" + index;
+        components.add(createComponent(name, "1", List.of(stage == 3 ? "estimator" : input)));
+        input = name;
+      }
+      estimatorInputs.add("stage-2-" + index);
+    }
+    components.add(createComponent("estimator", MARKUP, estimatorInputs));
+    return components;
+  }
+
+  private static ComponentStatus createComponent(String name, String version, List<String> inputs) {
+    return new ComponentStatus(
+        name, "region", "probe", version, inputs, List.of("worker-0"), List.of("worker-0"), 8);
+  }
+}

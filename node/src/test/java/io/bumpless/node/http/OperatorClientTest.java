@@ -1,0 +1,133 @@
+package io.bumpless.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.node.TestClusters;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OperatorClientTest {
+  private static final ComponentDefinition DEFINITION =
+      new ComponentDefinition(
+          "relay",
+          "probe",
+          null,
+          "2",
+          List.of("sub"),
+          List.of(),
+          5,
+          new TreeMap<>(Map.of("state_bytes", "8")),
+          ComponentDefinition.FailedInputPolicy.FAIL,
+          false);
+  private static final ChangeRequest REQUEST =
+      new ChangeRequest(
+          "swap",
+          new Network(
+              FakeManager.TIMING,
+              List.of(new SubstationSpec("sub", "relay", null)),
+              List.of(new ComponentSpec(DEFINITION, 3, List.of()))),
+          null,
+          false,
+          "upgrade");
+
+  private final List<TestApi> apis = new ArrayList<>();
+  private ClusterDirectory directory;
+  private OperatorClient client;
+
+  @BeforeEach
+  void startServers(@TempDir Path temporaryDirectory) throws IOException {
+    directory = TestClusters.createCluster(temporaryDirectory, 3);
+    for (Member member : directory.readCluster().members()) {
+      apis.add(new TestApi(directory, member.name()));
+    }
+    client = createClient(Duration.ofSeconds(60));
+  }
+
+  @AfterEach
+  void stopServers() {
+    client.close();
+    apis.forEach(TestApi::close);
+  }
+
+  @Test
+  void followsTheLeaderHint() throws IOException {
+    forceError(0, new ApiException(Code.UNAVAILABLE, "not the leader", "manager-2"));
+    forceError(1, new ApiException(Code.UNAVAILABLE, "not the leader", "manager-2"));
+
+    assertThat(client.getStatus()).isEqualTo(FakeManager.createStatus());
+    assertThat(client.getKnownLeader()).contains("manager-2");
+  }
+
+  @Test
+  void repeatsTheSameSubmissionPastSilentAndDeadManagers() throws IOException {
+    apis.get(0).manager.forcedResult = CompletableFuture::new;
+    apis.get(1).close();
+
+    assertThat(client.submitChange(REQUEST).id()).isEqualTo("swap");
+    assertThat(apis.get(2).manager.calls)
+        .containsOnly(List.of("submitChange", "administrator", REQUEST));
+  }
+
+  @Test
+  void keepsReservedCharactersOfAnId() throws IOException {
+    client.cancelChange("a/b c+d?%é");
+
+    assertThat(apis.stream().flatMap(api -> api.manager.calls.stream()))
+        .containsOnly(List.of("cancelChange", "administrator", "a/b c+d?%é"));
+  }
+
+  @Test
+  void throwsTheRejectionOfTheLeader() {
+    IntStream.range(0, 3)
+        .forEach(index -> forceError(index, new ApiException(Code.CONFLICT, "already committed")));
+
+    assertThatThrownBy(() -> client.cancelChange("swap"))
+        .isInstanceOf(ApiException.class)
+        .hasMessage("already committed");
+  }
+
+  @Test
+  void namesEachManagerAfterTheRetryTimeout() throws IOException {
+    IntStream.range(0, 3)
+        .forEach(index -> forceError(index, new ApiException(Code.UNAVAILABLE, "no leader")));
+
+    try (OperatorClient singleRoundClient = createClient(Duration.ZERO)) {
+      assertThatThrownBy(singleRoundClient::getStatus)
+          .isInstanceOf(IOException.class)
+          .hasMessageContainingAll("manager-0", "manager-1", "manager-2");
+    }
+  }
+
+  private OperatorClient createClient(Duration retryTimeout) throws IOException {
+    return new OperatorClient(
+        directory.readCluster(),
+        directory.readCredential(ClusterDirectory.ADMINISTRATOR),
+        retryTimeout);
+  }
+
+  private void forceError(int managerIndex, ApiException error) {
+    apis.get(managerIndex).manager.forcedResult = () -> CompletableFuture.failedFuture(error);
+  }
+}
