@@ -2,6 +2,7 @@ package io.bumpless.cli;
 
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
+import io.bumpless.cli.operator.ExplainCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
 import picocli.CommandLine;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       ValidateCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      ExplainCommand.class,
       RigCommand.class,
       CommandLine.HelpCommand.class,
     })

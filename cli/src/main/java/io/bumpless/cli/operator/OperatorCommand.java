@@ -40,7 +40,7 @@ abstract class OperatorCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    ClusterDirectory directory = new ClusterDirectory(cluster.getDirectory());
+    ClusterDirectory directory = getClusterDirectory();
     if (!Files.exists(directory.getClusterFile())) {
       throw new CommandException(
           ExitCode.INVALID_INPUT,
@@ -50,7 +50,7 @@ abstract class OperatorCommand implements Callable<Integer> {
         new OperatorClient(
             directory.readCluster(),
             readCredential(directory),
-            Duration.ofSeconds(timeoutSeconds))) {
+            getTimeout())) {
       return runCommand(client);
     } catch (ApiException e) {
       throw new CommandException(
@@ -58,7 +58,15 @@ abstract class OperatorCommand implements Callable<Integer> {
     }
   }
 
-  private Credential readCredential(ClusterDirectory directory) {
+  ClusterDirectory getClusterDirectory() {
+    return new ClusterDirectory(cluster.getDirectory());
+  }
+
+  Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  Credential readCredential(ClusterDirectory directory) {
     try {
       return directory.readCredential(user);
     } catch (IOException | IllegalArgumentException e) {
