@@ -1,0 +1,115 @@
+package io.bumpless.model.plan;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The edits that turn one network into another. */
+public record NetworkDiff(
+    Timing oldTiming,
+    Timing newTiming,
+    List<ComponentEdit> components,
+    List<SubstationEdit> substations) {
+
+  /**
+   * A component that is added ({@code before} is null), removed ({@code after} is null) or
+   * different.
+   */
+  public record ComponentEdit(
+      String name, @Nullable ComponentSpec before, @Nullable ComponentSpec after) {
+
+    /** Returns false if only the placement differs. */
+    public boolean changesDefinition() {
+      return before == null || after == null || !before.definition().equals(after.definition());
+    }
+  }
+
+  /** A substation that is added, removed or different. */
+  public record SubstationEdit(
+      String name, @Nullable SubstationSpec before, @Nullable SubstationSpec after) {}
+
+  private interface EditFactory<T, E> {
+    E create(String name, @Nullable T before, @Nullable T after);
+  }
+
+  public static NetworkDiff compute(Network before, Network after) {
+    return new NetworkDiff(
+        before.timing(),
+        after.timing(),
+        findEdits(before.components(), after.components(), ComponentSpec::name, ComponentEdit::new),
+        findEdits(
+            before.substations(), after.substations(), SubstationSpec::name, SubstationEdit::new));
+  }
+
+  /**
+   * Undoes these edits wherever {@code network} still has their result, and keeps all its other
+   * edits.
+   */
+  public Network revertIn(Network network) {
+    Map<String, ComponentSpec> revertedComponents =
+        indexByName(network.components(), ComponentSpec::name);
+    for (ComponentEdit edit : components) {
+      revertedComponents.compute(edit.name(), (_, current) -> revertComponent(edit, current));
+    }
+    Map<String, SubstationSpec> revertedSubstations =
+        indexByName(network.substations(), SubstationSpec::name);
+    for (SubstationEdit edit : substations) {
+      revertedSubstations.compute(
+          edit.name(),
+          (_, current) -> Objects.equals(current, edit.after()) ? edit.before() : current);
+    }
+    return new Network(
+        network.timing().equals(newTiming) ? oldTiming : network.timing(),
+        List.copyOf(revertedSubstations.values()),
+        List.copyOf(revertedComponents.values()));
+  }
+
+  private static @Nullable ComponentSpec revertComponent(
+      ComponentEdit edit, @Nullable ComponentSpec current) {
+    ComponentSpec before = edit.before();
+    ComponentSpec after = edit.after();
+    if (current == null || after == null) {
+      return current == null && after == null ? before : current;
+    }
+    boolean hasEditedDefinition = current.definition().equals(after.definition());
+    if (before == null) {
+      return hasEditedDefinition ? null : current;
+    }
+    ComponentSpec placement =
+        current.replicas() == after.replicas() && current.nodes().equals(after.nodes())
+            ? before
+            : current;
+    return new ComponentSpec(
+        (hasEditedDefinition ? before : current).definition(),
+        placement.replicas(),
+        placement.nodes());
+  }
+
+  private static <T, E> List<E> findEdits(
+      List<T> before, List<T> after, Function<T, String> names, EditFactory<T, E> factory) {
+    Map<String, T> removed = indexByName(before, names);
+    List<E> edits = new ArrayList<>();
+    for (T entry : after) {
+      T previous = removed.remove(names.apply(entry));
+      if (!entry.equals(previous)) {
+        edits.add(factory.create(names.apply(entry), previous, entry));
+      }
+    }
+    removed.forEach((name, entry) -> edits.add(factory.create(name, entry, null)));
+    return edits;
+  }
+
+  private static <T> Map<String, T> indexByName(List<T> entries, Function<T, String> names) {
+    Map<String, T> entriesByName = new LinkedHashMap<>();
+    entries.forEach(entry -> entriesByName.put(names.apply(entry), entry));
+    return entriesByName;
+  }
+}
