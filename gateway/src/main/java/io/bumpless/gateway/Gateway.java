@@ -1,10 +1,9 @@
 package io.bumpless.gateway;
 
 import io.bumpless.gateway.delivery.Delivery;
-import io.bumpless.protocol.Codec;
-import io.bumpless.runtime.storage.AssignmentStore;
 import io.bumpless.gateway.sealing.GroupSealer;
 import io.bumpless.gateway.sealing.SealingCounters;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
@@ -15,6 +14,7 @@ import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.storage.AssignmentStore;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.StreamListener;
 import java.io.IOException;
@@ -25,11 +25,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The gateway role. Gateways agree once, at the edge, on what each tick contains and which epoch runs it; everything after that is a deterministic function. They also answer substations and deliver their commands.
+ * The gateway role. Gateways agree once, at the edge, on what each tick contains and which epoch
+ * runs it; everything after that is a deterministic function. They also answer substations and
+ * deliver their commands.
  */
 public final class Gateway implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
-  private static final Codec<GatewayAssignment> ASSIGNMENT_CODEC = Codec.of(GatewayAssignment.class);
+  private static final Codec<GatewayAssignment> ASSIGNMENT_CODEC =
+      Codec.of(GatewayAssignment.class);
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -47,7 +50,8 @@ public final class Gateway implements Role {
     hub = new StreamHub(environment, StreamListener.NONE);
     sealer = new GroupSealer(environment, hub, settings);
     delivery = new Delivery(environment, hub, sealer, settings.resultRetention());
-    assignments = new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
+    assignments =
+        new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
   }
 
   @Override
@@ -66,7 +70,9 @@ public final class Gateway implements Role {
       case SubstationRequest request -> delivery.handleRequest(sender, request);
       case ResultPeerMessage resultMessage -> delivery.handlePeerMessage(sender, resultMessage);
       case GatewayCommand command -> handleCommand(sender, command);
-      default -> LOGGER.warn("Ignoring {} from {}: it is not for a gateway", message.getClass().getName(), sender);
+      default ->
+          LOGGER.warn(
+              "Ignoring {} from {}: it is not for a gateway", message.getClass().getName(), sender);
     }
   }
 
@@ -84,7 +90,8 @@ public final class Gateway implements Role {
 
   private void handleCommand(String sender, GatewayCommand command) {
     switch (command) {
-      case GatewayCommand.Assign(long version, byte[] assignment) -> assignments.receive(version, assignment);
+      case GatewayCommand.Assign(long version, byte[] assignment) ->
+          assignments.receive(version, assignment);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll(long sequence) -> {
         manager = sender;
@@ -98,7 +105,7 @@ public final class Gateway implements Role {
     groups = assignment.groups();
     hub.setRoutes(assignment.routes());
     sealer.applyAssignment(assignment);
-    delivery.applyAssignment(assignment);
+    delivery.applyAssignment(assignment, assignments.getAppliedVersion());
     sendStatus();
   }
 
@@ -109,8 +116,21 @@ public final class Gateway implements Role {
     List<GatewayReport.GroupStatus> statuses = new ArrayList<>(groups.size());
     for (GatewayAssignment.GroupPlan group : groups) {
       int groupId = group.groupId();
-      statuses.add(sealer.getStatus(groupId, delivery.getResultTick(groupId), delivery.getStatistics(groupId)));
+      statuses.add(
+          sealer.getStatus(
+              groupId, delivery.getResultTick(groupId), delivery.getStatistics(groupId)));
     }
-    environment.transport().send(manager, new GatewayReport.Status(pollSequence, environment.clock().getUnixUs(), assignments.getAppliedVersion(), statuses, sealer.getRetainedBytes(), settings.sealLogLimitBytes(), hub.getDivergenceCount()));
+    environment
+        .transport()
+        .send(
+            manager,
+            new GatewayReport.Status(
+                pollSequence,
+                environment.clock().getUnixUs(),
+                assignments.getAppliedVersion(),
+                statuses,
+                sealer.getRetainedBytes(),
+                settings.sealLogLimitBytes(),
+                hub.getDivergenceCount()));
   }
 }

@@ -5,8 +5,12 @@ import io.bumpless.gateway.delivery.log.ResultRetention;
 /**
  * The storage limits of a gateway.
  *
- * @param sealLogLimitBytes at this size of the seal log, new inputs are refused until a cut frees space
+ * @param sealLogLimitBytes at this size of the seal log, new inputs are refused until a cut frees
+ *     space
  */
-public record GatewaySettings(long sealLogLimitBytes, int sealSegmentBytes, ResultRetention resultRetention) {
-  public static final GatewaySettings DEFAULT = new GatewaySettings(16L << 30, 16 << 20, new ResultRetention(ResultRetention.DEFAULT_DURATION, 16L << 30));
+public record GatewaySettings(
+    long sealLogLimitBytes, int sealSegmentBytes, ResultRetention resultRetention) {
+  public static final GatewaySettings DEFAULT =
+      new GatewaySettings(
+          16L << 30, 16 << 20, new ResultRetention(ResultRetention.DEFAULT_DURATION, 16L << 30));
 }

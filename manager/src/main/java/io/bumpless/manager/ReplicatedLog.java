@@ -1,5 +1,6 @@
 package io.bumpless.manager;
 
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,4 +37,7 @@ public interface ReplicatedLog {
    * so the state machine checks each entry's precondition as it applies it.
    */
   void propose(byte[] entry);
+
+  /** Returns this leader and the followers that have answered it within the last second. */
+  List<String> getActiveVoters();
 }

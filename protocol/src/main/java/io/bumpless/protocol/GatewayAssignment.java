@@ -2,18 +2,17 @@ package io.bumpless.protocol;
 
 import io.bumpless.model.Timing;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One gateway's part of the cluster's desired state. A higher version replaces it as a whole.
  *
- * @param version index of a committed entry of the manager log
  * @param latestEpoch the assignment describes every epoch up to this one that can still activate
  * @param groups the input groups that this gateway hosts
  * @param directory every input group of the cluster
  * @param routes the publishers of every command and delayed input of the hosted groups
  */
 public record GatewayAssignment(
-    long version,
     long latestEpoch,
     List<GroupPlan> groups,
     List<GroupLocation> directory,
@@ -44,7 +43,16 @@ public record GatewayAssignment(
       Epoch epoch,
       Timing timing,
       List<SubstationPlan> substations,
-      List<DelayedLink> delayedLinks) {}
+      List<DelayedLink> delayedLinks) {
+
+    /** Returns the streams that the group publishes. */
+    public List<Integer> getSealedStreamIds() {
+      return Stream.concat(
+              substations.stream().map(SubstationPlan::inputStreamId),
+              delayedLinks.stream().map(DelayedLink::sealedStreamId))
+          .toList();
+    }
+  }
 
   /** A substation, whose inputs the group publishes as {@code inputStreamId}. */
   public record SubstationPlan(String name, int inputStreamId, int commandStreamId) {}

@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One worker's part of the cluster's desired state. A higher version replaces it as a whole.
  *
- * @param version index of a committed entry of the manager log
  * @param latestEpoch the assignment describes every epoch up to this one that can still activate
  * @param epochs every epoch that a revision names
  * @param routes the publishers of every stream that a revision reads
  * @param preparation the uncommitted change that this worker must rehearse, if any
  */
 public record WorkerAssignment(
-    long version,
     Timing timing,
     long latestEpoch,
     List<Epoch> epochs,

@@ -6,7 +6,10 @@ import io.bumpless.worker.replica.StatusBuilder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a manager's polls, and reports progress between polls so that a change need not wait for one. */
+/**
+ * Answers a manager's polls, and reports progress between polls so that a change need not wait for
+ * one.
+ */
 final class StatusReporter {
   /** Merges the reports of replicas that progress together. */
   private static final long REPORT_DELAY_NS = 15_000_000;
@@ -35,10 +38,14 @@ final class StatusReporter {
   void scheduleReport() {
     if (!isReportScheduled) {
       isReportScheduled = true;
-      environment.scheduler().schedule(REPORT_DELAY_NS, () -> {
-        isReportScheduled = false;
-        sendStatus();
-      });
+      environment
+          .scheduler()
+          .schedule(
+              REPORT_DELAY_NS,
+              () -> {
+                isReportScheduled = false;
+                sendStatus();
+              });
     }
   }
 
@@ -46,7 +53,12 @@ final class StatusReporter {
     if (manager != null) {
       StatusBuilder status = new StatusBuilder();
       replicas.collectStatus(status);
-      environment.transport().send(manager, status.build(sequence, incarnation, assignmentVersion.getAsLong(), replicas.getServices()));
+      environment
+          .transport()
+          .send(
+              manager,
+              status.build(
+                  sequence, incarnation, assignmentVersion.getAsLong(), replicas.getServices()));
     }
   }
 }

@@ -1,9 +1,7 @@
 package io.bumpless.worker;
 
+import io.bumpless.engine.WarmUp;
 import io.bumpless.engine.memory.FreedMemory;
-import io.bumpless.runtime.Scheduler;
-import io.bumpless.runtime.storage.AssignmentStore;
-import io.bumpless.worker.assignment.AssignmentDecoder;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.Message;
@@ -12,6 +10,9 @@ import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.storage.AssignmentStore;
+import io.bumpless.worker.assignment.AssignmentDecoder;
 import io.bumpless.worker.assignment.AssignmentUpdate;
 import io.bumpless.worker.code.ArtifactStore;
 import io.bumpless.worker.code.CodeCache;
@@ -24,7 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The worker role: it runs the replicas that its assignment names. There is no leader among replicas and no failover, so a worker never waits for another one that has failed.
+ * The worker role: it runs the replicas that its assignment names. There is no leader among
+ * replicas and no failover, so a worker never waits for another one that has failed.
  */
 public final class Worker implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
@@ -44,13 +46,21 @@ public final class Worker implements Role {
     inspector = new Inspector(environment.transport(), codeCache);
     replicas = new ReplicaSet(environment, codeCache);
     services = replicas.getServices();
-    assignments = new AssignmentStore<>(environment, new AssignmentDecoder(environment.nodeName(), artifacts)::decode, this::applyAssignment);
+    assignments =
+        new AssignmentStore<>(
+            environment,
+            new AssignmentDecoder(environment.nodeName(), artifacts)::decode,
+            this::applyAssignment);
     reporter = new StatusReporter(environment, replicas, assignments::getAppliedVersion);
   }
 
   @Override
   public void start() throws IOException {
     replicas.start();
+    services
+        .environment()
+        .scheduler()
+        .execute(Scheduler.Lane.COMPUTE, WarmUp::linkEngine, () -> {});
     releaseFreedMemory();
     assignments.load();
   }
@@ -61,7 +71,9 @@ public final class Worker implements Role {
       case StreamMessage streamMessage -> services.hub().handleMessage(sender, streamMessage);
       case WorkerCommand command -> handleCommand(sender, command);
       case WorkerPeerMessage peerMessage -> handlePeerMessage(sender, peerMessage);
-      default -> LOGGER.warn("Ignoring {} from {}: it is not for a worker", message.getClass().getName(), sender);
+      default ->
+          LOGGER.warn(
+              "Ignoring {} from {}: it is not for a worker", message.getClass().getName(), sender);
     }
   }
 
@@ -74,12 +86,15 @@ public final class Worker implements Role {
     }
     services.snapshots().flush();
     boolean hasBacklog = services.hub().flush();
-    return hasBacklog || services.stepScheduler().hasReadySteps() || !services.deferredWork().isEmpty();
+    return hasBacklog
+        || services.stepScheduler().hasReadySteps()
+        || !services.deferredWork().isEmpty();
   }
 
   private void handleCommand(String manager, WorkerCommand command) {
     switch (command) {
-      case WorkerCommand.Assign(long version, byte[] assignment) -> assignments.receive(version, assignment);
+      case WorkerCommand.Assign(long version, byte[] assignment) ->
+          assignments.receive(version, assignment);
       case WorkerCommand.Inspect inspect -> inspector.handleInspect(manager, inspect);
       case WorkerCommand.ArtifactChunk chunk -> artifacts.handleChunk(chunk);
       case WorkerCommand.Poll(long sequence, var cuts) -> {
@@ -94,20 +109,38 @@ public final class Worker implements Role {
   private void handlePeerMessage(String sender, WorkerPeerMessage message) {
     SnapshotService snapshots = services.snapshots();
     switch (message) {
-      case WorkerPeerMessage.FindSnapshots(var queries) -> snapshots.getServer().handleFind(sender, queries);
-      case WorkerPeerMessage.SnapshotsFound(var answers) -> snapshots.getFinder().handleAnswers(sender, answers);
-      case WorkerPeerMessage.ReadSnapshot request -> snapshots.getServer().handleRead(sender, request);
+      case WorkerPeerMessage.FindSnapshots(var queries) ->
+          snapshots.getServer().handleFind(sender, queries);
+      case WorkerPeerMessage.SnapshotsFound(var answers) ->
+          snapshots.getFinder().handleAnswers(sender, answers);
+      case WorkerPeerMessage.ReadSnapshot request ->
+          snapshots.getServer().handleRead(sender, request);
       case WorkerPeerMessage.SnapshotChunk chunk -> snapshots.getDownloader().handleChunk(chunk);
-      case WorkerPeerMessage.SnapshotUnavailable(long transferId) -> snapshots.getDownloader().handleUnavailable(transferId);
-      case WorkerPeerMessage.CloseSnapshot(long transferId) -> snapshots.getServer().closeUpload(transferId);
-      case WorkerPeerMessage.FetchRehearsal request -> replicas.handleFetchRehearsal(sender, request);
+      case WorkerPeerMessage.SnapshotUnavailable(long transferId) ->
+          snapshots.getDownloader().handleUnavailable(transferId);
+      case WorkerPeerMessage.CloseSnapshot(long transferId) ->
+          snapshots.getServer().closeUpload(transferId);
+      case WorkerPeerMessage.FetchRehearsal request ->
+          replicas.handleFetchRehearsal(sender, request);
       case WorkerPeerMessage.RehearsalOutputs outputs -> replicas.handleRehearsalOutputs(outputs);
     }
   }
 
   /** Unmaps discarded states in the background, because gigabytes take longer than a period. */
   private void releaseFreedMemory() {
-    services.environment().scheduler().scheduleRepeating(MEMORY_RELEASE_INTERVAL_NS, () -> services.environment().scheduler().execute(Scheduler.Lane.BULK, () -> FreedMemory.release(MEMORY_RELEASE_BYTES), () -> {}));
+    services
+        .environment()
+        .scheduler()
+        .scheduleRepeating(
+            MEMORY_RELEASE_INTERVAL_NS,
+            () ->
+                services
+                    .environment()
+                    .scheduler()
+                    .execute(
+                        Scheduler.Lane.BULK,
+                        () -> FreedMemory.release(MEMORY_RELEASE_BYTES),
+                        () -> {}));
   }
 
   private void applyAssignment(AssignmentUpdate update) {

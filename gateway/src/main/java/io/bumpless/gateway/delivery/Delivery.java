@@ -64,7 +64,7 @@ public final class Delivery {
   /**
    * Takes a new assignment, whose routes the stream hub and whose groups the sealer already have.
    */
-  public void applyAssignment(GatewayAssignment assignment) {
+  public void applyAssignment(GatewayAssignment assignment, long assignmentVersion) {
     Set<Integer> retiredGroupIds = new TreeSet<>(groupsById.keySet());
     for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
       GroupDelivery group = groupsById.get(plan.groupId());
@@ -81,7 +81,7 @@ public final class Delivery {
       groups.remove(group);
       group.close();
     }
-    server.applyAssignment(assignment);
+    server.applyAssignment(assignment, assignmentVersion);
   }
 
   /** Reports that the sealer has released or loaded ticks of a group. It calls nothing back. */

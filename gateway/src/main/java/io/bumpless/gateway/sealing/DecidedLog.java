@@ -1,7 +1,7 @@
 package io.bumpless.gateway.sealing;
 
-import java.util.SequencedMap;
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.Ballot;
 import io.bumpless.protocol.Epoch;
@@ -13,12 +13,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decided records of one group from its last cut on, without gaps, and the epochs that they activate. Recent records are in memory; older ones are read from the seal log when a replay asks for them.
+ * The decided records of one group from its last cut on, without gaps, and the epochs that they
+ * activate. Recent records are in memory; older ones are read from the seal log when a replay asks
+ * for them.
  */
 final class DecidedLog {
   /** Logged with a fetched record. It is decided, so any later proposer may adopt it. */
@@ -34,7 +37,9 @@ final class DecidedLog {
   private final @Nullable SealRecord[] recentRecords = new SealRecord[RECENT_RECORD_COUNT];
   private final SequencedMap<Long, SealRecord> loadedRecords = new LinkedHashMap<>();
 
-  /** The activation state before each tick at which it differs from that before the previous tick. */
+  /**
+   * The activation state before each tick at which it differs from that before the previous tick.
+   */
   private final NavigableMap<Long, ActivationState> states = new TreeMap<>();
 
   /** The epochs with a go, ascending, from the one in force at the first tick. */
@@ -49,7 +54,9 @@ final class DecidedLog {
     this.groupId = stored.groupId;
     this.context = context;
     this.onLoaded = onLoaded;
-    SealLogEntry.Base base = Objects.requireNonNullElse(stored.base, new SealLogEntry.Base(groupId, groupFirstTick, ActivationState.INITIAL));
+    SealLogEntry.Base base =
+        Objects.requireNonNullElse(
+            stored.base, new SealLogEntry.Base(groupId, groupFirstTick, ActivationState.INITIAL));
     restartAt(base.firstTick(), base.state());
     for (StoredGroup.Logged logged; (logged = stored.decided.get(getEndTick())) != null; ) {
       applyRecord(logged.proposal().sealRecord(), logged.position());
@@ -83,7 +90,10 @@ final class DecidedLog {
     return epochs.get(index);
   }
 
-  /** Returns the first tick whose epoch is at least {@code epochNumber}, or {@link Epoch#NOT_ACTIVATED}. */
+  /**
+   * Returns the first tick whose epoch is at least {@code epochNumber}, or {@link
+   * Epoch#NOT_ACTIVATED}.
+   */
   long getFirstTickFrom(long epochNumber) {
     for (int index = 0; index < epochs.size(); index++) {
       if (epochs.get(index).number() >= epochNumber) {
@@ -129,10 +139,15 @@ final class DecidedLog {
     logBase();
   }
 
-  /** Discards the decided ticks before {@code tick}, and returns the lowest log position still needed. */
+  /**
+   * Discards the decided ticks before {@code tick}, and returns the lowest log position still
+   * needed.
+   */
   long discardBefore(long tick) {
     long newFirstTick = Math.clamp(tick, firstTick, getEndTick());
-    long[] retained = Arrays.copyOfRange(positions.toLongArray(), (int) (newFirstTick - firstTick), positions.size());
+    long[] retained =
+        Arrays.copyOfRange(
+            positions.toLongArray(), (int) (newFirstTick - firstTick), positions.size());
     positions = new LongArrayList(retained, retained.length, LongArrayList.DEFAULT_NULL_VALUE);
     firstTick = newFirstTick;
     states.put(firstTick, requireNonNull(states.floorEntry(firstTick)).getValue());
@@ -179,13 +194,17 @@ final class DecidedLog {
     isLoading = true;
     long[] loadPositions = new long[(int) Math.min(RECORDS_PER_LOAD, getEndTick() - tick)];
     Arrays.setAll(loadPositions, index -> positions.getLong((int) (tick - firstTick) + index));
-    context.sealLog().readRecords(loadPositions, records -> {
-      isLoading = false;
-      records.forEach(sealed -> loadedRecords.putLast(sealed.tick(), sealed));
-      while (loadedRecords.size() > MAX_LOADED_RECORD_COUNT) {
-        loadedRecords.pollFirstEntry();
-      }
-      onLoaded.run();
-    });
+    context
+        .sealLog()
+        .readRecords(
+            loadPositions,
+            records -> {
+              isLoading = false;
+              records.forEach(loaded -> loadedRecords.putLast(loaded.tick(), loaded));
+              while (loadedRecords.size() > MAX_LOADED_RECORD_COUNT) {
+                loadedRecords.pollFirstEntry();
+              }
+              onLoaded.run();
+            });
   }
 }

@@ -1,9 +1,7 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.stream.Entry;
 import io.bumpless.stream.Publication;
@@ -37,7 +35,7 @@ final class SealedStreams {
     streams.forEach(stream -> unplanned.put(stream.streamId, stream));
     Map<Integer, SealedStream> planned = new LinkedHashMap<>();
     for (int index = 0; index < revisions.size(); index++) {
-      for (int streamId : getStreamIds(revisions.get(index))) {
+      for (int streamId : revisions.get(index).getSealedStreamIds()) {
         SealedStream stream = planned.get(streamId);
         if (stream == null) {
           stream =
@@ -77,17 +75,6 @@ final class SealedStreams {
 
   void handleLoadedRecords() {
     streams.forEach(stream -> stream.publication.resume());
-  }
-
-  private static List<Integer> getStreamIds(GroupRevision revision) {
-    List<Integer> streamIds = new ArrayList<>();
-    for (SubstationPlan substation : revision.substations()) {
-      streamIds.add(substation.inputStreamId());
-    }
-    for (DelayedLink link : revision.delayedLinks()) {
-      streamIds.add(link.sealedStreamId());
-    }
-    return streamIds;
   }
 
   private final class SealedStream implements StreamSource {

@@ -1,8 +1,9 @@
 package io.bumpless.worker.assignment;
 
-import io.bumpless.protocol.Codec;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import io.bumpless.worker.code.ArtifactStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.IntHashSet;
-import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 
 /** Decodes each assignment and compares it with the one before. It runs off the event loop. */
 public final class AssignmentDecoder {
@@ -50,7 +50,12 @@ public final class AssignmentDecoder {
       }
     }
     artifacts.retain(collectArtifacts());
-    return new AssignmentUpdate(assignment, changedPlans, List.copyOf(droppedPlans.keySet()), archivedPlans, assignedStreamIds);
+    return new AssignmentUpdate(
+        assignment,
+        changedPlans,
+        List.copyOf(droppedPlans.keySet()),
+        archivedPlans,
+        assignedStreamIds);
   }
 
   /** The revision of an epoch never changes, so the epochs identify the revisions. */

@@ -5,7 +5,8 @@ import java.util.List;
 import org.agrona.collections.IntHashSet;
 
 /**
- * An assignment with its differences from the previous one, so that the event loop touches only what changed.
+ * An assignment with its differences from the previous one, so that the event loop touches only
+ * what changed.
  *
  * @param changedPlans the hosted components that are new or differ
  * @param droppedStreamIds the components that this worker no longer hosts

@@ -1,14 +1,16 @@
 package io.bumpless.worker.code;
 
-import java.io.ByteArrayOutputStream;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,8 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** The JARs on this worker's disk. A missing or corrupt one is fetched from any manager. */
 public final class ArtifactStore {
@@ -51,25 +51,36 @@ public final class ArtifactStore {
 
   /** Passes the JAR whose content has the hash {@code sha256} to {@code onRead}. */
   void read(String sha256, Consumer<byte[]> onRead) {
-    environment.scheduler().submit(Scheduler.Lane.CONTROL, () -> readFile(sha256), jar -> jar.ifPresentOrElse(onRead, () -> {
-      Fetch fetch = new Fetch(sha256, onRead);
-      fetches.put(sha256, fetch);
-      fetch.requestFromNextManagerIfStalled(0);
-    }));
+    environment
+        .scheduler()
+        .submit(
+            Scheduler.Lane.CONTROL,
+            () -> readFile(sha256),
+            jar ->
+                jar.ifPresentOrElse(
+                    onRead,
+                    () -> {
+                      Fetch fetch = new Fetch(sha256, onRead);
+                      fetches.put(sha256, fetch);
+                      fetch.requestFromNextManagerIfStalled(0);
+                    }));
   }
 
   private Optional<byte[]> readFile(String sha256) throws IOException, NoSuchAlgorithmException {
-    try (StorageFile file = environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
+    try (StorageFile file =
+        environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
       byte[] jar = new byte[(int) file.getSize()];
       file.read(0, ByteBuffer.wrap(jar));
-      String actualSha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+      String actualSha256 =
+          HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
       return actualSha256.equals(sha256) ? Optional.of(jar) : Optional.empty();
     }
   }
 
   private void writeFile(String sha256, byte[] jar) throws IOException {
     environment.storage().delete(FILE_PREFIX + sha256);
-    try (StorageFile file = environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
+    try (StorageFile file =
+        environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
       file.write(0, ByteBuffer.wrap(jar));
       file.sync();
     }
@@ -95,7 +106,12 @@ public final class ArtifactStore {
         requestChunk();
       } else {
         fetches.remove(sha256);
-        environment.scheduler().execute(Scheduler.Lane.CONTROL, () -> writeFile(sha256, jar.toByteArray()), () -> read(sha256, onRead));
+        environment
+            .scheduler()
+            .execute(
+                Scheduler.Lane.CONTROL,
+                () -> writeFile(sha256, jar.toByteArray()),
+                () -> read(sha256, onRead));
       }
     }
 
@@ -108,11 +124,15 @@ public final class ArtifactStore {
         managerIndex = (managerIndex + 1) % managers.size();
         requestChunk();
       }
-      environment.scheduler().schedule(RETRY_INTERVAL_NS, () -> requestFromNextManagerIfStalled(size));
+      environment
+          .scheduler()
+          .schedule(RETRY_INTERVAL_NS, () -> requestFromNextManagerIfStalled(size));
     }
 
     private void requestChunk() {
-      environment.transport().send(managers.get(managerIndex), new WorkerReport.FetchArtifact(sha256, jar.size()));
+      environment
+          .transport()
+          .send(managers.get(managerIndex), new WorkerReport.FetchArtifact(sha256, jar.size()));
     }
   }
 }

@@ -1,26 +1,29 @@
 package io.bumpless.worker.code;
 
-import io.bumpless.engine.loader.ComponentCode;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
+import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.runtime.Scheduler;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.lang.ref.WeakReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Runs tasks with a component's code, which it loads once per JAR and off the event loop. It holds code weakly, so a JAR is unloaded with the last instance that uses it.
+ * Runs tasks with a component's code, which it loads once per JAR and off the event loop. It holds
+ * code weakly, so a JAR is unloaded with the last instance that uses it.
  */
 public final class CodeCache {
   private final Scheduler scheduler;
   private final ArtifactStore artifacts;
   private final Map<String, WeakReference<ComponentCode>> codeBySha256 = new HashMap<>();
-  private final Map<String, List<Consumer<Outcome<ComponentCode>>>> waitersBySha256 = new HashMap<>();
+  private final Map<String, List<Consumer<Outcome<ComponentCode>>>> waitersBySha256 =
+      new HashMap<>();
 
   public CodeCache(Scheduler scheduler, ArtifactStore artifacts) {
     this.scheduler = scheduler;
@@ -28,18 +31,25 @@ public final class CodeCache {
   }
 
   /** Runs {@code task} on the compute lane as soon as the code of {@code definition} is loaded. */
-  public <T> void submit(ComponentDefinition definition, Function<ComponentCode, T> task, Consumer<Outcome<T>> onCompletion) {
+  public <T> void submit(
+      ComponentDefinition definition,
+      Function<ComponentCode, T> task,
+      Consumer<Outcome<T>> onCompletion) {
     String sha256 = definition.artifactSha256();
     if (sha256 == null) {
       submitCall(() -> task.apply(ComponentCode.getBuiltIn()), onCompletion);
       return;
     }
-    loadJar(sha256, loaded -> {
-      switch (loaded) {
-        case Outcome.Success<ComponentCode>(ComponentCode code) -> submitCall(() -> task.apply(code), onCompletion);
-        case Outcome.Failure<ComponentCode>(String reason) -> onCompletion.accept(new Outcome.Failure<>(reason));
-      }
-    });
+    loadJar(
+        sha256,
+        loaded -> {
+          switch (loaded) {
+            case Outcome.Success<ComponentCode>(ComponentCode code) ->
+                submitCall(() -> task.apply(code), onCompletion);
+            case Outcome.Failure<ComponentCode>(String reason) ->
+                onCompletion.accept(new Outcome.Failure<>(reason));
+          }
+        });
   }
 
   private void loadJar(String sha256, Consumer<Outcome<ComponentCode>> onLoaded) {
@@ -52,7 +62,10 @@ public final class CodeCache {
     var waiters = waitersBySha256.computeIfAbsent(sha256, _ -> new ArrayList<>());
     waiters.add(onLoaded);
     if (waiters.size() == 1) {
-      artifacts.read(sha256, jar -> submitCall(() -> ComponentCode.loadJar(jar), loaded -> finishLoad(sha256, loaded)));
+      artifacts.read(
+          sha256,
+          jar ->
+              submitCall(() -> ComponentCode.loadJar(jar), loaded -> finishLoad(sha256, loaded)));
     }
   }
 

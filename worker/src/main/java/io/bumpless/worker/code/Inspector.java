@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** Tells a manager what proposed definitions declare, because managers never load component code. */
+/**
+ * Tells a manager what proposed definitions declare, because managers never load component code.
+ */
 public final class Inspector {
   private final Transport transport;
   private final CodeCache codeCache;
@@ -31,26 +33,39 @@ public final class Inspector {
   }
 
   /** Inspects the next run of candidates that share a JAR, in one background task. */
-  private void inspectRemaining(String manager, WorkerCommand.Inspect request, List<WorkerReport.Verdict> verdicts) {
-    List<WorkerCommand.Candidate> remaining = request.candidates().subList(verdicts.size(), request.candidates().size());
+  private void inspectRemaining(
+      String manager, WorkerCommand.Inspect request, List<WorkerReport.Verdict> verdicts) {
+    List<WorkerCommand.Candidate> remaining =
+        request.candidates().subList(verdicts.size(), request.candidates().size());
     if (remaining.isEmpty()) {
       runningRequestIds.remove(request.requestId());
       transport.send(manager, new WorkerReport.Inspection(request.requestId(), verdicts));
       return;
     }
     ComponentDefinition first = remaining.getFirst().definition();
-    codeCache.submit(first,
-        code -> remaining.stream().takeWhile(candidate -> Objects.equals(candidate.definition().artifactSha256(), first.artifactSha256())).map(candidate -> inspect(code, candidate)).toList(),
+    codeCache.submit(
+        first,
+        code ->
+            remaining.stream()
+                .takeWhile(
+                    candidate ->
+                        Objects.equals(
+                            candidate.definition().artifactSha256(), first.artifactSha256()))
+                .map(candidate -> inspect(code, candidate))
+                .toList(),
         outcome -> {
           switch (outcome) {
-            case Outcome.Success<List<WorkerReport.Verdict>>(var inspected) -> verdicts.addAll(inspected);
-            case Outcome.Failure<List<WorkerReport.Verdict>>(String reason) -> verdicts.add(new WorkerReport.Verdict(null, reason));
+            case Outcome.Success<List<WorkerReport.Verdict>>(var inspected) ->
+                verdicts.addAll(inspected);
+            case Outcome.Failure<List<WorkerReport.Verdict>>(String reason) ->
+                verdicts.add(new WorkerReport.Verdict(null, reason));
           }
           inspectRemaining(manager, request, verdicts);
         });
   }
 
-  private static WorkerReport.Verdict inspect(ComponentCode code, WorkerCommand.Candidate candidate) {
+  private static WorkerReport.Verdict inspect(
+      ComponentCode code, WorkerCommand.Candidate candidate) {
     try {
       Instance instance = new Instance(code, candidate.definition());
       if (candidate.previous() != null) {

@@ -4,7 +4,9 @@ import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
 import java.util.function.Supplier;
 
-/** The result of running a component's code outside a step: a value, or a reason for the operator. */
+/**
+ * The result of running a component's code outside a step: a value, or a reason for the operator.
+ */
 public sealed interface Outcome<T> {
 
   /** The code returned {@code value}. */

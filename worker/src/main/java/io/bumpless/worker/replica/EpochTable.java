@@ -4,7 +4,9 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import org.agrona.collections.Long2LongHashMap;
 
-/** The activation ticks that this worker knows, from its assignment or from the entries it receives. */
+/**
+ * The activation ticks that this worker knows, from its assignment or from the entries it receives.
+ */
 final class EpochTable {
   private final Long2LongHashMap activationTicks = new Long2LongHashMap(Epoch.NOT_ACTIVATED);
   private long latestEpoch;
@@ -21,14 +23,16 @@ final class EpochTable {
 
   /** Returns true if the activation was not known yet. */
   boolean addActivation(long epoch, long activationTick) {
-    return activationTick != Epoch.NOT_ACTIVATED && activationTicks.put(epoch, activationTick) == Epoch.NOT_ACTIVATED;
+    return activationTick != Epoch.NOT_ACTIVATED
+        && activationTicks.put(epoch, activationTick) == Epoch.NOT_ACTIVATED;
   }
 
   void applyAssignment(WorkerAssignment assignment) {
     Long2LongHashMap known = new Long2LongHashMap(activationTicks);
     activationTicks.clear();
     latestEpoch = assignment.latestEpoch();
-    known.forEachLong((epoch, tick) -> addActivation(epoch, epoch >= latestEpoch ? tick : Epoch.NOT_ACTIVATED));
+    known.forEachLong(
+        (epoch, tick) -> addActivation(epoch, epoch >= latestEpoch ? tick : Epoch.NOT_ACTIVATED));
     for (Epoch epoch : assignment.epochs()) {
       addActivation(epoch.number(), Math.min(epoch.activationTick(), known.get(epoch.number())));
     }

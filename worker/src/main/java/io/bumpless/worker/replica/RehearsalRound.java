@@ -1,5 +1,7 @@
 package io.bumpless.worker.replica;
 
+import io.bumpless.protocol.WorkerPeerMessage.FetchRehearsal;
+import io.bumpless.protocol.WorkerPeerMessage.RehearsalOutputs;
 import io.bumpless.runtime.Transport;
 import io.bumpless.stream.StreamHub;
 import java.util.LinkedHashSet;
@@ -11,11 +13,10 @@ import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.WorkerPeerMessage.FetchRehearsal;
-import io.bumpless.protocol.WorkerPeerMessage.RehearsalOutputs;
 
 /**
- * The outputs of one epoch's rehearsals, shared between workers. A new version is rehearsed on what its new producers compute, because their payloads may differ from the running versions'.
+ * The outputs of one epoch's rehearsals, shared between workers. A new version is rehearsed on what
+ * its new producers compute, because their payloads may differ from the running versions'.
  */
 final class RehearsalRound {
   private final long epoch;
@@ -46,7 +47,9 @@ final class RehearsalRound {
     return rehearsedStreamIds.contains(streamId);
   }
 
-  /** Returns a producer's outputs, or null; {@code consumer} is then reconciled when they arrive. */
+  /**
+   * Returns a producer's outputs, or null; {@code consumer} is then reconciled when they arrive.
+   */
   @Nullable List<byte[]> findOutputs(int streamId, Replica consumer) {
     List<byte[]> payloads = outputs.get(streamId);
     if (payloads == null) {
@@ -75,7 +78,8 @@ final class RehearsalRound {
     if (payloads == null) {
       waitingWorkers.computeIfAbsent(streamId, _ -> new TreeSet<>()).add(worker);
     } else {
-      transport.send(worker, Transport.TrafficClass.BULK, new RehearsalOutputs(epoch, streamId, payloads));
+      transport.send(
+          worker, Transport.TrafficClass.BULK, new RehearsalOutputs(epoch, streamId, payloads));
     }
   }
 

@@ -1,7 +1,8 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.engine.State;
 import static java.util.Objects.requireNonNull;
+
+import io.bumpless.engine.State;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
@@ -16,9 +17,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One component on one worker. It steps a tick when every input has arrived, and never times one out, so all replicas compute the same bytes.
+ * One component on one worker. It steps a tick when every input has arrived, and never times one
+ * out, so all replicas compute the same bytes.
  *
- * <p>A swap is local. After the last tick of its old revision the replica is tranquil: no unfinished cycle depends on that revision. It hands the state to the next one and goes on, whichever tick its neighbours are at.
+ * <p>A swap is local. After the last tick of its old revision the replica is tranquil: no
+ * unfinished cycle depends on that revision. It hands the state to the next one and goes on,
+ * whichever tick its neighbours are at.
  */
 final class Replica implements Steppable {
   /** The next tick of a replica that does not know yet where it will start. */
@@ -65,10 +69,12 @@ final class Replica implements Steppable {
       return;
     }
     RevisionInputs inputs = requireNonNull(current.getInputs());
-    if (!inputs.read(nextTick, current.getIdentity(), outputEntry) || !epochs.isPlanned(outputEntry.epoch())) {
+    if (!inputs.read(nextTick, current.getIdentity(), outputEntry)
+        || !epochs.isPlanned(outputEntry.epoch())) {
       return;
     }
-    requireNonNull(current.getInstance()).step(state, nextTick, inputs.getValues(), outputEntry.value());
+    requireNonNull(current.getInstance())
+        .step(state, nextTick, inputs.getValues(), outputEntry.value());
     checkpoints.writeIfDue(nextTick++, state);
     output.publish(outputEntry);
     if (outputEntry.value().kind() == ValueKind.FAILED) {
@@ -86,17 +92,25 @@ final class Replica implements Steppable {
   }
 
   void enqueueIfReady() {
-    if (current != null && nextTick != UNKNOWN_TICK && (nextTick >= current.getEndTick() || canStep(current))) {
+    if (current != null
+        && nextTick != UNKNOWN_TICK
+        && (nextTick >= current.getEndTick() || canStep(current))) {
       services.stepScheduler().enqueue(job);
     }
   }
 
   private boolean canStep(ReplicaRevision revision) {
     RevisionInputs inputs = revision.getInputs();
-    return inputs != null && inputs.isComplete(nextTick) && nextTick < revision.getEndTick() && revision.getInstance() != null && !output.isFull();
+    return inputs != null
+        && inputs.isComplete(nextTick)
+        && nextTick < revision.getEndTick()
+        && revision.getInstance() != null
+        && !output.isFull();
   }
 
-  /** Passes the state to the next revision if that is prepared. Otherwise this replica lags alone. */
+  /**
+   * Passes the state to the next revision if that is prepared. Otherwise this replica lags alone.
+   */
   private void switchRevision() {
     if (isFinished()) {
       discardState(nextTick);
@@ -192,7 +206,9 @@ final class Replica implements Steppable {
     output.close();
   }
 
-  /** Starts whatever background work the replica needs next. Each completion requests this again. */
+  /**
+   * Starts whatever background work the replica needs next. Each completion requests this again.
+   */
   private void reconcile() {
     if (isClosed) {
       return;
@@ -206,8 +222,13 @@ final class Replica implements Steppable {
       }
     }
     int nextIndex = revisions.indexOf(current) + 1;
-    if (state != null && handoff == null && nextIndex < revisions.size() && revisions.get(nextIndex).getInstance() != null) {
-      handoff = new StateHandoff(state, revisions.get(nextIndex), services.pacer(), this::requestReconcile);
+    if (state != null
+        && handoff == null
+        && nextIndex < revisions.size()
+        && revisions.get(nextIndex).getInstance() != null) {
+      handoff =
+          new StateHandoff(
+              state, revisions.get(nextIndex), services.pacer(), this::requestReconcile);
     }
     if (rehearsal != null && state != null && isNewestRevisionPrepared()) {
       rehearsal.startIfReady(revisions.getLast());
@@ -236,7 +257,10 @@ final class Replica implements Steppable {
 
   private boolean isNewestRevisionPrepared() {
     ReplicaRevision newest = revisions.getLast();
-    return newest.getInstance() != null && newest.getFailure() == null && (newest == current || (handoff != null && handoff.getSuccessor() == newest && handoff.isPrepared()));
+    return newest.getInstance() != null
+        && newest.getFailure() == null
+        && (newest == current
+            || (handoff != null && handoff.getSuccessor() == newest && handoff.isPrepared()));
   }
 
   /** Returns true if the newest revision is not activated yet. */
@@ -246,11 +270,16 @@ final class Replica implements Steppable {
 
   /** Returns true if activating the pending epoch now would make this replica lag. */
   boolean isUnprepared() {
-    return (rehearsal != null && rehearsal.getReport() == null) || (hasPendingRevision() && revisions.getLast().getDefinition() != null && !isNewestRevisionPrepared());
+    return (rehearsal != null && rehearsal.getReport() == null)
+        || (hasPendingRevision()
+            && revisions.getLast().getDefinition() != null
+            && !isNewestRevisionPrepared());
   }
 
   boolean isLagging() {
-    return revisions.getFirst().isActivated() && !isFinished() && (state == null || services.stepScheduler().isOverdue(nextTick));
+    return revisions.getFirst().isActivated()
+        && !isFinished()
+        && (state == null || services.stepScheduler().isOverdue(nextTick));
   }
 
   /** Returns the first tick that the known revisions can step. */

@@ -6,9 +6,14 @@ import io.bumpless.worker.snapshot.LiveImage;
 import io.bumpless.worker.snapshot.SnapshotService;
 import java.util.NavigableSet;
 
-/** Decides after which ticks a replica writes a snapshot. All replicas of a region pick the same ones. */
+/**
+ * Decides after which ticks a replica writes a snapshot. All replicas of a region pick the same
+ * ones.
+ */
 final class ReplicaCheckpoints {
-  /** While no cut completes, each snapshot beyond these doubles the interval, which bounds disk use. */
+  /**
+   * While no cut completes, each snapshot beyond these doubles the interval, which bounds disk use.
+   */
   private static final int MAX_REGULAR_SNAPSHOTS = 4;
 
   private final int streamId;
@@ -31,7 +36,9 @@ final class ReplicaCheckpoints {
     return intervalTicks > 0;
   }
 
-  /** Returns the last complete cut. The inputs up to it may be gone, so older states are useless. */
+  /**
+   * Returns the last complete cut. The inputs up to it may be gone, so older states are useless.
+   */
   long getCutTick() {
     return cutTick;
   }
@@ -50,7 +57,8 @@ final class ReplicaCheckpoints {
   private void write(long tick, State state) {
     NavigableSet<Long> storedTicks = snapshots.getStore().getTicks(streamId);
     int excessCount = Math.max(0, storedTicks.size() - MAX_REGULAR_SNAPSHOTS);
-    if (Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount && !storedTicks.contains(tick)) {
+    if (Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount
+        && !storedTicks.contains(tick)) {
       snapshots.getWriter().write(new LiveImage(streamId, tick, state.openSnapshot()));
     }
   }

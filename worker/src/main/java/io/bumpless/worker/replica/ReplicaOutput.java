@@ -7,7 +7,8 @@ import io.bumpless.stream.StreamHub;
 import java.util.Arrays;
 
 /**
- * A replica's published outputs. They are retained for some seconds after they were computed, which covers a consumer's pause or partition, and a replay that runs ahead of its consumer.
+ * A replica's published outputs. They are retained for some seconds after they were computed, which
+ * covers a consumer's pause or partition, and a replay that runs ahead of its consumer.
  */
 final class ReplicaOutput {
   private static final int RETENTION_SWEEPS = 30;

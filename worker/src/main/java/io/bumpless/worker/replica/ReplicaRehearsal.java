@@ -1,8 +1,9 @@
 package io.bumpless.worker.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Rehearsal;
-import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerReport;
@@ -15,7 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rehearses a replica's newest revision on forks of its state. It uses the live inputs of the last few ticks, which the subscriptions still hold, so a change does not wait for ticks to pass.
+ * Rehearses a replica's newest revision on forks of its state. It uses the live inputs of the last
+ * few ticks, which the subscriptions still hold, so a change does not wait for ticks to pass.
  */
 final class ReplicaRehearsal {
   private static final int TICK_COUNT = Rehearsal.MIN_STEP_COUNT;
@@ -61,7 +63,10 @@ final class ReplicaRehearsal {
     List<List<byte[]>> payloadsByInput = new ArrayList<>();
     List<Subscription> inputs = requireNonNull(revision.getInputs()).getSubscriptions();
     for (Subscription input : inputs) {
-      List<byte[]> payloads = round.isRehearsed(input.getStreamId()) ? round.findOutputs(input.getStreamId(), replica) : findRecentPayloads(input);
+      List<byte[]> payloads =
+          round.isRehearsed(input.getStreamId())
+              ? round.findOutputs(input.getStreamId(), replica)
+              : findRecentPayloads(input);
       if (payloads != null) {
         payloadsByInput.add(payloads);
       }
@@ -93,7 +98,9 @@ final class ReplicaRehearsal {
     }
     List<byte[]> payloads = new ArrayList<>();
     Entry entry = new Entry();
-    for (long tick = input.getEndTick() - 1; payloads.size() < TICK_COUNT && input.read(tick, entry); tick--) {
+    for (long tick = input.getEndTick() - 1;
+        payloads.size() < TICK_COUNT && input.read(tick, entry);
+        tick--) {
       if (entry.value().kind() == ValueKind.PRESENT) {
         payloads.addFirst(entry.value().copyPayload());
       }
@@ -105,13 +112,22 @@ final class ReplicaRehearsal {
     boolean isNew = replica.getNextTick() == Replica.UNKNOWN_TICK;
     long firstTick = isNew ? services.hub().getNewestTick() + 1 : replica.getNextTick();
     Instance live = isNew ? null : requireNonNull(replica.getCurrentRevision()).getInstance();
-    Rehearsal rehearsal = new Rehearsal(revision.getCode(), requireNonNull(revision.getDefinition()), live, replica.getState());
+    Rehearsal rehearsal =
+        new Rehearsal(
+            revision.getCode(), requireNonNull(revision.getDefinition()), live, replica.getState());
     running = rehearsal;
     Clock clock = services.environment().clock();
-    services.environment().scheduler().submit(Scheduler.Lane.COMPUTE, () -> rehearsal.run(createTicks(firstTick, payloadsByInput), clock::getThreadCpuNs), this::handleResult);
+    services
+        .environment()
+        .scheduler()
+        .submit(
+            Scheduler.Lane.COMPUTE,
+            () -> rehearsal.run(createTicks(firstTick, payloadsByInput), clock::getThreadCpuNs),
+            this::handleResult);
   }
 
-  private static List<Rehearsal.TickInputs> createTicks(long firstTick, List<List<byte[]>> payloadsByInput) {
+  private static List<Rehearsal.TickInputs> createTicks(
+      long firstTick, List<List<byte[]>> payloadsByInput) {
     List<Rehearsal.TickInputs> ticks = new ArrayList<>();
     for (int tickIndex = 0; tickIndex < TICK_COUNT; tickIndex++) {
       Value[] inputs = new Value[payloadsByInput.size()];
@@ -136,8 +152,15 @@ final class ReplicaRehearsal {
     failure = result.failure();
     if (failure == null) {
       int streamId = replica.getPlan().streamId();
-      report = new WorkerReport.Rehearsal(streamId, result.stepCount(), result.differingStepCount(), result.stepTimeNs());
-      round.addOutputs(streamId, result.outputs().stream().filter(output -> output.kind() == ValueKind.PRESENT).map(Value::copyPayload).toList());
+      report =
+          new WorkerReport.Rehearsal(
+              streamId, result.stepCount(), result.differingStepCount(), result.stepTimeNs());
+      round.addOutputs(
+          streamId,
+          result.outputs().stream()
+              .filter(output -> output.kind() == ValueKind.PRESENT)
+              .map(Value::copyPayload)
+              .toList());
     }
     replica.requestReconcile();
   }

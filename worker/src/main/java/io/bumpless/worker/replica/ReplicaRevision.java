@@ -1,6 +1,7 @@
 package io.bumpless.worker.replica;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
@@ -15,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One revision of a replica: the range of ticks that it runs and, while the replica has not passed that range, its subscriptions and its loaded code.
+ * One revision of a replica: the range of ticks that it runs and, while the replica has not passed
+ * that range, its subscriptions and its loaded code.
  */
 final class ReplicaRevision implements StreamReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRevision.class);
@@ -35,7 +37,11 @@ final class ReplicaRevision implements StreamReader {
     this.replica = replica;
     this.plan = plan;
     ComponentDefinition definition = plan.definition();
-    identity = definition == null ? 0 : ((long) definition.name().hashCode() << 32) + Objects.hash(definition.version(), definition.artifactSha256());
+    identity =
+        definition == null
+            ? 0
+            : ((long) definition.name().hashCode() << 32)
+                + Objects.hash(definition.version(), definition.artifactSha256());
   }
 
   @Override
@@ -117,15 +123,20 @@ final class ReplicaRevision implements StreamReader {
     }
     RevisionInputs opened = new RevisionInputs(services.hub(), plan.inputStreamIds(), this);
     inputs = opened;
-    services.codeCache().submit(definition, code -> new Loaded(code, new Instance(code, definition)), outcome -> {
-      if (inputs == opened) {
-        switch (outcome) {
-          case Outcome.Success<Loaded>(Loaded value) -> loaded = value;
-          case Outcome.Failure<Loaded>(String reason) -> setFailure(reason);
-        }
-        replica.requestReconcile();
-      }
-    });
+    services
+        .codeCache()
+        .submit(
+            definition,
+            code -> new Loaded(code, new Instance(code, definition)),
+            outcome -> {
+              if (inputs == opened) {
+                switch (outcome) {
+                  case Outcome.Success<Loaded>(Loaded value) -> loaded = value;
+                  case Outcome.Failure<Loaded>(String reason) -> setFailure(reason);
+                }
+                replica.requestReconcile();
+              }
+            });
   }
 
   /** Releases the subscriptions and the code. */

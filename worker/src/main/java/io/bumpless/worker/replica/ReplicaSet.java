@@ -1,6 +1,7 @@
 package io.bumpless.worker.replica;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
@@ -37,7 +38,15 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     Clock clock = environment.clock();
     StreamHub hub = new StreamHub(environment, this);
     Pacer pacer = new Pacer(clock, environment.scheduler());
-    services = new ReplicaServices(environment, hub, new StepScheduler(clock, hub::getNewestTick, pacer), new DeferredWork(clock), pacer, codeCache, new SnapshotService(environment, this, pacer));
+    services =
+        new ReplicaServices(
+            environment,
+            hub,
+            new StepScheduler(clock, hub::getNewestTick, pacer),
+            new DeferredWork(clock),
+            pacer,
+            codeCache,
+            new SnapshotService(environment, this, pacer));
   }
 
   public ReplicaServices getServices() {
@@ -48,7 +57,10 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     services.hub().start();
     services.pacer().start();
     services.snapshots().start();
-    services.environment().scheduler().scheduleRepeating(SWEEP_INTERVAL_NS, () -> replicas.values().forEach(Replica::sweep));
+    services
+        .environment()
+        .scheduler()
+        .scheduleRepeating(SWEEP_INTERVAL_NS, () -> replicas.values().forEach(Replica::sweep));
   }
 
   public void applyAssignment(AssignmentUpdate update) {
@@ -61,7 +73,9 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     }
     int retainedCount = replicas.size();
     for (WorkerAssignment.ComponentPlan plan : update.changedPlans()) {
-      replicas.computeIfAbsent(plan.streamId(), _ -> new Replica(plan, services, epochs)).applyPlan(plan);
+      replicas
+          .computeIfAbsent(plan.streamId(), _ -> new Replica(plan, services, epochs))
+          .applyPlan(plan);
     }
     if (replicas.size() > retainedCount) {
       applyCuts(cuts);
@@ -69,7 +83,14 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     updateActivations();
     applyPreparation(assignment.preparation());
     services.snapshots().getArchiver().setPlans(update.archivedPlans());
-    services.deferredWork().enqueue(() -> services.snapshots().getStore().retainComponents(update.assignedStreamIds()::contains));
+    services
+        .deferredWork()
+        .enqueue(
+            () ->
+                services
+                    .snapshots()
+                    .getStore()
+                    .retainComponents(update.assignedStreamIds()::contains));
   }
 
   /** Sets each replica's checkpoint interval, and deletes the snapshots before each cut. */
@@ -123,16 +144,20 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   @Override
   public WorkerPeerMessage.@Nullable SnapshotOffer getOffer(int streamId) {
     Replica replica = replicas.get(streamId);
-    if (replica == null || replica.getState() == null || replica.getNextTick() == Replica.UNKNOWN_TICK) {
+    if (replica == null
+        || replica.getState() == null
+        || replica.getNextTick() == Replica.UNKNOWN_TICK) {
       return null;
     }
-    return new WorkerPeerMessage.SnapshotOffer(replica.getNextTick() - 1, replica.getState().getSizeBytes(), true);
+    return new WorkerPeerMessage.SnapshotOffer(
+        replica.getNextTick() - 1, replica.getState().getSizeBytes(), true);
   }
 
   @Override
   public SnapshotImage openImage(int streamId) {
     Replica replica = requireNonNull(replicas.get(streamId));
-    return new LiveImage(streamId, replica.getNextTick() - 1, requireNonNull(replica.getState()).openSnapshot());
+    return new LiveImage(
+        streamId, replica.getNextTick() - 1, requireNonNull(replica.getState()).openSnapshot());
   }
 
   private void updateActivations() {
@@ -181,7 +206,10 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   private void retryWhileCurrent(RehearsalRound retried) {
     if (round == retried) {
       retried.retry();
-      services.environment().scheduler().schedule(REHEARSAL_RETRY_INTERVAL_NS, () -> retryWhileCurrent(retried));
+      services
+          .environment()
+          .scheduler()
+          .schedule(REHEARSAL_RETRY_INTERVAL_NS, () -> retryWhileCurrent(retried));
     }
   }
 }

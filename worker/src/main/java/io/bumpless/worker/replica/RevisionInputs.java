@@ -48,7 +48,8 @@ final class RevisionInputs {
   }
 
   /**
-   * Reads a complete tick into {@link #getValues}, and gives {@code output} the inputs' epoch and the provenance that follows from theirs and {@code identity}.
+   * Reads a complete tick into {@link #getValues}, and gives {@code output} the inputs' epoch and
+   * the provenance that follows from theirs and {@code identity}.
    *
    * @return false if the inputs have different epochs; a step would mix versions
    */
@@ -59,7 +60,8 @@ final class RevisionInputs {
       if (entries[index].epoch() != entries[0].epoch()) {
         return false;
       }
-      provenance = Long.rotateLeft(provenance * 0x9E3779B97F4A7C15L, 29) + entries[index].provenance();
+      provenance =
+          Long.rotateLeft(provenance * 0x9E3779B97F4A7C15L, 29) + entries[index].provenance();
     }
     output.setHeader(tick, entries[0].epoch(), entries[0].activationTick(), provenance);
     return true;

@@ -1,16 +1,18 @@
 package io.bumpless.worker.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Migration;
 import io.bumpless.engine.State;
-import static java.util.Objects.requireNonNull;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.scheduling.Pacer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a replica's state to its next revision. With an unchanged format that is a reference. Otherwise a background migration follows the running state, and leaves no work for the switch.
+ * Passes a replica's state to its next revision. With an unchanged format that is a reference.
+ * Otherwise a background migration follows the running state, and leaves no work for the switch.
  */
 final class StateHandoff {
   private static final long SLICE_BYTES = 2 << 20;
@@ -46,7 +48,10 @@ final class StateHandoff {
   }
 
   WorkerReport.@Nullable Transfer getProgress(int streamId) {
-    return migration == null || migration.isReady() ? null : new WorkerReport.Transfer(streamId, true, migration.getCompletedBytes(), migration.getTotalBytes());
+    return migration == null || migration.isReady()
+        ? null
+        : new WorkerReport.Transfer(
+            streamId, true, migration.getCompletedBytes(), migration.getTotalBytes());
   }
 
   /** Migrates the writes of the last step, and keeps the background work going. */
@@ -62,7 +67,9 @@ final class StateHandoff {
     }
   }
 
-  /** Returns the successor's state. After a failed migration it is the old one, on which steps fail. */
+  /**
+   * Returns the successor's state. After a failed migration it is the old one, on which steps fail.
+   */
   State finish() {
     if (migration == null || migration.getFailure() != null) {
       cancel();

@@ -1,10 +1,11 @@
 package io.bumpless.worker.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
-import static java.util.Objects.requireNonNull;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Scheduler;
@@ -48,12 +49,20 @@ final class StateLoad {
 
   void initialize(ReplicaRevision revision) {
     ComponentDefinition definition = requireNonNull(revision.getDefinition());
-    services.codeCache().submit(definition, code -> new Instance(code, definition).createState(), outcome -> continueInitialization(revision, outcome));
+    services
+        .codeCache()
+        .submit(
+            definition,
+            code -> new Instance(code, definition).createState(),
+            outcome -> continueInitialization(revision, outcome));
   }
 
   WorkerReport.@Nullable Transfer getProgress() {
     StateBuilder started = builder;
-    return started == null ? null : new WorkerReport.Transfer(streamId, false, started.getCompletedBytes(), started.getTotalBytes());
+    return started == null
+        ? null
+        : new WorkerReport.Transfer(
+            streamId, false, started.getCompletedBytes(), started.getTotalBytes());
   }
 
   void cancel() {
@@ -73,8 +82,15 @@ final class StateLoad {
       return;
     }
     switch (outcome) {
-      case Outcome.Success<StateBuilder>(var complete) when complete.isComplete() -> listener.handleState(complete.finish(), revision.getActivationTick());
-      case Outcome.Success<StateBuilder>(var partial) -> services.pacer().submit(Scheduler.Lane.BULK, () -> Outcome.capture(() -> advanceBuilder(partial)), next -> continueInitialization(revision, next));
+      case Outcome.Success<StateBuilder>(var complete) when complete.isComplete() ->
+          listener.handleState(complete.finish(), revision.getActivationTick());
+      case Outcome.Success<StateBuilder>(var partial) ->
+          services
+              .pacer()
+              .submit(
+                  Scheduler.Lane.BULK,
+                  () -> Outcome.capture(() -> advanceBuilder(partial)),
+                  next -> continueInitialization(revision, next));
       case Outcome.Failure<StateBuilder>(String reason) -> {
         revision.setFailure(reason);
         fail();
@@ -93,7 +109,13 @@ final class StateLoad {
   }
 
   private void closeBuilderAfterWrites() {
-    services.environment().scheduler().execute(Scheduler.Lane.BULK, () -> Optional.ofNullable(builder).ifPresent(StateBuilder::close), () -> {});
+    services
+        .environment()
+        .scheduler()
+        .execute(
+            Scheduler.Lane.BULK,
+            () -> Optional.ofNullable(builder).ifPresent(StateBuilder::close),
+            () -> {});
   }
 
   private final class StateSink implements SnapshotSink {

@@ -4,15 +4,17 @@ import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.stream.Subscription;
+import io.bumpless.worker.snapshot.SnapshotFinder.Source;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.bumpless.worker.snapshot.SnapshotFinder.Source;
 
 /**
- * Gives a replica a state from which it can step. One mechanism serves a new component, a move, a repair, a restart, a replica that fell behind or diverged, and a replay for a consumer: find a snapshot, load it, and step the inputs after it.
+ * Gives a replica a state from which it can step. One mechanism serves a new component, a move, a
+ * repair, a restart, a replica that fell behind or diverged, and a replay for a consumer: find a
+ * snapshot, load it, and step the inputs after it.
  */
 final class StateRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateRecovery.class);
@@ -65,7 +67,11 @@ final class StateRecovery {
     if (nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick()) {
       requestReplay();
     } else if (!skipToRemoval()) {
-      findSnapshot(getHolders(), Math.max(nextTick, getOldestUsefulTick()), Long.MAX_VALUE, this::requestReplay);
+      findSnapshot(
+          getHolders(),
+          Math.max(nextTick, getOldestUsefulTick()),
+          Long.MAX_VALUE,
+          this::requestReplay);
     }
   }
 
@@ -73,8 +79,12 @@ final class StateRecovery {
   void rewind(long tick) {
     ReplicaCheckpoints checkpoints = replica.getCheckpoints();
     long retainedTick = replica.getOutput().getFirstTick();
-    if (!isBusy && tick < retainedTick && checkpoints.isCutKnown() && tick > getOldestUsefulTick()) {
-      LOGGER.info("Rewinding for a consumer: streamId={} tick={}", replica.getPlan().streamId(), tick);
+    if (!isBusy
+        && tick < retainedTick
+        && checkpoints.isCutKnown()
+        && tick > getOldestUsefulTick()) {
+      LOGGER.info(
+          "Rewinding for a consumer: streamId={} tick={}", replica.getPlan().streamId(), tick);
       replayEndTick = Math.max(replayEndTick, retainedTick);
       findSnapshot(getHolders(), getOldestUsefulTick(), tick - 1, this::recreateInitialState);
     }
@@ -83,7 +93,8 @@ final class StateRecovery {
   /** Replaces the state with a peer's, because the output at {@code tick} was wrong. */
   void replaceDivergedState(long tick) {
     if (!isBusy && replica.getState() != null && tick >= startTick) {
-      LOGGER.warn("Replacing a diverged replica: streamId={} tick={}", replica.getPlan().streamId(), tick);
+      LOGGER.warn(
+          "Replacing a diverged replica: streamId={} tick={}", replica.getPlan().streamId(), tick);
       replica.getCheckpoints().deleteAfterCut();
       List<String> peers = new ArrayList<>(replica.getPlan().hosts());
       peers.remove(services.environment().nodeName());
@@ -102,17 +113,26 @@ final class StateRecovery {
     }
   }
 
-  private void findSnapshot(List<String> workers, long minimumTick, long maximumTick, Runnable onNoSnapshot) {
+  private void findSnapshot(
+      List<String> workers, long minimumTick, long maximumTick, Runnable onNoSnapshot) {
     isBusy = true;
-    services.snapshots().getFinder().find(
-        replica.getPlan().streamId(), workers, minimumTick, maximumTick,
-        offer -> maximumTick != Long.MAX_VALUE || (offer.isLive() && !services.stepScheduler().isOverdue(offer.tick())),
-        source -> {
-          isBusy = false;
-          if (!isCancelled) {
-            source.ifPresentOrElse(this::download, onNoSnapshot);
-          }
-        });
+    services
+        .snapshots()
+        .getFinder()
+        .find(
+            replica.getPlan().streamId(),
+            workers,
+            minimumTick,
+            maximumTick,
+            offer ->
+                maximumTick != Long.MAX_VALUE
+                    || (offer.isLive() && !services.stepScheduler().isOverdue(offer.tick())),
+            source -> {
+              isBusy = false;
+              if (!isCancelled) {
+                source.ifPresentOrElse(this::download, onNoSnapshot);
+              }
+            });
   }
 
   private void download(Source source) {
@@ -155,7 +175,9 @@ final class StateRecovery {
     replica.requestReconcile();
   }
 
-  /** Stops a removed component's replica where it is. A consumer that lacks its outputs rewinds it. */
+  /**
+   * Stops a removed component's replica where it is. A consumer that lacks its outputs rewinds it.
+   */
   private boolean skipToRemoval() {
     boolean isRemoved = replica.getRemovalTick() != Epoch.NOT_ACTIVATED;
     if (isRemoved) {
@@ -171,7 +193,11 @@ final class StateRecovery {
   private List<Subscription> findExpiredInputs() {
     ReplicaRevision revision = replica.getCurrentRevision();
     RevisionInputs inputs = revision == null ? null : revision.getInputs();
-    return inputs == null ? List.of() : inputs.getSubscriptions().stream().filter(input -> input.isExpired(replica.getNextTick())).toList();
+    return inputs == null
+        ? List.of()
+        : inputs.getSubscriptions().stream()
+            .filter(input -> input.isExpired(replica.getNextTick()))
+            .toList();
   }
 
   private long getOldestUsefulTick() {

@@ -22,8 +22,22 @@ public final class StatusBuilder {
   private final List<WorkerReport.StateSize> stateSizes = new ArrayList<>();
   private long failedStepCount;
 
-  public WorkerReport.Status build(long sequence, long incarnation, long assignmentVersion, ReplicaServices services) {
-    return new WorkerReport.Status(sequence, incarnation, services.environment().clock().getUnixUs(), assignmentVersion, laggingStreamIds.toIntArray(), unpreparedStreamIds.toIntArray(), failures, rehearsals, transfers, services.snapshots().getStore().getReport(), stateSizes, services.hub().getDivergenceCount(), failedStepCount);
+  public WorkerReport.Status build(
+      long sequence, long incarnation, long assignmentVersion, ReplicaServices services) {
+    return new WorkerReport.Status(
+        sequence,
+        incarnation,
+        services.environment().clock().getUnixUs(),
+        assignmentVersion,
+        laggingStreamIds.toIntArray(),
+        unpreparedStreamIds.toIntArray(),
+        failures,
+        rehearsals,
+        transfers,
+        services.snapshots().getStore().getReport(),
+        stateSizes,
+        services.hub().getDivergenceCount(),
+        failedStepCount);
   }
 
   void addReplica(Replica replica) {

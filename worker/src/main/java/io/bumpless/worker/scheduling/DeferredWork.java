@@ -1,11 +1,12 @@
 package io.bumpless.worker.scheduling;
 
-import java.util.SequencedSet;
 import io.bumpless.runtime.Clock;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
- * Bookkeeping that must run on the event loop but may wait for live steps. A change can touch every replica of a worker at once; this spreads that work over short slices.
+ * Bookkeeping that must run on the event loop but may wait for live steps. A change can touch every
+ * replica of a worker at once; this spreads that work over short slices.
  */
 public final class DeferredWork {
   private static final long SLICE_NS = 250_000;

@@ -1,17 +1,20 @@
 package io.bumpless.worker.scheduling;
 
-import java.util.concurrent.Executors;
 import io.bumpless.model.Timing;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /**
  * Runs background work as fast as the slack of live cycles allows.
  *
- * <p>It compares how late in their ticks the live steps finish with the best of the last seconds. While they have lost more than a share of the deadline, it halves the fraction of time that background work gets. It uses differences of the monotonic clock only, so a wrong wall clock does not affect it.
+ * <p>It compares how late in their ticks the live steps finish with the best of the last seconds.
+ * While they have lost more than a share of the deadline, it halves the fraction of time that
+ * background work gets. It uses differences of the monotonic clock only, so a wrong wall clock does
+ * not affect it.
  */
 public final class Pacer {
   private static final long WINDOW_NS = 100_000_000;
@@ -44,16 +47,19 @@ public final class Pacer {
 
   /** Like {@link Scheduler#submit}, but delays the completion to keep the duty cycle. */
   public <T> void submit(Scheduler.Lane lane, Callable<T> task, Consumer<T> onCompletion) {
-    scheduler.submit(lane, () -> measureTask(task), timed -> {
-      long nowNs = clock.getMonotonicNs();
-      long pauseNs = (long) (timed.durationNs() * (1 / dutyCycle - 1));
-      pausedUntilNs = Math.min(Math.max(pausedUntilNs, nowNs) + pauseNs, nowNs + MAX_PAUSE_NS);
-      if (pausedUntilNs == nowNs) {
-        onCompletion.accept(timed.result());
-      } else {
-        scheduler.schedule(pausedUntilNs - nowNs, () -> onCompletion.accept(timed.result()));
-      }
-    });
+    scheduler.submit(
+        lane,
+        () -> measureTask(task),
+        timed -> {
+          long nowNs = clock.getMonotonicNs();
+          long pauseNs = (long) (timed.durationNs() * (1 / dutyCycle - 1));
+          pausedUntilNs = Math.min(Math.max(pausedUntilNs, nowNs) + pauseNs, nowNs + MAX_PAUSE_NS);
+          if (pausedUntilNs == nowNs) {
+            onCompletion.accept(timed.result());
+          } else {
+            scheduler.schedule(pausedUntilNs - nowNs, () -> onCompletion.accept(timed.result()));
+          }
+        });
   }
 
   /** Like {@link #submit}, for a task without a result. */
@@ -83,6 +89,7 @@ public final class Pacer {
       }
       windowLatenessNs = Long.MIN_VALUE;
     }
-    dutyCycle = Math.clamp(hasSlack ? dutyCycle + DUTY_CYCLE_INCREMENT : dutyCycle / 2, MIN_DUTY_CYCLE, 1);
+    dutyCycle =
+        Math.clamp(hasSlack ? dutyCycle + DUTY_CYCLE_INCREMENT : dutyCycle / 2, MIN_DUTY_CYCLE, 1);
   }
 }

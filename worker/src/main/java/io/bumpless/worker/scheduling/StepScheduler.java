@@ -1,6 +1,7 @@
 package io.bumpless.worker.scheduling;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Timing;
 import io.bumpless.runtime.Clock;
 import java.util.ArrayDeque;
@@ -10,9 +11,11 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs ready steps without preemption: the lowest tick first, and in arrival order within a tick. The schedulability analysis assumes this order.
+ * Runs ready steps without preemption: the lowest tick first, and in arrival order within a tick.
+ * The schedulability analysis assumes this order.
  *
- * <p>A step whose deadline has passed belongs to a replica that is catching up. It runs only when no live step is ready, so that recovery makes no other cycle late.
+ * <p>A step whose deadline has passed belongs to a replica that is catching up. It runs only when
+ * no live step is ready, so that recovery makes no other cycle late.
  */
 public final class StepScheduler {
   /** Stepping time after which outputs are sent and new inputs are read. */
@@ -34,7 +37,9 @@ public final class StepScheduler {
 
     @Override
     public int compareTo(Job other) {
-      return tick != other.tick ? Long.compare(tick, other.tick) : Long.compare(sequence, other.sequence);
+      return tick != other.tick
+          ? Long.compare(tick, other.tick)
+          : Long.compare(sequence, other.sequence);
     }
   }
 
@@ -95,6 +100,8 @@ public final class StepScheduler {
       Job job = jobs.remove();
       job.isQueued = false;
       job.target.step();
-    } while (!jobs.isEmpty() && ++stepCount < MAX_STEPS_PER_SLICE && clock.getMonotonicNs() < endNs);
+    } while (!jobs.isEmpty()
+        && ++stepCount < MAX_STEPS_PER_SLICE
+        && clock.getMonotonicNs() < endNs);
   }
 }

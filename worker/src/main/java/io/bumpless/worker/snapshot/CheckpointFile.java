@@ -1,7 +1,8 @@
 package io.bumpless.worker.snapshot;
 
-import io.bumpless.protocol.Codec;
 import static java.util.Objects.requireNonNull;
+
+import io.bumpless.protocol.Codec;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
@@ -13,7 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of a checkpoint file: snapshot images one after another, their {@link Index}, and a footer with the index's length and checksum, the format version and a magic number.
+ * The format of a checkpoint file: snapshot images one after another, their {@link Index}, and a
+ * footer with the index's length and checksum, the format version and a magic number.
  */
 final class CheckpointFile {
   static final String NAME_PREFIX = "checkpoint-";
@@ -48,7 +50,12 @@ final class CheckpointFile {
         return null;
       }
       if (version != FORMAT_VERSION) {
-        throw new IOException(name + " has format version " + version + "; this release reads version " + FORMAT_VERSION);
+        throw new IOException(
+            name
+                + " has format version "
+                + version
+                + "; this release reads version "
+                + FORMAT_VERSION);
       }
       byte[] index = new byte[indexLength];
       file.read(footerPosition - indexLength, ByteBuffer.wrap(index));
@@ -56,7 +63,9 @@ final class CheckpointFile {
     }
   }
 
-  /** Writes one file on {@link Scheduler.Lane#DISK}. The file gets its name only once it is durable. */
+  /**
+   * Writes one file on {@link Scheduler.Lane#DISK}. The file gets its name only once it is durable.
+   */
   static final class Writer {
     private final Storage storage;
     private final String suffix;
@@ -160,7 +169,8 @@ final class CheckpointFile {
       file.read(extent.position() + offset, ByteBuffer.wrap(target, 0, length));
       int blockIndex = (int) (offset / BLOCK_BYTES);
       for (int blockOffset = 0; blockOffset < length; blockOffset += BLOCK_BYTES) {
-        if (extent.blockChecksums()[blockIndex++] != computeBlockChecksum(target, blockOffset, length)) {
+        if (extent.blockChecksums()[blockIndex++]
+            != computeBlockChecksum(target, blockOffset, length)) {
           return false;
         }
       }
@@ -179,6 +189,7 @@ final class CheckpointFile {
   }
 
   private static int computeBlockChecksum(byte[] bytes, int offset, int limit) {
-    return Checksums.computeCrc32c(bytes, offset, Math.min(SnapshotImage.BLOCK_BYTES, limit - offset));
+    return Checksums.computeCrc32c(
+        bytes, offset, Math.min(SnapshotImage.BLOCK_BYTES, limit - offset));
   }
 }

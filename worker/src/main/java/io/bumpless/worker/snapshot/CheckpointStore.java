@@ -1,6 +1,5 @@
 package io.bumpless.worker.snapshot;
 
-import java.util.function.IntPredicate;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ public final class CheckpointStore {
   private record Stored(String fileName, CheckpointFile.Extent extent) {}
 
   private final Environment environment;
-  private final Int2ObjectHashMap<NavigableMap<Long, Stored>> snapshotsByStream = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<NavigableMap<Long, Stored>> snapshotsByStream =
+      new Int2ObjectHashMap<>();
   private final Map<String, Integer> snapshotCountsByFile = new HashMap<>();
   private @Nullable List<WorkerReport.Checkpoint> report;
 
@@ -60,7 +61,9 @@ public final class CheckpointStore {
   /** Deletes a component's snapshots from {@code firstTick} to just before {@code endTick}. */
   public void deleteRange(int streamId, long firstTick, long endTick) {
     NavigableMap<Long, Stored> snapshots = getSnapshots(streamId);
-    for (var entry = snapshots.ceilingEntry(firstTick); entry != null && entry.getKey() < endTick; entry = snapshots.ceilingEntry(firstTick)) {
+    for (var entry = snapshots.ceilingEntry(firstTick);
+        entry != null && entry.getKey() < endTick;
+        entry = snapshots.ceilingEntry(firstTick)) {
       snapshots.remove(entry.getKey());
       releaseFile(entry.getValue().fileName());
     }
@@ -81,7 +84,11 @@ public final class CheckpointStore {
     if (report == null) {
       Map<Long, IntArrayList> streamIdsByTick = new TreeMap<>();
       for (NavigableMap<Long, Stored> snapshots : snapshotsByStream.values()) {
-        snapshots.forEach((tick, stored) -> streamIdsByTick.computeIfAbsent(tick, _ -> new IntArrayList()).addInt(stored.extent().streamId()));
+        snapshots.forEach(
+            (tick, stored) ->
+                streamIdsByTick
+                    .computeIfAbsent(tick, _ -> new IntArrayList())
+                    .addInt(stored.extent().streamId()));
       }
       report = new ArrayList<>();
       for (var entry : streamIdsByTick.entrySet()) {
@@ -94,14 +101,20 @@ public final class CheckpointStore {
   /** Returns a component's newest snapshot at or before {@code maximumTick}, not yet opened. */
   @Nullable SnapshotImage findImage(int streamId, long maximumTick) {
     Map.Entry<Long, Stored> entry = getSnapshots(streamId).floorEntry(maximumTick);
-    return entry == null ? null : new CheckpointFile.Image(environment.storage(), entry.getValue().fileName(), entry.getValue().extent());
+    return entry == null
+        ? null
+        : new CheckpointFile.Image(
+            environment.storage(), entry.getValue().fileName(), entry.getValue().extent());
   }
 
   void addFile(CheckpointFile.Index index) {
     report = null;
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (CheckpointFile.Extent extent : index.extents()) {
-      Stored replaced = snapshotsByStream.computeIfAbsent(extent.streamId(), _ -> new TreeMap<>()).put(extent.tick(), new Stored(index.name(), extent));
+      Stored replaced =
+          snapshotsByStream
+              .computeIfAbsent(extent.streamId(), _ -> new TreeMap<>())
+              .put(extent.tick(), new Stored(index.name(), extent));
       if (replaced != null) {
         releaseFile(replaced.fileName());
       }
@@ -121,6 +134,8 @@ public final class CheckpointStore {
   }
 
   private void deleteFile(String name) {
-    environment.scheduler().execute(Scheduler.Lane.DISK, () -> environment.storage().delete(name), () -> {});
+    environment
+        .scheduler()
+        .execute(Scheduler.Lane.DISK, () -> environment.storage().delete(name), () -> {});
   }
 }

@@ -61,13 +61,16 @@ public final class CheckpointWriter {
     }
 
     void submitSlice() {
-      pacer.submit(Scheduler.Lane.DISK, this::writeSlice, isFinished -> {
-        if (isFinished) {
-          environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, store::addFile);
-        } else {
-          environment.scheduler().schedule(SLICE_INTERVAL_NS, this::submitSlice);
-        }
-      });
+      pacer.submit(
+          Scheduler.Lane.DISK,
+          this::writeSlice,
+          isFinished -> {
+            if (isFinished) {
+              environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, store::addFile);
+            } else {
+              environment.scheduler().schedule(SLICE_INTERVAL_NS, this::submitSlice);
+            }
+          });
     }
 
     private boolean writeSlice() throws IOException {

@@ -9,7 +9,8 @@ import java.util.NavigableSet;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Copies the snapshots of components that have one replica to this worker's disk, so that losing the host's disk loses no state.
+ * Copies the snapshots of components that have one replica to this worker's disk, so that losing
+ * the host's disk loses no state.
  */
 public final class SnapshotArchiver {
   private static final long POLL_INTERVAL_NS = 1_000_000_000;
@@ -21,7 +22,11 @@ public final class SnapshotArchiver {
   private final IntHashSet busyStreamIds = new IntHashSet();
   private List<WorkerAssignment.ComponentPlan> plans = List.of();
 
-  public SnapshotArchiver(Environment environment, CheckpointStore store, SnapshotFinder finder, SnapshotDownloader downloader) {
+  public SnapshotArchiver(
+      Environment environment,
+      CheckpointStore store,
+      SnapshotFinder finder,
+      SnapshotDownloader downloader) {
     this.environment = environment;
     this.store = store;
     this.finder = finder;
@@ -42,13 +47,17 @@ public final class SnapshotArchiver {
       int streamId = plan.streamId();
       if (plan.hosts().size() == 1 && busyStreamIds.add(streamId)) {
         NavigableSet<Long> ticks = store.getTicks(streamId);
-        finder.findStored(streamId, plan.hosts(), ticks.isEmpty() ? 0 : ticks.last() + 1, source -> {
-          if (source.isPresent()) {
-            downloader.start(source.get(), new FileSink(streamId));
-          } else {
-            busyStreamIds.remove(streamId);
-          }
-        });
+        finder.findStored(
+            streamId,
+            plan.hosts(),
+            ticks.isEmpty() ? 0 : ticks.last() + 1,
+            source -> {
+              if (source.isPresent()) {
+                downloader.start(source.get(), new FileSink(streamId));
+              } else {
+                busyStreamIds.remove(streamId);
+              }
+            });
       }
     }
   }
@@ -79,15 +88,22 @@ public final class SnapshotArchiver {
 
     @Override
     public void handleCompletion(long tick) {
-      environment.scheduler().submit(getLane(), file::finish, index -> {
-        store.addFile(index);
-        busyStreamIds.remove(streamId);
-      });
+      environment
+          .scheduler()
+          .submit(
+              getLane(),
+              file::finish,
+              index -> {
+                store.addFile(index);
+                busyStreamIds.remove(streamId);
+              });
     }
 
     @Override
     public void handleFailure() {
-      environment.scheduler().execute(getLane(), file::discard, () -> busyStreamIds.remove(streamId));
+      environment
+          .scheduler()
+          .execute(getLane(), file::discard, () -> busyStreamIds.remove(streamId));
     }
   }
 }

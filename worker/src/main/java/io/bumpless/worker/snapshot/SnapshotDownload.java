@@ -1,14 +1,13 @@
 package io.bumpless.worker.snapshot;
 
 import io.bumpless.protocol.WorkerPeerMessage;
-import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
 
 /** One snapshot transfer. The destination pulls chunks, so the source keeps no queue for it. */
 public final class SnapshotDownload {
@@ -39,7 +38,12 @@ public final class SnapshotDownload {
   /** Confined to the sink's lane. */
   private boolean isCorrupt;
 
-  SnapshotDownload(long transferId, SnapshotFinder.Source source, SnapshotSink sink, SnapshotDownloader downloader, TransferWindow window) {
+  SnapshotDownload(
+      long transferId,
+      SnapshotFinder.Source source,
+      SnapshotSink sink,
+      SnapshotDownloader downloader,
+      TransferWindow window) {
     this.transferId = transferId;
     this.source = source;
     this.sink = sink;
@@ -60,7 +64,10 @@ public final class SnapshotDownload {
 
   /** Fills the window. Only the first chunk is requested until it has told the snapshot's size. */
   void requestChunks(long nowNs) {
-    while (requestedBytes == 0 || (receivedBytes > 0 && requestedBytes < sizeBytes && requestedBytes - writtenBytes < MAX_UNWRITTEN_BYTES)) {
+    while (requestedBytes == 0
+        || (receivedBytes > 0
+            && requestedBytes < sizeBytes
+            && requestedBytes - writtenBytes < MAX_UNWRITTEN_BYTES)) {
       int length = window.getChunkBytes();
       if (length == 0) {
         return;
@@ -118,23 +125,29 @@ public final class SnapshotDownload {
   }
 
   private void sendRequest(long offset, Request request) {
-    downloader.send(source.worker(), new ReadSnapshot(transferId, source.streamId(), tick, offset, request.length(), receivedBytes));
+    downloader.send(
+        source.worker(),
+        new ReadSnapshot(
+            transferId, source.streamId(), tick, offset, request.length(), receivedBytes));
   }
 
   private void submitWrite(SnapshotChunk chunk) {
     int length = chunk.bytes().length;
-    downloader.submitWrite(sink.getLane(), () -> writeChunk(chunk), isWritten -> {
-      if (isClosed) {
-        return;
-      }
-      writtenBytes += length;
-      if (!isWritten) {
-        fail();
-      } else if (writtenBytes == sizeBytes) {
-        close();
-        sink.handleCompletion(tick);
-      }
-    });
+    downloader.submitWrite(
+        sink.getLane(),
+        () -> writeChunk(chunk),
+        isWritten -> {
+          if (isClosed) {
+            return;
+          }
+          writtenBytes += length;
+          if (!isWritten) {
+            fail();
+          } else if (writtenBytes == sizeBytes) {
+            close();
+            sink.handleCompletion(tick);
+          }
+        });
   }
 
   private boolean writeChunk(SnapshotChunk chunk) throws IOException {

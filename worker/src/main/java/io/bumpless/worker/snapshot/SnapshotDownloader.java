@@ -15,7 +15,9 @@ import java.util.function.Consumer;
 
 /** The destination side of all snapshot transfers of one worker. */
 public final class SnapshotDownloader {
-  /** A restarted worker needs hundreds of snapshots; this keeps each burst short at their sources. */
+  /**
+   * A restarted worker needs hundreds of snapshots; this keeps each burst short at their sources.
+   */
   private static final int MAX_ACTIVE_DOWNLOADS = 32;
 
   private final Environment environment;
@@ -31,7 +33,8 @@ public final class SnapshotDownloader {
 
   public SnapshotDownload start(SnapshotFinder.Source source, SnapshotSink sink) {
     long transferId = environment.random().nextLong();
-    TransferWindow window = windowsBySource.computeIfAbsent(source.worker(), _ -> new TransferWindow());
+    TransferWindow window =
+        windowsBySource.computeIfAbsent(source.worker(), _ -> new TransferWindow());
     SnapshotDownload download = new SnapshotDownload(transferId, source, sink, this, window);
     downloads.put(transferId, download);
     hasNewCapacity = true;
@@ -82,9 +85,12 @@ public final class SnapshotDownloader {
   }
 
   void submitWrite(Scheduler.Lane lane, Callable<Boolean> write, Consumer<Boolean> onCompletion) {
-    pacer.submit(lane, write, isWritten -> {
-      hasNewCapacity = true;
-      onCompletion.accept(isWritten);
-    });
+    pacer.submit(
+        lane,
+        write,
+        isWritten -> {
+          hasNewCapacity = true;
+          onCompletion.accept(isWritten);
+        });
   }
 }

@@ -1,6 +1,9 @@
 package io.bumpless.worker.snapshot;
 
 import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotAnswer;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotOffer;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotQuery;
 import io.bumpless.runtime.Environment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,9 +14,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotAnswer;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotOffer;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotQuery;
 
 /** Asks workers, this one included, for the newest snapshot of a component in a range of ticks. */
 public final class SnapshotFinder {
@@ -36,14 +36,25 @@ public final class SnapshotFinder {
    *
    * @param isSufficient accepts an offer without waiting for the other answers
    */
-  public void find(int streamId, List<String> workers, long minimumTick, long maximumTick, Predicate<SnapshotOffer> isSufficient, Consumer<Optional<Source>> onResult) {
-    SnapshotQuery query = new SnapshotQuery(environment.random().nextLong(), streamId, minimumTick, maximumTick, true);
+  public void find(
+      int streamId,
+      List<String> workers,
+      long minimumTick,
+      long maximumTick,
+      Predicate<SnapshotOffer> isSufficient,
+      Consumer<Optional<Source>> onResult) {
+    SnapshotQuery query =
+        new SnapshotQuery(
+            environment.random().nextLong(), streamId, minimumTick, maximumTick, true);
     new Search(query, workers, isSufficient, onResult).start();
   }
 
   /** Like {@link #find}, for snapshots on disk only. */
-  void findStored(int streamId, List<String> workers, long minimumTick, Consumer<Optional<Source>> onResult) {
-    SnapshotQuery query = new SnapshotQuery(environment.random().nextLong(), streamId, minimumTick, Long.MAX_VALUE, false);
+  void findStored(
+      int streamId, List<String> workers, long minimumTick, Consumer<Optional<Source>> onResult) {
+    SnapshotQuery query =
+        new SnapshotQuery(
+            environment.random().nextLong(), streamId, minimumTick, Long.MAX_VALUE, false);
     new Search(query, workers, _ -> true, onResult).start();
   }
 
@@ -70,7 +81,9 @@ public final class SnapshotFinder {
   /** Sends this turn's queries, in one message per worker. */
   public void flush() {
     if (!unsentQueries.isEmpty()) {
-      unsentQueries.forEach((worker, queries) -> environment.transport().send(worker, new WorkerPeerMessage.FindSnapshots(queries)));
+      unsentQueries.forEach(
+          (worker, queries) ->
+              environment.transport().send(worker, new WorkerPeerMessage.FindSnapshots(queries)));
       unsentQueries.clear();
     }
   }
@@ -83,7 +96,11 @@ public final class SnapshotFinder {
     private @Nullable Source best;
     private int requestCount;
 
-    Search(SnapshotQuery query, List<String> workers, Predicate<SnapshotOffer> isSufficient, Consumer<Optional<Source>> onResult) {
+    Search(
+        SnapshotQuery query,
+        List<String> workers,
+        Predicate<SnapshotOffer> isSufficient,
+        Consumer<Optional<Source>> onResult) {
       this.query = query;
       this.silentWorkers = new ArrayList<>(workers);
       this.isSufficient = isSufficient;
@@ -118,7 +135,9 @@ public final class SnapshotFinder {
     }
 
     private boolean isBetter(String worker, SnapshotOffer offer) {
-      return best == null || offer.tick() > best.offer().tick() || (offer.tick() == best.offer().tick() && worker.equals(environment.nodeName()));
+      return best == null
+          || offer.tick() > best.offer().tick()
+          || (offer.tick() == best.offer().tick() && worker.equals(environment.nodeName()));
     }
   }
 }

@@ -1,7 +1,14 @@
 package io.bumpless.worker.snapshot;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotAnswer;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotOffer;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotQuery;
+import io.bumpless.protocol.WorkerPeerMessage.SnapshotUnavailable;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
@@ -13,12 +20,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotAnswer;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotOffer;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotQuery;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotUnavailable;
 
 /** The source side of snapshot transfers, from running replicas and from disk. */
 public final class SnapshotServer {
@@ -43,7 +44,8 @@ public final class SnapshotServer {
   private final Pacer pacer;
   private final Map<Long, Upload> uploads = new HashMap<>();
 
-  public SnapshotServer(Environment environment, LiveStates liveStates, CheckpointStore store, Pacer pacer) {
+  public SnapshotServer(
+      Environment environment, LiveStates liveStates, CheckpointStore store, Pacer pacer) {
     this.environment = environment;
     this.liveStates = liveStates;
     this.store = store;
@@ -75,13 +77,19 @@ public final class SnapshotServer {
       return;
     }
     SnapshotImage image = upload.image;
-    pacer.submit(image.getLane(), () -> readChunk(image, request), reply -> {
-      if (reply instanceof SnapshotUnavailable) {
-        LOGGER.warn("Deleting an unreadable snapshot: streamId={} tick={}", image.getStreamId(), image.getTick());
-        store.deleteRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
-      }
-      sendReply(sender, reply);
-    });
+    pacer.submit(
+        image.getLane(),
+        () -> readChunk(image, request),
+        reply -> {
+          if (reply instanceof SnapshotUnavailable) {
+            LOGGER.warn(
+                "Deleting an unreadable snapshot: streamId={} tick={}",
+                image.getStreamId(),
+                image.getTick());
+            store.deleteRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
+          }
+          sendReply(sender, reply);
+        });
   }
 
   public void closeUpload(long transferId) {
@@ -113,19 +121,29 @@ public final class SnapshotServer {
 
   private @Nullable SnapshotImage openImage(ReadSnapshot request) {
     if (request.tick() == ReadSnapshot.CURRENT_TICK) {
-      return liveStates.getOffer(request.streamId()) == null ? null : liveStates.openImage(request.streamId());
+      return liveStates.getOffer(request.streamId()) == null
+          ? null
+          : liveStates.openImage(request.streamId());
     }
     SnapshotImage stored = store.findImage(request.streamId(), request.tick());
     return stored != null && stored.getTick() == request.tick() ? stored : null;
   }
 
-  private static WorkerPeerMessage readChunk(SnapshotImage image, ReadSnapshot request) throws IOException {
+  private static WorkerPeerMessage readChunk(SnapshotImage image, ReadSnapshot request)
+      throws IOException {
     image.release(request.receivedBytes());
-    byte[] bytes = new byte[(int) Math.min(request.length(), image.getSizeBytes() - request.offset())];
+    byte[] bytes =
+        new byte[(int) Math.min(request.length(), image.getSizeBytes() - request.offset())];
     if (!image.read(request.offset(), bytes, bytes.length)) {
       return new SnapshotUnavailable(request.transferId());
     }
-    return new SnapshotChunk(request.transferId(), image.getTick(), image.getSizeBytes(), request.offset(), bytes, Checksums.computeCrc32c(bytes));
+    return new SnapshotChunk(
+        request.transferId(),
+        image.getTick(),
+        image.getSizeBytes(),
+        request.offset(),
+        bytes,
+        Checksums.computeCrc32c(bytes));
   }
 
   private void sendReply(String peer, WorkerPeerMessage reply) {

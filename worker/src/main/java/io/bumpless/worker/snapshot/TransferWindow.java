@@ -1,9 +1,12 @@
 package io.bumpless.worker.snapshot;
 
 /**
- * Limits the snapshot bytes in flight from one peer, so that they do not queue ahead of cycle traffic on a shared link.
+ * Limits the snapshot bytes in flight from one peer, so that they do not queue ahead of cycle
+ * traffic on a shared link.
  *
- * <p>The window is the measured delivery rate times the shortest round trip plus a small allowance. The rate cannot exceed that of the bottleneck, so its queue never holds more than the allowance. Below the bottleneck's rate, the allowance makes the window grow.
+ * <p>The window is the measured delivery rate times the shortest round trip plus a small allowance.
+ * The rate cannot exceed that of the bottleneck, so its queue never holds more than the allowance.
+ * Below the bottleneck's rate, the allowance makes the window grow.
  */
 final class TransferWindow {
   private static final long QUEUEING_ALLOWANCE_NS = 8_000_000;
@@ -20,7 +23,9 @@ final class TransferWindow {
 
   /** Returns the length for the next request, or 0 if the window is full. */
   int getChunkBytes() {
-    int chunkBytes = SnapshotImage.BLOCK_BYTES * Math.clamp(windowBytes / 2 / SnapshotImage.BLOCK_BYTES, 1, MAX_CHUNK_BLOCKS);
+    int chunkBytes =
+        SnapshotImage.BLOCK_BYTES
+            * Math.clamp(windowBytes / 2 / SnapshotImage.BLOCK_BYTES, 1, MAX_CHUNK_BLOCKS);
     return inFlightBytes + chunkBytes <= windowBytes ? chunkBytes : 0;
   }
 
@@ -38,7 +43,11 @@ final class TransferWindow {
     long elapsedNs = nowNs - intervalStartNs;
     if (elapsedNs >= Math.max(MEASUREMENT_INTERVAL_NS, 4 * minRoundTripNs)) {
       double bytesPerNs = (double) intervalBytes / elapsedNs;
-      windowBytes = Math.clamp((long) (bytesPerNs * (minRoundTripNs + QUEUEING_ALLOWANCE_NS)), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+      windowBytes =
+          Math.clamp(
+              (long) (bytesPerNs * (minRoundTripNs + QUEUEING_ALLOWANCE_NS)),
+              MIN_WINDOW_BYTES,
+              MAX_WINDOW_BYTES);
       intervalStartNs = nowNs;
       intervalBytes = 0;
     }

@@ -22,8 +22,8 @@ final class Directory {
   }
 
   /** Returns true if a location changed. */
-  boolean applyAssignment(GatewayAssignment assignment) {
-    version = assignment.version();
+  boolean applyAssignment(GatewayAssignment assignment, long assignmentVersion) {
+    version = assignmentVersion;
     if (changeVersion != 0 && hasSameLocations(assignment.directory())) {
       return false;
     }

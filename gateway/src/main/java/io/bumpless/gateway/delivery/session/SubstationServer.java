@@ -36,13 +36,13 @@ public final class SubstationServer {
   }
 
   /** Takes the directory of {@code assignment}, and tells the clients if a location changed. */
-  public void applyAssignment(GatewayAssignment assignment) {
+  public void applyAssignment(GatewayAssignment assignment, long assignmentVersion) {
     for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
       for (GatewayAssignment.GroupRevision revision : plan.revisions()) {
         rateHz = revision.timing().rateHz();
       }
     }
-    if (directory.applyAssignment(assignment)) {
+    if (directory.applyAssignment(assignment, assignmentVersion)) {
       for (Session session : sessions.getSessions()) {
         sendStatus(session.client, session.sessionId, session);
       }

@@ -1,0 +1,83 @@
+package io.bumpless.manager;
+
+import io.bumpless.manager.change.ChangeDriver;
+import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.maintenance.Maintainer;
+import io.bumpless.manager.planning.PlanningService;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a manager does for the one term in which it leads. */
+public final class Leader {
+  private static final long TIMER_INTERVAL_NS = 25_000_000;
+  private static final int TIMERS_PER_POLL = 8;
+  private static final int TIMERS_PER_MAINTENANCE = 20;
+
+  private final LeaderContext context;
+  private final PlanningService planning;
+  private final ChangeDriver driver;
+  private final Maintainer maintainer;
+  private long timerCount;
+  private boolean isAdvanceRequested = true;
+  private boolean isStopped;
+
+  Leader(LeaderContext context) {
+    this.context = context;
+    planning = new PlanningService(context);
+    driver = new ChangeDriver(context, planning);
+    maintainer = new Maintainer(context);
+  }
+
+  public LeaderContext getContext() {
+    return context;
+  }
+
+  public PlanningService getPlanning() {
+    return planning;
+  }
+
+  void start() {
+    handleTimer();
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Reports that the replicated state or a node's status has changed. */
+  void requestAdvance() {
+    isAdvanceRequested = true;
+  }
+
+  void finishTurn() {
+    if (isAdvanceRequested) {
+      isAdvanceRequested = false;
+      findCurrentLayout().ifPresent(driver::advance);
+    }
+  }
+
+  private void handleTimer() {
+    if (isStopped) {
+      return;
+    }
+    boolean isPollDue = timerCount % TIMERS_PER_POLL == 0;
+    if (driver.requestActivation() || isPollDue) {
+      context.monitor().pollGateways();
+    }
+    if (isPollDue) {
+      context.monitor().pollWorkers(Map.of());
+      planning.retryInspections();
+      requestAdvance();
+    }
+    if (++timerCount % TIMERS_PER_MAINTENANCE == 0) {
+      findCurrentLayout().ifPresent(maintainer::startRound);
+    }
+    context.environment().scheduler().schedule(TIMER_INTERVAL_NS, this::handleTimer);
+  }
+
+  private Optional<Layout> findCurrentLayout() {
+    Layout layout =
+        context.monitor().updateLayout(context.getState().getDesired(), this::requestAdvance);
+    return context.monitor().isInGracePeriod() ? Optional.empty() : Optional.ofNullable(layout);
+  }
+}

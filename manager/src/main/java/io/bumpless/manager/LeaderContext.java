@@ -1,0 +1,31 @@
+package io.bumpless.manager;
+
+import io.bumpless.manager.cluster.NodeMonitor;
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.model.Topology;
+import io.bumpless.runtime.Environment;
+import java.util.function.Supplier;
+
+/** What the parts of a leader share. All of it but the replicated state ends with the term. */
+public record LeaderContext(
+    Environment environment,
+    Topology topology,
+    ManagerSettings settings,
+    NodeMonitor monitor,
+    ReplicatedLog log,
+    Supplier<ClusterState> state) {
+
+  public ClusterState getState() {
+    return state.get();
+  }
+
+  public void propose(LogEntry entry) {
+    log.propose(VersionedCodec.ENTRY.encode(entry));
+  }
+
+  public LogEntry.Origin createOrigin(String user) {
+    return new LogEntry.Origin(user, environment.clock().getUnixUs());
+  }
+}

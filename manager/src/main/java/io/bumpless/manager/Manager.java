@@ -1,0 +1,150 @@
+package io.bumpless.manager;
+
+import io.bumpless.manager.cluster.NodeMonitor;
+import io.bumpless.manager.operator.ManagerOperatorService;
+import io.bumpless.manager.operator.StateWatchers;
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Transport;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * The manager role. Managers replicate the desired state and the queue of changes; their leader
+ * makes the nodes follow. No manager is on the path of a cycle.
+ */
+public final class Manager implements Role, ReplicatedLog.StateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Manager.class);
+
+  private final Environment environment;
+  private final Topology topology;
+  private final ReplicatedLog log;
+  private final ManagerSettings settings;
+  private final StateWatchers watchers;
+  private ClusterState state = new ClusterState(ClusterState.Snapshot.EMPTY);
+  private @Nullable String leaderName;
+  private @Nullable Leader leader;
+
+  public Manager(
+      Environment environment, Topology topology, ReplicatedLog log, ManagerSettings settings) {
+    this.environment = environment;
+    this.topology = topology;
+    this.log = log;
+    this.settings = settings;
+    this.watchers = new StateWatchers(environment.scheduler());
+  }
+
+  /** Returns the operators' interface, which runs each request on this role's {@code eventLoop}. */
+  public OperatorService createOperatorService(Executor eventLoop) {
+    return new ManagerOperatorService(eventLoop, this::requireLeader, watchers);
+  }
+
+  @Override
+  public void start() {
+    log.start(this);
+  }
+
+  @Override
+  public void handleMessage(String sender, Message message) {
+    if (message instanceof WorkerReport.FetchArtifact(String sha256, int offset)) {
+      environment
+          .transport()
+          .send(sender, Transport.TrafficClass.BULK, state.getArtifacts().getChunk(sha256, offset));
+    } else if (leader != null) {
+      switch (message) {
+        case WorkerReport.Status status ->
+            leader.getContext().monitor().handleStatus(sender, status);
+        case GatewayReport.Status status ->
+            leader.getContext().monitor().handleStatus(sender, status);
+        case WorkerReport.Inspection inspection ->
+            leader.getPlanning().handleInspection(inspection);
+        default ->
+            LOGGER.warn(
+                "Ignoring {} from {}: it is not for a manager",
+                message.getClass().getName(),
+                sender);
+      }
+      leader.requestAdvance();
+    }
+  }
+
+  @Override
+  public boolean finishTurn() {
+    if (leader != null) {
+      leader.finishTurn();
+    }
+    return false;
+  }
+
+  @Override
+  public void applyEntry(long index, byte[] entry) {
+    LogEntry decoded = VersionedCodec.ENTRY.decode(entry);
+    state.applyEntry(index, decoded);
+    LOGGER
+        .atLevel(decoded instanceof LogEntry.Maintain ? Level.DEBUG : Level.INFO)
+        .log("Log entry {}: {}", index, decoded.getClass().getSimpleName());
+    watchers.checkAll();
+    if (leader != null) {
+      leader.requestAdvance();
+    }
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    ClusterState.Snapshot snapshot = state.createSnapshot();
+    return () -> VersionedCodec.SNAPSHOT.encode(snapshot);
+  }
+
+  @Override
+  public void restoreSnapshot(long index, byte[] snapshot) {
+    state = new ClusterState(VersionedCodec.SNAPSHOT.decode(snapshot));
+  }
+
+  @Override
+  public void changeLeader(@Nullable String newLeader, long term) {
+    LOGGER.info("The leader of term {} is {}", term, newLeader);
+    leaderName = newLeader;
+    if (leader != null) {
+      leader.stop();
+      leader = null;
+      watchers.failAll(createNotLeaderException());
+    }
+    if (environment.nodeName().equals(newLeader)) {
+      leader =
+          new Leader(
+              new LeaderContext(
+                  environment,
+                  topology,
+                  settings,
+                  new NodeMonitor(environment, topology, settings),
+                  log,
+                  () -> state));
+      leader.start();
+    }
+  }
+
+  private Leader requireLeader() {
+    if (leader == null) {
+      throw createNotLeaderException();
+    }
+    return leader;
+  }
+
+  private ApiException createNotLeaderException() {
+    return new ApiException(
+        ApiException.Code.UNAVAILABLE, environment.nodeName() + " is not the leader", leaderName);
+  }
+}

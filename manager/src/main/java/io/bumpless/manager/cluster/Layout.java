@@ -1,0 +1,187 @@
+package io.bumpless.manager.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.Hosting;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.StreamRoute;
+import io.bumpless.protocol.WorkerAssignment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Each node's part of one version of the desired state. It is a pure function of committed entries,
+ * so an assignment from a deposed leader is merely old, never wrong.
+ */
+public final class Layout {
+  private static final Codec<WorkerAssignment> WORKER_CODEC = Codec.of(WorkerAssignment.class);
+  private static final Codec<GatewayAssignment> GATEWAY_CODEC = Codec.of(GatewayAssignment.class);
+  private static final int MIN_VOTING_REPLICAS = 3;
+
+  private record Publishers(List<String> nodes, boolean isVoted) {}
+
+  private final DesiredState desired;
+  private final Deployment overlap;
+  private final List<Region> regions;
+  private final Map<Integer, Publishers> publishersByStream = new HashMap<>();
+  private final Map<String, byte[]> assignments = new HashMap<>();
+
+  /** Takes time in proportion to the network, so it runs off the event loop. */
+  Layout(DesiredState desired, Topology topology) {
+    this.desired = desired;
+    overlap = desired.createOverlap();
+    regions = Region.findAll(overlap);
+    Map<String, List<DeployedComponent>> componentsByWorker = new HashMap<>();
+    for (DeployedComponent component : overlap.components().values()) {
+      publishersByStream.put(
+          component.streamId(), new Publishers(component.hosting().hosts(), isVoted(component)));
+      for (String worker : component.hosting().getHolders()) {
+        componentsByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(component);
+      }
+    }
+    List<GroupLocation> directory = new ArrayList<>();
+    for (GroupPlan group : overlap.groups().values()) {
+      Publishers gateways = new Publishers(group.gateways(), false);
+      for (GroupRevision revision : group.revisions()) {
+        revision
+            .getSealedStreamIds()
+            .forEach(streamId -> publishersByStream.put(streamId, gateways));
+      }
+      directory.add(locateGroup(group));
+    }
+    Set<Integer> rehearsedIds =
+        new HashSet<>(
+            desired.transition() == null ? List.of() : desired.transition().rehearsedStreamIds());
+    for (String worker : topology.getNames(NodeRole.WORKER)) {
+      assignments.put(
+          worker,
+          WORKER_CODEC.encode(
+              createWorkerAssignment(
+                  componentsByWorker.getOrDefault(worker, List.of()), rehearsedIds)));
+    }
+    for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
+      assignments.put(gateway, GATEWAY_CODEC.encode(createGatewayAssignment(gateway, directory)));
+    }
+  }
+
+  public DesiredState getDesired() {
+    return desired;
+  }
+
+  /** Returns the deployment with the revisions and hosts of the running transition. */
+  public Deployment getOverlap() {
+    return overlap;
+  }
+
+  public List<Region> getRegions() {
+    return regions;
+  }
+
+  byte[] getAssignment(String node) {
+    return requireNonNull(assignments.get(node));
+  }
+
+  /**
+   * Returns true if subscribers wait for two equal copies. A change to the replica count takes
+   * effect here once it is applied, when the new replicas run.
+   */
+  public boolean isVoted(DeployedComponent component) {
+    DeployedComponent applied =
+        desired.deployment().components().getOrDefault(component.streamId(), component);
+    return overlap.isVotingAllowed() && applied.hosting().targets().size() >= MIN_VOTING_REPLICAS;
+  }
+
+  private WorkerAssignment createWorkerAssignment(
+      List<DeployedComponent> components, Set<Integer> rehearsedIds) {
+    List<WorkerAssignment.ComponentPlan> plans = new ArrayList<>();
+    Set<Integer> inputIds = new LinkedHashSet<>();
+    for (DeployedComponent component : components) {
+      Hosting hosting = component.hosting();
+      plans.add(
+          new WorkerAssignment.ComponentPlan(
+              component.streamId(),
+              hosting.hosts(),
+              hosting.archives(),
+              component.creationEpoch(),
+              component.revisions()));
+      component.revisions().forEach(revision -> inputIds.addAll(revision.inputStreamIds()));
+    }
+    WorkerAssignment.Preparation preparation = null;
+    if (!rehearsedIds.isEmpty()) {
+      int[] streamIds =
+          Stream.concat(inputIds.stream(), components.stream().map(DeployedComponent::streamId))
+              .filter(rehearsedIds::contains)
+              .mapToInt(Integer::intValue)
+              .toArray();
+      preparation = new WorkerAssignment.Preparation(desired.lastEpoch(), streamIds);
+    }
+    return new WorkerAssignment(
+        desired.getTiming(),
+        desired.lastEpoch(),
+        overlap.epochs(),
+        plans,
+        createRoutes(inputIds),
+        preparation);
+  }
+
+  private GatewayAssignment createGatewayAssignment(String gateway, List<GroupLocation> directory) {
+    List<GroupPlan> groups =
+        overlap.groups().values().stream()
+            .filter(group -> group.gateways().contains(gateway))
+            .toList();
+    Set<Integer> inputIds = new LinkedHashSet<>();
+    for (GroupPlan group : groups) {
+      for (GroupRevision revision : group.revisions()) {
+        revision.substations().forEach(substation -> inputIds.add(substation.commandStreamId()));
+        revision.delayedLinks().forEach(link -> inputIds.add(link.producerStreamId()));
+      }
+    }
+    return new GatewayAssignment(desired.lastEpoch(), groups, directory, createRoutes(inputIds));
+  }
+
+  /** Lists the substations of the running revision and of the prepared one. */
+  private static GroupLocation locateGroup(GroupPlan group) {
+    Set<String> substations = new LinkedHashSet<>();
+    for (GroupRevision revision : group.revisions().reversed()) {
+      revision.substations().forEach(substation -> substations.add(substation.name()));
+      if (revision.epoch().activationTick() != Epoch.NOT_ACTIVATED) {
+        break;
+      }
+    }
+    return new GroupLocation(group.groupId(), group.gateways(), List.copyOf(substations));
+  }
+
+  private List<StreamRoute> createRoutes(Set<Integer> streamIds) {
+    Map<Publishers, IntArrayList> streamIdsByPublishers = new LinkedHashMap<>();
+    for (int streamId : streamIds) {
+      Publishers publishers = publishersByStream.get(streamId);
+      if (publishers != null) {
+        streamIdsByPublishers.computeIfAbsent(publishers, _ -> new IntArrayList()).addInt(streamId);
+      }
+    }
+    List<StreamRoute> routes = new ArrayList<>();
+    streamIdsByPublishers.forEach(
+        (publishers, ids) ->
+            routes.add(
+                new StreamRoute(publishers.nodes(), publishers.isVoted(), ids.toIntArray())));
+    return routes;
+  }
+}

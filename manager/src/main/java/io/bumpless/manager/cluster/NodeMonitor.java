@@ -1,0 +1,220 @@
+package io.bumpless.manager.cluster;
+
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's link to gateways and workers: it polls them, detects failures and sends assignments.
+ */
+public final class NodeMonitor {
+  /**
+   * A node is up if it has answered a poll this recent. A congested link therefore counts as down.
+   */
+  private static final long FAILURE_TIMEOUT_NS = 900_000_000;
+
+  private static final long RESEND_INTERVAL_NS = 500_000_000;
+
+  private static final class NodeState {
+    final Topology.Node node;
+    byte[] assignment = new byte[0];
+    long assignmentVersion;
+    long reportedVersion;
+    long nextAssignNs;
+    long answeredPollNs = Long.MIN_VALUE / 2;
+    long clockOffsetUs;
+    WorkerReport.@Nullable Status workerStatus;
+    GatewayReport.@Nullable Status gatewayStatus;
+
+    NodeState(Topology.Node node) {
+      this.node = node;
+    }
+  }
+
+  private final Environment environment;
+  private final Topology topology;
+  private final long repairDelayNs;
+  private final long startNs;
+  private final Map<String, NodeState> nodes = new LinkedHashMap<>();
+  private @Nullable Layout layout;
+  private boolean isBuildingLayout;
+
+  public NodeMonitor(Environment environment, Topology topology, ManagerSettings settings) {
+    this.environment = environment;
+    this.topology = topology;
+    this.repairDelayNs = settings.repairDelay().toNanos();
+    this.startNs = environment.clock().getMonotonicNs();
+    for (Topology.Node node : topology.nodes()) {
+      if (node.role() != NodeRole.MANAGER) {
+        nodes.put(node.name(), new NodeState(node));
+      }
+    }
+  }
+
+  /** Returns the newest layout that has been built, if any. */
+  public @Nullable Layout getLayout() {
+    return layout;
+  }
+
+  /**
+   * Returns the layout of {@code desired}, or null while it is being built; {@code onBuilt} runs
+   * after that.
+   */
+  public @Nullable Layout updateLayout(DesiredState desired, Runnable onBuilt) {
+    if (layout != null && layout.getDesired().version() == desired.version()) {
+      return layout;
+    }
+    if (!isBuildingLayout) {
+      isBuildingLayout = true;
+      environment
+          .scheduler()
+          .submit(
+              Scheduler.Lane.CONTROL,
+              () -> new Layout(desired, topology),
+              built -> {
+                isBuildingLayout = false;
+                installLayout(built);
+                onBuilt.run();
+              });
+    }
+    return null;
+  }
+
+  /** Polls every worker, with its checkpoint instructions if {@code cutsByWorker} has any. */
+  public void pollWorkers(Map<String, List<WorkerCommand.Cut>> cutsByWorker) {
+    for (String worker : topology.getNames(NodeRole.WORKER)) {
+      environment
+          .transport()
+          .send(
+              worker,
+              new WorkerCommand.Poll(
+                  getMonotonicNs(), cutsByWorker.getOrDefault(worker, List.of())));
+    }
+  }
+
+  public void pollGateways() {
+    for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
+      environment.transport().send(gateway, new GatewayCommand.Poll(getMonotonicNs()));
+    }
+  }
+
+  public void handleStatus(String worker, WorkerReport.Status status) {
+    NodeState state =
+        recordAnswer(worker, status.sequence(), status.assignmentVersion(), status.unixUs());
+    if (state != null) {
+      Arrays.sort(status.laggingStreamIds());
+      Arrays.sort(status.unpreparedStreamIds());
+      state.workerStatus = status;
+    }
+  }
+
+  public void handleStatus(String gateway, GatewayReport.Status status) {
+    NodeState state =
+        recordAnswer(gateway, status.sequence(), status.assignmentVersion(), status.unixUs());
+    if (state != null) {
+      state.gatewayStatus = status;
+    }
+  }
+
+  /** Returns true while this new leader cannot tell yet which nodes are down. */
+  public boolean isInGracePeriod() {
+    return getMonotonicNs() - startNs < 2 * FAILURE_TIMEOUT_NS
+        && !nodes.values().stream().allMatch(this::isUp);
+  }
+
+  public Observation observe() {
+    Observation observation =
+        new Observation(
+            new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
+    nodes.forEach(
+        (name, state) -> {
+          if (isUp(state)) {
+            Optional.ofNullable(state.workerStatus)
+                .ifPresent(status -> observation.workers().put(name, status));
+            Optional.ofNullable(state.gatewayStatus)
+                .ifPresent(status -> observation.gateways().put(name, status));
+            if (state.reportedVersion >= state.assignmentVersion) {
+              observation.currentNodes().add(name);
+            }
+          } else if (getMonotonicNs() - Math.max(startNs, state.answeredPollNs) > repairDelayNs) {
+            observation.lostNodes().add(name);
+          }
+        });
+    return observation;
+  }
+
+  /** Returns a node's wall clock minus this one's, at the middle of its last poll. */
+  public long getClockOffsetUs(String node) {
+    NodeState state = nodes.get(node);
+    return state == null ? 0 : state.clockOffsetUs;
+  }
+
+  /** A poll's sequence is the time at which it was sent. Returns null for an outdated answer. */
+  private @Nullable NodeState recordAnswer(
+      String name, long pollNs, long assignmentVersion, long unixUs) {
+    NodeState state = nodes.get(name);
+    if (state == null
+        || pollNs < Math.max(startNs, state.answeredPollNs)
+        || pollNs > getMonotonicNs()) {
+      return null;
+    }
+    if (pollNs > state.answeredPollNs) {
+      state.clockOffsetUs =
+          unixUs - environment.clock().getUnixUs() + (getMonotonicNs() - pollNs) / 2000;
+    }
+    state.answeredPollNs = pollNs;
+    state.reportedVersion = assignmentVersion;
+    sendAssignmentIfOutdated(state);
+    return state;
+  }
+
+  private void installLayout(Layout built) {
+    layout = built;
+    for (NodeState state : nodes.values()) {
+      byte[] assignment = built.getAssignment(state.node.name());
+      if (!Arrays.equals(assignment, state.assignment)) {
+        state.assignment = assignment;
+        state.assignmentVersion = built.getDesired().version();
+        state.nextAssignNs = 0;
+        sendAssignmentIfOutdated(state);
+      }
+    }
+  }
+
+  private void sendAssignmentIfOutdated(NodeState state) {
+    if (isUp(state)
+        && state.reportedVersion < state.assignmentVersion
+        && getMonotonicNs() >= state.nextAssignNs) {
+      state.nextAssignNs = getMonotonicNs() + RESEND_INTERVAL_NS;
+      environment
+          .transport()
+          .send(
+              state.node.name(),
+              state.node.role() == NodeRole.WORKER
+                  ? new WorkerCommand.Assign(state.assignmentVersion, state.assignment)
+                  : new GatewayCommand.Assign(state.assignmentVersion, state.assignment));
+    }
+  }
+
+  private boolean isUp(NodeState state) {
+    return getMonotonicNs() - state.answeredPollNs < FAILURE_TIMEOUT_NS;
+  }
+
+  private long getMonotonicNs() {
+    return environment.clock().getMonotonicNs();
+  }
+}

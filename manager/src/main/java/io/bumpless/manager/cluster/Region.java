@@ -1,0 +1,72 @@
+package io.bumpless.manager.cluster;
+
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.WorkerAssignment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import org.jgrapht.alg.util.UnionFind;
+
+/**
+ * Groups and components that any unretired revision connects. They checkpoint and replay together.
+ */
+public record Region(List<GroupPlan> groups, List<DeployedComponent> components) {
+
+  public String getName() {
+    return groups.getFirst().name();
+  }
+
+  public long getCutTick() {
+    return groups.stream().mapToLong(GroupPlan::cutTick).max().orElse(0);
+  }
+
+  static List<Region> findAll(Deployment deployment) {
+    Set<Integer> ids = new HashSet<>(deployment.components().keySet());
+    ids.addAll(deployment.groups().keySet());
+    Map<Integer, Integer> groupIdsByStream = new HashMap<>();
+    UnionFind<Integer> sets = new UnionFind<>(ids);
+    BiConsumer<Integer, Integer> connect =
+        (id, streamId) -> {
+          int publisherId = groupIdsByStream.getOrDefault(streamId, streamId);
+          if (ids.contains(publisherId)) {
+            sets.union(id, publisherId);
+          }
+        };
+    for (GroupPlan group : deployment.groups().values()) {
+      for (GroupRevision revision : group.revisions()) {
+        revision
+            .getSealedStreamIds()
+            .forEach(streamId -> groupIdsByStream.put(streamId, group.groupId()));
+        revision
+            .substations()
+            .forEach(substation -> connect.accept(group.groupId(), substation.commandStreamId()));
+      }
+    }
+    for (DeployedComponent component : deployment.components().values()) {
+      for (WorkerAssignment.Revision revision : component.revisions()) {
+        revision
+            .inputStreamIds()
+            .forEach(streamId -> connect.accept(component.streamId(), streamId));
+      }
+    }
+    Map<Integer, Region> regions = new LinkedHashMap<>();
+    IntFunction<Region> regionOf =
+        id ->
+            regions.computeIfAbsent(
+                sets.find(id), _ -> new Region(new ArrayList<>(), new ArrayList<>()));
+    deployment.groups().forEach((id, group) -> regionOf.apply(id).groups().add(group));
+    deployment
+        .components()
+        .forEach((id, component) -> regionOf.apply(id).components().add(component));
+    return List.copyOf(regions.values());
+  }
+}

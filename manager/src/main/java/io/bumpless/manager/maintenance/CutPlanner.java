@@ -1,0 +1,199 @@
+package io.bumpless.manager.maintenance;
+
+import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.Region;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * Sets each region's checkpoint interval, and finds its complete cuts: ticks for which every
+ * component's snapshot is on two disks, and up to which every result is in the log of a majority of
+ * gateways.
+ */
+final class CutPlanner {
+  /** The mean rate at which a replica writes snapshots. */
+  private static final long SNAPSHOT_BYTES_PER_SECOND = 16 << 20;
+
+  private final Layout layout;
+  private final Observation observation;
+  private final Duration baseInterval;
+  private final int requiredCopyCount;
+  private final Map<String, Map<Long, IntHashSet>> snapshotsByWorker = new HashMap<>();
+  private final NavigableSet<Long> snapshotTicks = new TreeSet<>();
+
+  CutPlanner(Topology topology, Layout layout, Observation observation, Duration baseInterval) {
+    this.layout = layout;
+    this.observation = observation;
+    this.baseInterval = baseInterval;
+    requiredCopyCount = Math.min(2, topology.getNames(NodeRole.WORKER).size());
+    observation
+        .workers()
+        .forEach(
+            (worker, status) -> {
+              for (WorkerReport.Checkpoint checkpoint : status.checkpoints()) {
+                IntHashSet streamIds = new IntHashSet(2 * checkpoint.streamIds().length);
+                Arrays.stream(checkpoint.streamIds()).forEach(streamIds::add);
+                snapshotsByWorker
+                    .computeIfAbsent(worker, _ -> new HashMap<>())
+                    .put(checkpoint.tick(), streamIds);
+                snapshotTicks.add(checkpoint.tick());
+              }
+            });
+  }
+
+  /** Returns the checkpoint instructions of each worker. */
+  Map<String, List<WorkerCommand.Cut>> createInstructions() {
+    Map<String, List<WorkerCommand.Cut>> instructions = new HashMap<>();
+    for (Region region : layout.getRegions()) {
+      long intervalTicks = getIntervalTicks(region);
+      Map<Long, Map<String, IntArrayList>> streamIdsByCutAndWorker = new TreeMap<>();
+      for (DeployedComponent component : region.components()) {
+        for (String worker : component.hosting().getHolders()) {
+          streamIdsByCutAndWorker
+              .computeIfAbsent(component.cutTick(), _ -> new HashMap<>())
+              .computeIfAbsent(worker, _ -> new IntArrayList())
+              .addInt(component.streamId());
+        }
+      }
+      streamIdsByCutAndWorker.forEach(
+          (cutTick, streamIdsByWorker) ->
+              streamIdsByWorker.forEach(
+                  (worker, streamIds) ->
+                      instructions
+                          .computeIfAbsent(worker, _ -> new ArrayList<>())
+                          .add(
+                              new WorkerCommand.Cut(
+                                  cutTick, intervalTicks, streamIds.toIntArray()))));
+    }
+    return instructions;
+  }
+
+  /** Returns the new complete cuts, and the hostings whose archives they release. */
+  LogEntry.Maintain planCuts() {
+    List<LogEntry.Cut> cuts = new ArrayList<>();
+    Map<Integer, Hosting> hostings = new TreeMap<>();
+    for (Region region : layout.getRegions()) {
+      findCutTick(region)
+          .ifPresent(
+              tick -> {
+                cuts.add(
+                    new LogEntry.Cut(
+                        tick,
+                        region.components().stream().map(DeployedComponent::streamId).toList(),
+                        region.groups().stream()
+                            .map(GatewayAssignment.GroupPlan::groupId)
+                            .toList()));
+                region
+                    .components()
+                    .forEach(component -> releaseArchives(component.streamId(), tick, hostings));
+              });
+    }
+    return new LogEntry.Maintain(layout.getDesired().version(), hostings, cuts);
+  }
+
+  private Optional<Long> findCutTick(Region region) {
+    long resultTick =
+        region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
+    long intervalTicks = getIntervalTicks(region);
+    // A region whose components are all removed has no snapshots, but is retired by a cut too.
+    return Stream.concat(
+            Stream.of(resultTick / intervalTicks * intervalTicks),
+            snapshotTicks.headSet(resultTick, true).descendingSet().stream())
+        .takeWhile(tick -> tick > region.getCutTick())
+        .filter(
+            tick ->
+                region.components().stream()
+                    .allMatch(component -> isRecoverable(component.streamId(), tick)))
+        .findFirst();
+  }
+
+  /**
+   * Hosts that an uncommitted change adds do not count, because a rollback deletes their snapshots.
+   */
+  private boolean isRecoverable(int streamId, long tick) {
+    Deployment deployment = layout.getDesired().deployment();
+    DeployedComponent component = deployment.components().get(streamId);
+    return component == null
+        || deployment.getActivationTick(component.revisions().getFirst().epoch()) > tick
+        || (component.isRemoved()
+            && deployment.getActivationTick(component.revisions().getLast().epoch()) <= tick)
+        || filterHolders(component.hosting().getHolders(), streamId, tick).size()
+            >= requiredCopyCount;
+  }
+
+  private void releaseArchives(int streamId, long tick, Map<Integer, Hosting> hostings) {
+    DeployedComponent component = layout.getDesired().deployment().components().get(streamId);
+    if (component == null || component.hosting().archives().isEmpty()) {
+      return;
+    }
+    Hosting hosting = component.hosting();
+    List<String> holders = filterHolders(hosting.getHolders(), streamId, tick);
+    if (holders.size() >= requiredCopyCount) {
+      hostings.put(
+          streamId,
+          hosting.withArchives(
+              holders.stream()
+                  .limit(requiredCopyCount)
+                  .filter(hosting.archives()::contains)
+                  .toList()));
+    }
+  }
+
+  private List<String> filterHolders(List<String> workers, int streamId, long tick) {
+    List<String> holders = new ArrayList<>();
+    for (String worker : workers) {
+      IntHashSet streamIds = snapshotsByWorker.getOrDefault(worker, Map.of()).get(tick);
+      if (streamIds != null
+          && streamIds.contains(streamId)
+          && observation.currentNodes().contains(worker)) {
+        holders.add(worker);
+      }
+    }
+    return holders;
+  }
+
+  private long getMajorityResultTick(GatewayAssignment.GroupPlan group) {
+    long[] ticks =
+        observation.getMembers(group).values().stream()
+            .mapToLong(GatewayReport.GroupStatus::resultTick)
+            .sorted()
+            .toArray();
+    int index = ticks.length - (group.gateways().size() / 2 + 1);
+    return index < 0 ? 0 : ticks[index];
+  }
+
+  /**
+   * Intervals differ by powers of two, so that regions that merge have snapshot ticks in common.
+   */
+  private long getIntervalTicks(Region region) {
+    long stateBytes =
+        region.components().stream().mapToLong(observation::getStateBytes).max().orElse(0);
+    long multiple = 1;
+    while (multiple * baseInterval.toMillis() * SNAPSHOT_BYTES_PER_SECOND / 1000 < stateBytes) {
+      multiple *= 2;
+    }
+    return multiple * layout.getDesired().getTiming().countTicks(baseInterval.toMillis() * 1000);
+  }
+}

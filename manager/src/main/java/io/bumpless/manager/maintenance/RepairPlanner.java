@@ -1,0 +1,124 @@
+package io.bumpless.manager.maintenance;
+
+import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.Region;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Hosting;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.model.plan.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Moves replicas off lost and drained workers, back to the workers that the operator named, and
+ * finishes the moves of applied changes. It never stops a replica before its successors have caught
+ * up.
+ */
+final class RepairPlanner {
+  private final Topology topology;
+  private final Observation observation;
+  private final Set<String> eligibleWorkers;
+  private final Map<String, String> zonesByNode = new HashMap<>();
+
+  RepairPlanner(Topology topology, Observation observation, List<String> drainedNodes) {
+    this.topology = topology;
+    this.observation = observation;
+    eligibleWorkers = new LinkedHashSet<>(topology.getNames(NodeRole.WORKER));
+    eligibleWorkers.removeAll(observation.lostNodes());
+    drainedNodes.forEach(eligibleWorkers::remove);
+    topology.nodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
+  }
+
+  /** Returns the hostings that should change, by stream. */
+  Map<Integer, Hosting> planHostings(Layout layout) {
+    Deployment deployment = layout.getDesired().deployment();
+    List<DeployedComponent> components = new ArrayList<>();
+    List<Placement.Request> requests = new ArrayList<>();
+    if (deployment.components().values().stream().allMatch(this::isSettled)) {
+      return Map.of();
+    }
+    for (Region region : layout.getRegions()) {
+      for (DeployedComponent overlapped : region.components()) {
+        DeployedComponent component = deployment.components().get(overlapped.streamId());
+        if (component != null) {
+          components.add(component);
+          requests.add(
+              new Placement.Request(
+                  component.spec(),
+                  observation.getStateBytes(component),
+                  component.hosting().targets(),
+                  region.getName()));
+        }
+      }
+    }
+    List<List<String>> targets =
+        Placement.chooseHosts(topology, eligibleWorkers, deployment.network().timing(), requests);
+    Map<Integer, Hosting> hostings = new TreeMap<>();
+    for (int index = 0; index < components.size(); index++) {
+      DeployedComponent component = components.get(index);
+      Hosting hosting =
+          isSettled(component) ? component.hosting() : planHosting(component, targets.get(index));
+      if (!hosting.equals(component.hosting())) {
+        hostings.put(component.streamId(), hosting);
+      }
+    }
+    return hostings;
+  }
+
+  private boolean isSettled(DeployedComponent component) {
+    List<String> hosts = component.hosting().hosts();
+    return hosts.size() == component.spec().replicas()
+        && eligibleWorkers.containsAll(hosts)
+        && (hosts.containsAll(component.spec().nodes())
+            || component.spec().nodes().stream()
+                .filter(eligibleWorkers::contains)
+                .allMatch(hosts::contains))
+        && !needsArchive(component.hosting());
+  }
+
+  private Hosting planHosting(DeployedComponent component, List<String> targets) {
+    Hosting hosting = component.hosting().addTargets(targets);
+    List<String> usableTargets = targets.stream().filter(eligibleWorkers::contains).toList();
+    if (!usableTargets.isEmpty()
+        && usableTargets.stream().allMatch(target -> isRunning(component, target))) {
+      hosting = hosting.dropSurplusHosts();
+    }
+    return needsArchive(hosting) ? addArchive(hosting) : hosting;
+  }
+
+  private boolean isRunning(DeployedComponent component, String worker) {
+    return component.hosting().hosts().contains(worker)
+        && observation.currentNodes().contains(worker)
+        && observation.isCaughtUp(worker, component.streamId());
+  }
+
+  private boolean needsArchive(Hosting hosting) {
+    return hosting.hosts().size() == 1
+        && eligibleWorkers.size() > 1
+        && hosting.archives().stream().noneMatch(eligibleWorkers::contains);
+  }
+
+  /** Takes the next worker after the host, in another zone if there is one. */
+  private Hosting addArchive(Hosting hosting) {
+    String host = hosting.hosts().getFirst();
+    List<String> candidates = new ArrayList<>(eligibleWorkers);
+    Collections.rotate(candidates, -candidates.indexOf(host) - 1);
+    List<String> archives = new ArrayList<>(hosting.archives());
+    archives.add(
+        candidates.stream()
+            .filter(worker -> !Objects.equals(zonesByNode.get(worker), zonesByNode.get(host)))
+            .findFirst()
+            .orElse(candidates.getFirst()));
+    return hosting.withArchives(archives);
+  }
+}

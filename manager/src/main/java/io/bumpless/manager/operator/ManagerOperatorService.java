@@ -1,0 +1,258 @@
+package io.bumpless.manager.operator;
+
+import io.bumpless.manager.Leader;
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.state.Artifacts;
+import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.PlanReport;
+import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.StopVerdict;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves operators on the leader. A request that changes anything is answered only after its entry
+ * is applied.
+ */
+public final class ManagerOperatorService implements OperatorService {
+  private static final long PROPOSAL_TIMEOUT_MS = 5000;
+
+  private final Executor eventLoop;
+  private final Supplier<Leader> leaders;
+  private final StateWatchers watchers;
+
+  /** {@code leaders} throws an {@link ApiException} while this manager does not lead. */
+  public ManagerOperatorService(
+      Executor eventLoop, Supplier<Leader> leaders, StateWatchers watchers) {
+    this.eventLoop = eventLoop;
+    this.leaders = leaders;
+    this.watchers = watchers;
+  }
+
+  @Override
+  public CompletableFuture<?> storeArtifact(String sha256, byte[] jar) {
+    return compose(
+        context -> {
+          if (!context.getState().getArtifacts().isComplete(sha256)
+              && context.getState().getArtifacts().getTotalBytes() + jar.length
+                  > Artifacts.MAX_TOTAL_BYTES) {
+            throw new ApiException(
+                ApiException.Code.TOO_LARGE,
+                "the stored JARs would exceed " + Artifacts.MAX_TOTAL_BYTES + " bytes");
+          }
+          // Storing the first chunk again keeps a known JAR from being deleted before its change is
+          // submitted.
+          int length = context.getState().getArtifacts().isComplete(sha256) ? 1 : jar.length;
+          for (int offset = 0; offset < length; offset += Artifacts.CHUNK_BYTES) {
+            byte[] bytes =
+                Arrays.copyOfRange(
+                    jar, offset, Math.min(jar.length, offset + Artifacts.CHUNK_BYTES));
+            context.propose(
+                new LogEntry.StoreArtifact(
+                    new WorkerCommand.ArtifactChunk(sha256, jar.length, offset, bytes)));
+          }
+          return waitForProposal(() -> context.getState().getArtifacts().isComplete(sha256));
+        });
+  }
+
+  @Override
+  public CompletableFuture<PlanReport> planChange(Network network) {
+    return compose(
+        _ -> {
+          CompletableFuture<PlanReport> report = new CompletableFuture<>();
+          leaders.get().getPlanning().plan("", network, plan -> report.complete(plan.report()));
+          return report;
+        });
+  }
+
+  @Override
+  public CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request) {
+    return compose(
+        context ->
+            enqueueChange(
+                context, request.id(), new LogEntry.Submit(request, context.createOrigin(user))));
+  }
+
+  @Override
+  public CompletableFuture<ChangeStatus> revertChange(String user, RevertRequest request) {
+    return compose(
+        context -> {
+          getChange(context, request.revertedId());
+          return enqueueChange(
+              context, request.id(), new LogEntry.Revert(request, context.createOrigin(user)));
+        });
+  }
+
+  @Override
+  public CompletableFuture<ChangeStatus> commitChange(String user, String id) {
+    return compose(
+        context -> {
+          if (getChange(context, id).state() == ChangeState.HELD) {
+            context.propose(
+                new LogEntry.Commit(
+                    context.getState().getDesired().lastEpoch(), context.createOrigin(user)));
+          }
+          return waitForChange(context, id, change -> change.state() != ChangeState.HELD)
+              .thenApply(
+                  status ->
+                      requireState(
+                          status,
+                          status.committedUs() != 0,
+                          "only a held change can be committed"));
+        });
+  }
+
+  @Override
+  public CompletableFuture<ChangeStatus> cancelChange(String user, String id) {
+    return compose(
+        context -> {
+          getChange(context, id);
+          context.propose(
+              new LogEntry.Abort(id, "cancelled by " + user, context.createOrigin(user)));
+          return waitForChange(
+                  context, id, change -> change.isCommitted() || change.state().isFinal())
+              .thenApply(
+                  status ->
+                      requireState(
+                          status,
+                          status.committedUs() == 0,
+                          "a committed change can only be reverted"));
+        });
+  }
+
+  @Override
+  public CompletableFuture<ChangeStatus> awaitChange(
+      String id, @Nullable ChangeState knownState, long timeoutMs) {
+    return compose(
+        context ->
+            watchers
+                .waitUntil(() -> getChange(context, id).state() != knownState, timeoutMs)
+                .thenApply(_ -> new StatusViews(context).describeChange(getChange(context, id))));
+  }
+
+  @Override
+  public CompletableFuture<List<ChangeStatus>> listChanges(long afterSequence, int limit) {
+    return read(views -> views.listChanges(afterSequence, limit));
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return read(StatusViews::describeCluster);
+  }
+
+  @Override
+  public CompletableFuture<List<ComponentStatus>> listComponents(String region) {
+    return read(views -> views.listComponents(region));
+  }
+
+  @Override
+  public CompletableFuture<?> setDrained(String user, String node, boolean isDrained) {
+    return compose(
+        context -> {
+          if (!context.topology().getNames(NodeRole.WORKER).contains(node)) {
+            throw new ApiException(
+                ApiException.Code.NOT_FOUND, node + " is not a worker of this cluster");
+          }
+          context.propose(new LogEntry.Drain(node, isDrained));
+          return waitForProposal(
+              () -> context.getState().getDesired().drainedNodes().contains(node) == isDrained);
+        });
+  }
+
+  @Override
+  public CompletableFuture<StopVerdict> checkSafeToStop(String node) {
+    return read(views -> views.checkSafeToStop(node));
+  }
+
+  private CompletableFuture<ChangeStatus> enqueueChange(
+      LeaderContext context, String id, LogEntry entry) {
+    ChangeQueue changes = context.getState().getChanges();
+    if (changes.find(id) == null) {
+      if (changes.getUnfinished().size() >= ChangeQueue.MAX_UNFINISHED_COUNT) {
+        throw new ApiException(
+            ApiException.Code.RATE_LIMITED,
+            ChangeQueue.MAX_UNFINISHED_COUNT + " changes are queued already");
+      }
+      context.propose(entry);
+    }
+    return waitForChange(context, id, _ -> true);
+  }
+
+  private CompletableFuture<ChangeStatus> waitForChange(
+      LeaderContext context, String id, Predicate<Change> condition) {
+    return waitForProposal(
+            () ->
+                Optional.ofNullable(context.getState().getChanges().find(id))
+                    .filter(condition)
+                    .isPresent())
+        .thenApply(_ -> new StatusViews(context).describeChange(getChange(context, id)));
+  }
+
+  private CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
+    return watchers
+        .waitUntil(isApplied, PROPOSAL_TIMEOUT_MS)
+        .thenAccept(
+            isMet -> {
+              if (!isMet) {
+                throw new ApiException(
+                    ApiException.Code.UNAVAILABLE,
+                    "no majority of managers stored the request within "
+                        + PROPOSAL_TIMEOUT_MS
+                        + " ms");
+              }
+            });
+  }
+
+  private static ChangeStatus requireState(ChangeStatus status, boolean isExpected, String rule) {
+    if (!isExpected) {
+      throw new ApiException(
+          ApiException.Code.CONFLICT,
+          "change "
+              + status.id()
+              + " is "
+              + status.state().name().toLowerCase(Locale.ROOT)
+              + "; "
+              + rule);
+    }
+    return status;
+  }
+
+  private static Change getChange(LeaderContext context, String id) {
+    Change change = context.getState().getChanges().find(id);
+    if (change == null) {
+      throw new ApiException(ApiException.Code.NOT_FOUND, "there is no change " + id);
+    }
+    return change;
+  }
+
+  private <T> CompletableFuture<T> read(Function<StatusViews, T> view) {
+    return compose(
+        context -> CompletableFuture.completedFuture(view.apply(new StatusViews(context))));
+  }
+
+  private <T> CompletableFuture<T> compose(Function<LeaderContext, CompletableFuture<T>> request) {
+    return CompletableFuture.supplyAsync(() -> request.apply(leaders.get().getContext()), eventLoop)
+        .thenCompose(Function.identity());
+  }
+}

@@ -1,0 +1,99 @@
+package io.bumpless.manager.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Topology;
+import io.bumpless.model.validation.NetworkValidator;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The checks of a network against the cluster that need no component code. */
+final class ChangeValidator {
+  private ChangeValidator() {}
+
+  /** Returns the reasons to refuse {@code network}. */
+  static List<String> validate(Topology topology, Deployment deployment, Network network) {
+    List<String> errors = new ArrayList<>(NetworkValidator.validate(network));
+    int rateHz = deployment.network().timing().rateHz();
+    if (deployment.getEpoch().number() > 0 && network.timing().rateHz() != rateHz) {
+      errors.add(
+          "rate_hz="
+              + network.timing().rateHz()
+              + " differs from the cluster's rate_hz="
+              + rateHz
+              + ", which is fixed for its life");
+    }
+    Set<String> workers = new HashSet<>(topology.getNames(NodeRole.WORKER));
+    for (ComponentSpec component : network.components()) {
+      if (component.replicas() > workers.size()) {
+        errors.add(
+            "component "
+                + component.name()
+                + ": replicas="
+                + component.replicas()
+                + " exceeds the cluster's "
+                + workers.size()
+                + " workers");
+      }
+      for (String node : component.nodes()) {
+        if (!workers.contains(node)) {
+          errors.add(
+              "component " + component.name() + ": " + node + " is not a worker of this cluster");
+        }
+      }
+    }
+    Map<String, String> groupNames = GroupPlanner.getGroupNames(deployment);
+    for (SubstationSpec substation : network.substations()) {
+      String running = groupNames.get(substation.name());
+      if (running != null && substation.group() != null && !running.equals(substation.group())) {
+        errors.add(
+            "substation "
+                + substation.name()
+                + ": moving it from group "
+                + running
+                + " to "
+                + substation.group()
+                + " takes two changes; remove it, then add it");
+      }
+    }
+    return errors;
+  }
+
+  /** Returns an error for each edge whose producer and consumer declare different payload types. */
+  static List<String> checkPayloadTypes(Network network, Map<String, ComponentProfile> profiles) {
+    List<String> errors = new ArrayList<>();
+    for (ComponentSpec component : network.components()) {
+      List<String> inputs = new ArrayList<>(component.definition().inputs());
+      inputs.addAll(component.definition().delayedInputs());
+      List<String> expectedTypes = requireNonNull(profiles.get(component.name())).inputTypes();
+      for (int index = 0; index < Math.min(inputs.size(), expectedTypes.size()); index++) {
+        ComponentProfile producer = profiles.get(inputs.get(index));
+        String expected = expectedTypes.get(index);
+        if (producer != null
+            && !expected.isEmpty()
+            && !producer.outputType().isEmpty()
+            && !expected.equals(producer.outputType())) {
+          errors.add(
+              "component "
+                  + component.name()
+                  + " expects payload type "
+                  + expected
+                  + " from "
+                  + inputs.get(index)
+                  + ", which produces "
+                  + producer.outputType());
+        }
+      }
+    }
+    return errors;
+  }
+}

@@ -1,0 +1,193 @@
+package io.bumpless.manager.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
+import io.bumpless.model.plan.Regions;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.DelayedLink;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Puts the substations and delayed inputs of a new network into groups, and new groups on gateways.
+ */
+final class GroupPlanner {
+  private static final int GATEWAYS_PER_GROUP = 3;
+  private static final int MAX_AUTOMATIC_GROUP_SIZE = 64;
+
+  private final PlanRequest request;
+  private final StreamIds streamIds;
+  private final Map<String, GroupPlan> runningGroups = new LinkedHashMap<>();
+  private final Map<String, String> groupNamesBySubstation;
+  private final Map<String, Map<String, DelayedLink>> linksByGroupAndProducer = new HashMap<>();
+  private final Map<String, Integer> groupCountsByGateway = new HashMap<>();
+
+  GroupPlanner(PlanRequest request, StreamIds streamIds) {
+    this.request = request;
+    this.streamIds = streamIds;
+    for (GroupPlan group : request.desired().deployment().groups().values()) {
+      if (!group.revisions().getLast().substations().isEmpty()) {
+        runningGroups.put(group.name(), group);
+        group.gateways().forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
+      }
+    }
+    groupNamesBySubstation = getGroupNames(request.desired().deployment());
+    assignNewSubstations();
+  }
+
+  /** Returns the group of each running substation. */
+  static Map<String, String> getGroupNames(Deployment deployment) {
+    Map<String, String> groupNames = new HashMap<>();
+    for (GroupPlan group : deployment.groups().values()) {
+      group
+          .revisions()
+          .getLast()
+          .substations()
+          .forEach(substation -> groupNames.put(substation.name(), group.name()));
+    }
+    return groupNames;
+  }
+
+  /** Returns the group of a substation of the running or the new network. */
+  String getGroupName(String substation) {
+    return requireNonNull(groupNamesBySubstation.get(substation));
+  }
+
+  /**
+   * Routes a delayed input through the group of {@code substation}, and returns its sealed stream.
+   */
+  int addDelayedLink(String substation, String producer, String consumer) {
+    String groupName = getGroupName(substation);
+    DelayedLink link =
+        linksByGroupAndProducer
+            .computeIfAbsent(groupName, _ -> new TreeMap<>())
+            .computeIfAbsent(producer, _ -> createLink(groupName, producer));
+    link.consumers().add(consumer);
+    return link.sealedStreamId();
+  }
+
+  /** Returns each group of {@code groupNames} with its new revision. */
+  List<GroupPlan> createPlans(Set<String> groupNames, long epoch) {
+    Map<String, List<SubstationPlan>> substationsByGroup = new HashMap<>();
+    for (SubstationSpec substation : request.network().substations()) {
+      substationsByGroup
+          .computeIfAbsent(getGroupName(substation.name()), _ -> new ArrayList<>())
+          .add(
+              new SubstationPlan(
+                  substation.name(),
+                  streamIds.get(substation.name()),
+                  streamIds.get(substation.commandFrom())));
+    }
+    List<GroupPlan> plans = new ArrayList<>();
+    Timing timing = request.network().timing();
+    for (String name : groupNames) {
+      List<DelayedLink> links =
+          List.copyOf(linksByGroupAndProducer.getOrDefault(name, Map.of()).values());
+      List<GroupRevision> revisions =
+          List.of(
+              new GroupRevision(
+                  new Epoch(epoch, Epoch.NOT_ACTIVATED),
+                  timing,
+                  substationsByGroup.getOrDefault(name, List.of()),
+                  links));
+      GroupPlan running = runningGroups.get(name);
+      plans.add(
+          running != null
+              ? new GroupPlan(
+                  running.groupId(), name, running.gateways(), running.firstTick(), 0, revisions)
+              : new GroupPlan(
+                  streamIds.allocate(),
+                  name,
+                  chooseGateways(),
+                  timing.getTickAt(request.unixUs()),
+                  0,
+                  revisions));
+    }
+    return plans;
+  }
+
+  private DelayedLink createLink(String groupName, String producer) {
+    int producerStreamId = streamIds.get(producer);
+    int sealedStreamId =
+        Stream.ofNullable(runningGroups.get(groupName))
+            .flatMap(group -> group.revisions().getLast().delayedLinks().stream())
+            .filter(link -> link.producerStreamId() == producerStreamId)
+            .mapToInt(DelayedLink::sealedStreamId)
+            .findFirst()
+            .orElseGet(streamIds::allocate);
+    return new DelayedLink(producer, producerStreamId, sealedStreamId, new ArrayList<>());
+  }
+
+  /**
+   * New substations without a group share one with others of their region, so that no regions
+   * merge.
+   */
+  private void assignNewSubstations() {
+    List<String> ungrouped = new ArrayList<>();
+    Set<String> usedNames = new HashSet<>(runningGroups.keySet());
+    for (SubstationSpec substation : request.network().substations()) {
+      if (substation.group() != null) {
+        groupNamesBySubstation.put(substation.name(), substation.group());
+        usedNames.add(substation.group());
+      } else if (!groupNamesBySubstation.containsKey(substation.name())) {
+        ungrouped.add(substation.name());
+      }
+    }
+    if (ungrouped.isEmpty()) {
+      return;
+    }
+    Regions regions = new Regions();
+    regions.addNetwork(request.network(), SubstationSpec::name);
+    for (List<String> members :
+        ungrouped.stream().collect(Collectors.groupingBy(regions::getKey)).values()) {
+      for (List<String> window :
+          members.stream().gather(Gatherers.windowFixed(MAX_AUTOMATIC_GROUP_SIZE)).toList()) {
+        String groupName =
+            Stream.iterate("group-" + window.getFirst(), name -> name + "-2")
+                .filter(usedNames::add)
+                .findFirst()
+                .orElseThrow();
+        window.forEach(substation -> groupNamesBySubstation.put(substation, groupName));
+      }
+    }
+  }
+
+  /** Prefers gateways that are up, then unused zones, then few groups. */
+  private List<String> chooseGateways() {
+    List<Topology.Node> gateways =
+        request.topology().nodes().stream()
+            .filter(node -> node.role() == NodeRole.GATEWAY)
+            .toList();
+    List<Topology.Node> chosen = new ArrayList<>();
+    Comparator<Topology.Node> preference =
+        Comparator.<Topology.Node, Boolean>comparing(chosen::contains)
+            .thenComparing(node -> !request.observation().gateways().containsKey(node.name()))
+            .thenComparing(
+                node -> chosen.stream().anyMatch(other -> other.zone().equals(node.zone())))
+            .thenComparing(node -> groupCountsByGateway.getOrDefault(node.name(), 0));
+    while (chosen.size() < Math.min(GATEWAYS_PER_GROUP, gateways.size())) {
+      chosen.add(Collections.min(gateways, preference));
+      groupCountsByGateway.merge(chosen.getLast().name(), 1, Integer::sum);
+    }
+    return gateways.stream().filter(chosen::contains).map(Topology.Node::name).toList();
+  }
+}

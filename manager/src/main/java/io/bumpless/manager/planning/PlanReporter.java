@@ -1,0 +1,108 @@
+package io.bumpless.manager.planning;
+
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Transition;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.api.PlanReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Describes a planned transition to the operator. */
+final class PlanReporter {
+  /** Rehearsal, the commit and the activation take about this many ticks. */
+  private static final int EXPECTED_TICKS = 12;
+
+  /** A gigabit link. */
+  private static final long EXPECTED_BYTES_PER_US = 125;
+
+  private final PlanRequest request;
+  private final List<GatewayAssignment.GroupPlan> scope;
+  private final List<String> refusals = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+  private final List<String> added = new ArrayList<>();
+  private final List<String> changed = new ArrayList<>();
+  private final List<String> moved = new ArrayList<>();
+  private final SortedMap<String, Long> deletedState = new TreeMap<>();
+  private final List<String> removed = new ArrayList<>();
+  private long createdBytes;
+  private long movedBytes;
+  private long migratedBytes;
+
+  PlanReporter(
+      PlanRequest request, List<Transition.Edit> edits, List<GatewayAssignment.GroupPlan> scope) {
+    this.request = request;
+    this.scope = scope;
+    edits.forEach(this::addEdit);
+    for (Topology.Node node : request.topology().nodes()) {
+      if (node.role() != NodeRole.MANAGER && !request.observation().isUp(node.name())) {
+        warnings.add(node.name() + " is down; it catches up when it returns");
+      }
+    }
+  }
+
+  /** Returns the state that preparation initializes, copies or migrates. */
+  long getPreparedBytes() {
+    return createdBytes + movedBytes + migratedBytes;
+  }
+
+  PlanReport createReport(List<String> otherRefusals) {
+    refusals.addAll(otherRefusals);
+    List<String> substations =
+        scope.stream()
+            .flatMap(group -> group.revisions().getFirst().substations().stream())
+            .map(GatewayAssignment.SubstationPlan::name)
+            .toList();
+    long durationUs =
+        request.network().timing().getStartUs(EXPECTED_TICKS)
+            + getPreparedBytes() / EXPECTED_BYTES_PER_US;
+    return new PlanReport(
+        request.desired().deployment().getEpoch().number(),
+        refusals,
+        warnings,
+        added,
+        changed,
+        moved,
+        removed,
+        substations,
+        deletedState,
+        movedBytes,
+        migratedBytes,
+        0,
+        0,
+        0,
+        durationUs);
+  }
+
+  private void addEdit(Transition.Edit edit) {
+    String name = edit.spec().name();
+    DeployedComponent old = request.desired().deployment().components().get(edit.streamId());
+    if (old == null) {
+      added.add(name);
+      createdBytes += edit.profile().stateBytes();
+      if (edit.targets().isEmpty()) {
+        refusals.add("component " + name + ": no worker is up and undrained");
+      }
+      return;
+    }
+    long stateBytes = request.observation().getStateBytes(old);
+    if (edit.revision() != null && edit.revision().definition() == null) {
+      removed.add(name);
+      if (stateBytes > 0) {
+        deletedState.put(name, stateBytes);
+      }
+    } else if (request.profiles().containsKey(name)) {
+      changed.add(name);
+    }
+    if (!old.profile().stateFormat().equals(edit.profile().stateFormat())) {
+      migratedBytes += stateBytes;
+    }
+    if (!old.hosting().hosts().containsAll(edit.targets())) {
+      moved.add(name);
+      movedBytes += stateBytes;
+    }
+  }
+}

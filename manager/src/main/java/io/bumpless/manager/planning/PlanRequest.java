@@ -1,0 +1,24 @@
+package io.bumpless.manager.planning;
+
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.Network;
+import io.bumpless.model.Topology;
+import io.bumpless.model.plan.NetworkDiff;
+import java.util.Map;
+
+/**
+ * Everything that planning reads. It is immutable, so planning runs off the event loop.
+ *
+ * @param profiles what the code of each added or redefined component declares, by name
+ * @param unixUs the cluster's time, from which new groups seal
+ */
+record PlanRequest(
+    Topology topology,
+    DesiredState desired,
+    Observation observation,
+    Network network,
+    NetworkDiff diff,
+    Map<String, ComponentProfile> profiles,
+    long unixUs) {}

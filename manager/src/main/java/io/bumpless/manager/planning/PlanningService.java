@@ -1,0 +1,180 @@
+package io.bumpless.manager.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.Network;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerCommand.Candidate;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans changes: it validates off the event loop, has a worker inspect the new code, and then
+ * places.
+ */
+public final class PlanningService {
+  private static final long INSPECTION_RETRY_NS = 500_000_000;
+  private static final long INSPECTION_TIMEOUT_NS = 60_000_000_000L;
+
+  private record Validation(List<String> errors, NetworkDiff diff, List<Candidate> candidates) {}
+
+  private final LeaderContext context;
+  private final Map<Long, Job> inspections = new LinkedHashMap<>();
+
+  public PlanningService(LeaderContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Passes the plan from the running network to {@code network} to {@code onPlan}. It changes
+   * nothing.
+   */
+  public void plan(String changeId, Network network, Consumer<Plan> onPlan) {
+    Job job = new Job(changeId, network, onPlan);
+    context
+        .environment()
+        .scheduler()
+        .submit(Scheduler.Lane.COMPUTE, job::validate, job::startInspection);
+  }
+
+  public void handleInspection(WorkerReport.Inspection inspection) {
+    Job job = inspections.remove(inspection.requestId());
+    if (job != null) {
+      job.finishInspection(inspection.verdicts());
+    }
+  }
+
+  /** Asks another worker for each inspection that is overdue. */
+  public void retryInspections() {
+    List.copyOf(inspections.values()).forEach(Job::requestInspection);
+  }
+
+  private final class Job {
+    private final DesiredState desired = context.getState().getDesired();
+    private final long requestId = context.environment().random().nextLong();
+    private final long startNs = context.environment().clock().getMonotonicNs();
+    private final String changeId;
+    private final Network network;
+    private final Consumer<Plan> onPlan;
+    private @Nullable Validation validation;
+    private long nextRequestNs;
+    private int requestCount;
+
+    Job(String changeId, Network network, Consumer<Plan> onPlan) {
+      this.changeId = changeId;
+      this.network = network;
+      this.onPlan = onPlan;
+    }
+
+    Validation validate() {
+      NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
+      List<Candidate> candidates = new ArrayList<>();
+      for (NetworkDiff.ComponentEdit edit : diff.components()) {
+        if (edit.after() != null && edit.changesDefinition()) {
+          candidates.add(
+              new Candidate(
+                  edit.after().definition(),
+                  edit.before() == null ? null : edit.before().definition()));
+        }
+      }
+      return new Validation(
+          ChangeValidator.validate(context.topology(), desired.deployment(), network),
+          diff,
+          candidates);
+    }
+
+    void startInspection(Validation result) {
+      validation = result;
+      for (Candidate candidate : result.candidates()) {
+        String sha256 = candidate.definition().artifactSha256();
+        if (sha256 != null && !context.getState().getArtifacts().isComplete(sha256)) {
+          result
+              .errors()
+              .add(
+                  "component "
+                      + candidate.definition().name()
+                      + ": the JAR "
+                      + sha256
+                      + " has not been uploaded");
+        }
+      }
+      if (result.errors().isEmpty() && !result.candidates().isEmpty()) {
+        inspections.put(requestId, this);
+        requestInspection();
+      } else {
+        finishInspection(List.of());
+      }
+    }
+
+    void requestInspection() {
+      long nowNs = context.environment().clock().getMonotonicNs();
+      if (nowNs < nextRequestNs) {
+        return;
+      }
+      nextRequestNs = nowNs + INSPECTION_RETRY_NS * (requestCount + 1);
+      List<String> workers = List.copyOf(context.monitor().observe().workers().keySet());
+      if (nowNs - startNs > INSPECTION_TIMEOUT_NS) {
+        inspections.remove(requestId);
+        refuse(
+            List.of(
+                "no worker loaded the new code within "
+                    + INSPECTION_TIMEOUT_NS / 1_000_000_000
+                    + " s"));
+      } else if (!workers.isEmpty()) {
+        context
+            .environment()
+            .transport()
+            .send(
+                workers.get(requestCount++ % workers.size()),
+                Transport.TrafficClass.BULK,
+                new WorkerCommand.Inspect(requestId, requireNonNull(validation).candidates()));
+      }
+    }
+
+    void finishInspection(List<WorkerReport.Verdict> verdicts) {
+      Validation result = requireNonNull(validation);
+      Map<String, ComponentProfile> profiles = new LinkedHashMap<>();
+      for (int index = 0; index < verdicts.size(); index++) {
+        String name = result.candidates().get(index).definition().name();
+        WorkerReport.Verdict verdict = verdicts.get(index);
+        if (verdict.profile() != null) {
+          profiles.put(name, verdict.profile());
+        } else {
+          result.errors().add("component " + name + ": " + verdict.error());
+        }
+      }
+      if (!result.errors().isEmpty()) {
+        refuse(result.errors());
+        return;
+      }
+      Observation observation = context.monitor().observe();
+      long unixUs = observation.getMedianUnixUs(context.environment().clock().getUnixUs());
+      PlanRequest request =
+          new PlanRequest(
+              context.topology(), desired, observation, network, result.diff(), profiles, unixUs);
+      context
+          .environment()
+          .scheduler()
+          .submit(
+              Scheduler.Lane.COMPUTE,
+              () -> new TransitionPlanner(request).createPlan(changeId),
+              onPlan);
+    }
+
+    private void refuse(List<String> reasons) {
+      onPlan.accept(Plan.createRefusal(desired.deployment().getEpoch().number(), reasons));
+    }
+  }
+}

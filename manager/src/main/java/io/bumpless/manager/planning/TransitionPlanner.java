@@ -1,0 +1,201 @@
+package io.bumpless.manager.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Transition;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.model.plan.NetworkGraph;
+import io.bumpless.model.plan.Placement;
+import io.bumpless.model.plan.Regions;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.api.PlanReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Turns the difference between two valid networks into a {@link Transition}: scope, hosts and
+ * streams.
+ */
+final class TransitionPlanner {
+  private static final long BASE_TIMEOUT_US = 60_000_000;
+
+  /** A change is rolled back if its state moves more slowly than this. */
+  private static final long MIN_BYTES_PER_SECOND = 4 << 20;
+
+  private final PlanRequest request;
+  private final NetworkGraph graph;
+  private final StreamIds streamIds;
+  private final GroupPlanner groups;
+  private final Regions regions = new Regions();
+  private final Map<String, DeployedComponent> running = new LinkedHashMap<>();
+  private final Map<String, ComponentProfile> profiles = new HashMap<>();
+
+  TransitionPlanner(PlanRequest request) {
+    this.request = request;
+    graph = new NetworkGraph(request.network());
+    streamIds = new StreamIds(request.desired(), graph);
+    groups = new GroupPlanner(request, streamIds);
+    for (DeployedComponent component : request.desired().deployment().components().values()) {
+      if (!component.isRemoved()) {
+        running.put(component.spec().name(), component);
+        profiles.put(component.spec().name(), component.profile());
+      }
+    }
+    profiles.putAll(request.profiles());
+    for (Network network : getNetworks()) {
+      regions.addNetwork(network, substation -> groups.getGroupName(substation.name()));
+    }
+  }
+
+  Plan createPlan(String changeId) {
+    long epoch = request.desired().lastEpoch() + 1;
+    Set<String> scopeKeys = findScope();
+    List<Transition.Edit> edits = createEdits(scopeKeys);
+    Set<String> groupNames = new LinkedHashSet<>();
+    for (Network network : getNetworks()) {
+      for (SubstationSpec substation : network.substations()) {
+        if (scopeKeys.contains(regions.getKey(substation.name()))) {
+          groupNames.add(groups.getGroupName(substation.name()));
+        }
+      }
+    }
+    List<GatewayAssignment.GroupPlan> groupPlans = groups.createPlans(groupNames, epoch);
+    List<Integer> rehearsedIds =
+        graph.findBetween(request.profiles().keySet()).stream().map(streamIds::get).toList();
+    PlanReporter reporter = new PlanReporter(request, edits, groupPlans);
+    long timeoutUs =
+        BASE_TIMEOUT_US + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
+    Transition transition =
+        new Transition(
+            changeId,
+            epoch,
+            request.network().timing(),
+            edits,
+            groupPlans,
+            rehearsedIds,
+            streamIds.getNextId(),
+            timeoutUs,
+            true);
+    PlanReport report =
+        reporter.createReport(ChangeValidator.checkPayloadTypes(request.network(), profiles));
+    return new Plan(report, report.refusals().isEmpty() ? transition : null);
+  }
+
+  /**
+   * Returns the regions that differ. Even a change without edits needs one, to choose its
+   * activation tick.
+   */
+  private Set<String> findScope() {
+    NetworkDiff diff = request.diff();
+    Set<String> keys = new HashSet<>();
+    diff.components().forEach(edit -> keys.add(regions.getKey(edit.name())));
+    diff.substations().forEach(edit -> keys.add(regions.getKey(edit.name())));
+    for (SubstationSpec substation : request.network().substations()) {
+      if (keys.isEmpty() || !diff.oldTiming().equals(diff.newTiming())) {
+        keys.add(regions.getKey(substation.name()));
+      }
+    }
+    return keys;
+  }
+
+  private List<Transition.Edit> createEdits(Set<String> scopeKeys) {
+    List<Placement.Request> placements =
+        graph.getTopologicalOrder().stream()
+            .map(this::createPlacementRequest)
+            .sorted(Comparator.comparing(Placement.Request::regionKey))
+            .toList();
+    List<List<String>> hosts =
+        Placement.chooseHosts(
+            request.topology(), getEligibleWorkers(), request.network().timing(), placements);
+    List<Transition.Edit> edits = new ArrayList<>();
+    for (int index = 0; index < placements.size(); index++) {
+      if (scopeKeys.contains(placements.get(index).regionKey())) {
+        createEdit(placements.get(index).spec(), hosts.get(index)).ifPresent(edits::add);
+      }
+    }
+    for (DeployedComponent old : running.values()) {
+      if (graph.findComponent(old.spec().name()) == null) {
+        WorkerAssignment.Revision removal =
+            new WorkerAssignment.Revision(request.desired().lastEpoch() + 1, null, List.of());
+        edits.add(
+            new Transition.Edit(old.streamId(), old.spec(), old.profile(), List.of(), removal));
+      }
+    }
+    return edits;
+  }
+
+  /** Leaves the hosts to repair unless the operator changed the placement. */
+  private Optional<Transition.Edit> createEdit(ComponentSpec spec, List<String> hosts) {
+    List<Integer> inputIds = new ArrayList<>();
+    spec.definition().inputs().forEach(input -> inputIds.add(streamIds.get(input)));
+    for (String producer : spec.definition().delayedInputs()) {
+      inputIds.add(
+          groups.addDelayedLink(findUpstreamSubstation(spec.name()), producer, spec.name()));
+    }
+    DeployedComponent old = running.get(spec.name());
+    boolean isRevised =
+        old == null
+            || request.profiles().containsKey(spec.name())
+            || !inputIds.equals(old.revisions().getLast().inputStreamIds());
+    boolean isPlaced =
+        old == null
+            || old.spec().replicas() != spec.replicas()
+            || !old.spec().nodes().equals(spec.nodes());
+    if (!isRevised && !isPlaced) {
+      return Optional.empty();
+    }
+    WorkerAssignment.Revision revision =
+        isRevised
+            ? new WorkerAssignment.Revision(
+                request.desired().lastEpoch() + 1, spec.definition(), inputIds)
+            : null;
+    return Optional.of(
+        new Transition.Edit(
+            streamIds.get(spec.name()),
+            spec,
+            requireNonNull(profiles.get(spec.name())),
+            isPlaced ? hosts : List.of(),
+            revision));
+  }
+
+  private Placement.Request createPlacementRequest(ComponentSpec spec) {
+    DeployedComponent old = running.get(spec.name());
+    return new Placement.Request(
+        spec,
+        requireNonNull(profiles.get(spec.name())).stateBytes(),
+        old == null ? List.of() : old.hosting().targets(),
+        regions.getKey(spec.name()));
+  }
+
+  private String findUpstreamSubstation(String component) {
+    String name = component;
+    while (graph.findSubstation(name) == null) {
+      name = graph.getInputs(name).getFirst();
+    }
+    return name;
+  }
+
+  private Set<String> getEligibleWorkers() {
+    Set<String> workers = new HashSet<>(request.observation().workers().keySet());
+    request.desired().drainedNodes().forEach(workers::remove);
+    return workers;
+  }
+
+  private List<Network> getNetworks() {
+    return List.of(request.desired().deployment().network(), request.network());
+  }
+}

@@ -1,0 +1,81 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The uploaded JARs, in the chunks in which they cross the log and reach workers. */
+public final class Artifacts {
+  public static final int CHUNK_BYTES = 128 * 1024;
+  public static final long MAX_TOTAL_BYTES = 256L << 20;
+
+  /**
+   * A JAR that nothing names is kept for this many submissions, as it is uploaded before its
+   * change.
+   */
+  private static final int GRACE_SUBMISSIONS = 16;
+
+  /** A chunk, and the count of changes submitted before it. */
+  record Stored(ArtifactChunk chunk, long sequence) {}
+
+  private final Map<String, NavigableMap<Integer, Stored>> chunksBySha256 = new TreeMap<>();
+
+  Artifacts(List<Stored> chunks) {
+    chunks.forEach(this::add);
+  }
+
+  /** Returns the hashes of the JARs that {@code components} name, sorted. */
+  public static List<String> collectSha256s(Stream<ComponentDefinition> components) {
+    return components
+        .flatMap(component -> Stream.ofNullable(component.artifactSha256()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public boolean isComplete(String sha256) {
+    NavigableMap<Integer, Stored> chunks = chunksBySha256.get(sha256);
+    return chunks != null
+        && chunks.size()
+            == Math.ceilDiv(chunks.firstEntry().getValue().chunk().totalBytes(), CHUNK_BYTES);
+  }
+
+  public ArtifactChunk getChunk(String sha256, int offset) {
+    Stored stored =
+        chunksBySha256.getOrDefault(sha256, Collections.emptyNavigableMap()).get(offset);
+    return stored == null ? new ArtifactChunk(sha256, -1, offset, new byte[0]) : stored.chunk();
+  }
+
+  public long getTotalBytes() {
+    return getAll().stream().mapToLong(stored -> stored.chunk().bytes().length).sum();
+  }
+
+  List<Stored> getAll() {
+    return chunksBySha256.values().stream().flatMap(chunks -> chunks.values().stream()).toList();
+  }
+
+  void add(Stored stored) {
+    chunksBySha256
+        .computeIfAbsent(stored.chunk().sha256(), _ -> new TreeMap<>())
+        .put(stored.chunk().offset(), stored);
+  }
+
+  void deleteUnused(Supplier<List<String>> usedSha256s, long lastSequence) {
+    if (!chunksBySha256.isEmpty()) {
+      List<String> used = usedSha256s.get();
+      chunksBySha256
+          .entrySet()
+          .removeIf(
+              entry ->
+                  !used.contains(entry.getKey())
+                      && entry.getValue().firstEntry().getValue().sequence()
+                          < lastSequence - GRACE_SUBMISSIONS);
+    }
+  }
+}

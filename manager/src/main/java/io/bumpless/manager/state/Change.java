@@ -1,0 +1,98 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.manager.state.LogEntry.Origin;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change, from its submission on. Once finished, it is the audit record.
+ *
+ * @param request null for a revert, and once the change has finished
+ * @param decision who committed or aborted the change
+ */
+public record Change(
+    Submission submission,
+    @Nullable ChangeRequest request,
+    ChangeState state,
+    Origin decision,
+    Result result) {
+
+  /** What never changes. {@code revertedId} is empty unless the change is a revert. */
+  public record Submission(
+      String id,
+      long sequence,
+      Origin origin,
+      String comment,
+      String revertedId,
+      List<String> artifactSha256s) {}
+
+  /** How the change ended. {@code details} are kept for the latest applied changes only. */
+  public record Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {}
+
+  /** The edits of an applied change, and the substations whose epoch it advanced. */
+  public record Details(NetworkDiff diff, List<String> substations) {}
+
+  static Change createQueued(Submission submission, @Nullable ChangeRequest request) {
+    return new Change(
+        submission,
+        request,
+        ChangeState.QUEUED,
+        new Origin("", 0),
+        new Result(0, new Epoch(0, 0), "", null));
+  }
+
+  public String getId() {
+    return submission.id();
+  }
+
+  public boolean isRevert() {
+    return !submission.revertedId().isEmpty();
+  }
+
+  public boolean isCommitted() {
+    return state == ChangeState.COMMITTED || state == ChangeState.APPLIED;
+  }
+
+  /** Describes the change to an operator, with what an unfinished one is waiting for. */
+  public ChangeStatus createStatus(
+      String waitReason,
+      List<ChangeStatus.Transfer> transfers,
+      List<ChangeStatus.Rehearsal> rehearsals) {
+    return new ChangeStatus(
+        getId(),
+        submission.sequence(),
+        state,
+        submission.origin().user(),
+        decision.user(),
+        submission.comment(),
+        state.isFinal() ? result.reason() : waitReason,
+        submission.origin().unixUs(),
+        isCommitted() ? decision.unixUs() : 0,
+        result.finishedUs(),
+        result.epoch().number(),
+        result.epoch().activationTick(),
+        submission.artifactSha256s(),
+        result.details() == null ? List.of() : result.details().substations(),
+        transfers,
+        rehearsals);
+  }
+
+  public Change withoutDetails() {
+    return result.details() == null
+        ? this
+        : withResult(new Result(result.finishedUs(), result.epoch(), result.reason(), null));
+  }
+
+  Change withState(ChangeState newState, Origin newDecision) {
+    return new Change(submission, request, newState, newDecision, result);
+  }
+
+  Change withResult(Result newResult) {
+    return new Change(submission, null, state, decision, newResult);
+  }
+}

@@ -1,0 +1,36 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.protocol.WorkerAssignment.Revision;
+import java.util.List;
+
+/**
+ * One lifetime of a component name. It outlives its removal until no replay can need it.
+ *
+ * @param spec the newest specification, whose code declared {@code profile}
+ * @param cutTick the last complete cut of its region, or 0
+ */
+public record DeployedComponent(
+    int streamId,
+    ComponentSpec spec,
+    ComponentProfile profile,
+    Hosting hosting,
+    long creationEpoch,
+    List<Revision> revisions,
+    long cutTick) {
+
+  public boolean isRemoved() {
+    return revisions.getLast().definition() == null;
+  }
+
+  public DeployedComponent withHosting(Hosting newHosting) {
+    return new DeployedComponent(
+        streamId, spec, profile, newHosting, creationEpoch, revisions, cutTick);
+  }
+
+  DeployedComponent withCut(long tick, List<Revision> retainedRevisions) {
+    return new DeployedComponent(
+        streamId, spec, profile, hosting, creationEpoch, retainedRevisions, tick);
+  }
+}

@@ -1,0 +1,170 @@
+package io.bumpless.manager.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.model.Network;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.WorkerAssignment.Revision;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What runs where. It is immutable, so planning and encoding read it off the event loop.
+ *
+ * @param epochs the epochs that revisions still name, ascending; the last one runs {@code network}
+ */
+public record Deployment(
+    Network network,
+    List<Epoch> epochs,
+    SortedMap<Integer, DeployedComponent> components,
+    SortedMap<Integer, GroupPlan> groups,
+    boolean isVotingAllowed) {
+
+  static final Deployment EMPTY =
+      new Deployment(
+          new Network(new Timing(1, 0, 0), List.of(), List.of()),
+          List.of(new Epoch(0, 0)),
+          Collections.emptySortedMap(),
+          Collections.emptySortedMap(),
+          false);
+
+  /** Returns the newest epoch; its number is 0 before the first network. */
+  public Epoch getEpoch() {
+    return epochs.getLast();
+  }
+
+  public DeployedComponent getComponent(int streamId) {
+    return requireNonNull(components.get(streamId));
+  }
+
+  public long getActivationTick(long epochNumber) {
+    for (Epoch epoch : epochs) {
+      if (epoch.number() == epochNumber) {
+        return epoch.activationTick();
+      }
+    }
+    throw new IllegalArgumentException("epoch " + epochNumber + " is retired");
+  }
+
+  /** Returns this with the revisions and hosts of {@code transition} added. */
+  public Deployment merge(Transition transition, long activationTick, Network newNetwork) {
+    Epoch epoch = new Epoch(transition.epoch(), activationTick);
+    SortedMap<Integer, DeployedComponent> newComponents = new TreeMap<>(components);
+    for (Transition.Edit edit : transition.edits()) {
+      DeployedComponent old =
+          components.getOrDefault(
+              edit.streamId(),
+              new DeployedComponent(
+                  edit.streamId(),
+                  edit.spec(),
+                  edit.profile(),
+                  Hosting.NONE,
+                  epoch.number(),
+                  List.of(),
+                  0));
+      List<Revision> revisions =
+          edit.revision() == null ? old.revisions() : append(old.revisions(), edit.revision());
+      newComponents.put(
+          edit.streamId(),
+          new DeployedComponent(
+              edit.streamId(),
+              edit.spec(),
+              edit.profile(),
+              edit.targets().isEmpty() ? old.hosting() : old.hosting().addTargets(edit.targets()),
+              old.creationEpoch(),
+              revisions,
+              old.cutTick()));
+    }
+    SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
+    for (GroupPlan edit : transition.groups()) {
+      GroupPlan old = groups.getOrDefault(edit.groupId(), copyGroup(edit, 0, List.of()));
+      GroupRevision planned = edit.revisions().getFirst();
+      GroupRevision revision =
+          new GroupRevision(epoch, planned.timing(), planned.substations(), planned.delayedLinks());
+      newGroups.put(
+          edit.groupId(), copyGroup(old, old.cutTick(), append(old.revisions(), revision)));
+    }
+    return new Deployment(
+        newNetwork, append(epochs, epoch), newComponents, newGroups, transition.isVotingAllowed());
+  }
+
+  Deployment withHostings(Map<Integer, Hosting> hostings) {
+    SortedMap<Integer, DeployedComponent> newComponents = new TreeMap<>(components);
+    hostings.forEach(
+        (streamId, hosting) ->
+            newComponents.computeIfPresent(streamId, (_, old) -> old.withHosting(hosting)));
+    return new Deployment(network, epochs, newComponents, groups, isVotingAllowed);
+  }
+
+  /** Records complete cuts, and retires whatever no replay from them can need. */
+  Deployment withCuts(List<LogEntry.Cut> cuts) {
+    SortedMap<Integer, DeployedComponent> newComponents = new TreeMap<>(components);
+    SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
+    for (LogEntry.Cut cut : cuts) {
+      cut.streamIds()
+          .forEach(
+              streamId ->
+                  newComponents.computeIfPresent(
+                      streamId, (_, old) -> retireComponent(old, cut.tick())));
+      cut.groupIds()
+          .forEach(
+              groupId ->
+                  newGroups.computeIfPresent(groupId, (_, old) -> retireGroup(old, cut.tick())));
+    }
+    Set<Long> namedEpochs = new HashSet<>(List.of(getEpoch().number()));
+    for (DeployedComponent component : newComponents.values()) {
+      component.revisions().forEach(revision -> namedEpochs.add(revision.epoch()));
+    }
+    return new Deployment(
+        network,
+        epochs.stream().filter(epoch -> namedEpochs.contains(epoch.number())).toList(),
+        newComponents,
+        newGroups,
+        isVotingAllowed);
+  }
+
+  private @Nullable DeployedComponent retireComponent(DeployedComponent component, long cutTick) {
+    List<Revision> retained =
+        retainFrom(component.revisions(), cutTick, revision -> getActivationTick(revision.epoch()));
+    return retained.getFirst().definition() == null ? null : component.withCut(cutTick, retained);
+  }
+
+  private static @Nullable GroupPlan retireGroup(GroupPlan group, long cutTick) {
+    List<GroupRevision> retained =
+        retainFrom(group.revisions(), cutTick, revision -> revision.epoch().activationTick());
+    return retained.getFirst().substations().isEmpty() ? null : copyGroup(group, cutTick, retained);
+  }
+
+  /** Returns the revision in force at {@code tick}, and all later ones. */
+  private static <T> List<T> retainFrom(
+      List<T> revisions, long tick, ToLongFunction<T> activationTicks) {
+    int index = 0;
+    while (index + 1 < revisions.size()
+        && activationTicks.applyAsLong(revisions.get(index + 1)) <= tick) {
+      index++;
+    }
+    return List.copyOf(revisions.subList(index, revisions.size()));
+  }
+
+  private static GroupPlan copyGroup(GroupPlan group, long cutTick, List<GroupRevision> revisions) {
+    return new GroupPlan(
+        group.groupId(), group.name(), group.gateways(), group.firstTick(), cutTick, revisions);
+  }
+
+  private static <T> List<T> append(List<T> list, T element) {
+    List<T> longer = new ArrayList<>(list);
+    longer.add(element);
+    return List.copyOf(longer);
+  }
+}

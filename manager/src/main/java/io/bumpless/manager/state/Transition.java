@@ -1,0 +1,41 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.WorkerAssignment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned change, as an overlay on the {@link Deployment}. Rolling it back discards the overlay,
+ * so it leaves nothing behind.
+ *
+ * @param groups the scope: each group that switches, with its new revision only; the first decides
+ * @param nextId the lowest stream or group identifier that is still unused
+ * @param timeoutUs the time allowed for preparation
+ * @param isVotingAllowed whether the deadline leaves time to wait for a second copy of each output
+ */
+public record Transition(
+    String changeId,
+    long epoch,
+    Timing timing,
+    List<Edit> edits,
+    List<GatewayAssignment.GroupPlan> groups,
+    List<Integer> rehearsedStreamIds,
+    int nextId,
+    long timeoutUs,
+    boolean isVotingAllowed) {
+
+  /**
+   * A component that is added, changed, moved or removed. A move alone has no {@code revision}, and
+   * {@code targets} is empty unless the placement changes.
+   */
+  public record Edit(
+      int streamId,
+      ComponentSpec spec,
+      ComponentProfile profile,
+      List<String> targets,
+      WorkerAssignment.@Nullable Revision revision) {}
+}

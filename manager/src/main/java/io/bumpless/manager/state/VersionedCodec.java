@@ -1,0 +1,58 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.MalformedDataException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * The stored form of log entries and snapshots: a format version byte, then the zlib-compressed
+ * encoding.
+ */
+public final class VersionedCodec<T> {
+  public static final VersionedCodec<LogEntry> ENTRY = new VersionedCodec<>(LogEntry.class);
+  public static final VersionedCodec<ClusterState.Snapshot> SNAPSHOT =
+      new VersionedCodec<>(ClusterState.Snapshot.class);
+
+  private static final int FORMAT_VERSION = 1;
+
+  private final Codec<T> codec;
+
+  private VersionedCodec(Class<T> type) {
+    codec = Codec.of(type);
+  }
+
+  public byte[] encode(T value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(FORMAT_VERSION);
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        DeflaterOutputStream compressed = new DeflaterOutputStream(bytes, deflater)) {
+      compressed.write(codec.encode(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public T decode(byte[] stored) {
+    if (stored[0] != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "the manager log has format version "
+              + stored[0]
+              + "; this release reads version "
+              + FORMAT_VERSION,
+          null);
+    }
+    try (InflaterInputStream encoded =
+        new InflaterInputStream(new ByteArrayInputStream(stored, 1, stored.length - 1))) {
+      return codec.decode(encoded.readAllBytes());
+    } catch (IOException e) {
+      throw new MalformedDataException("the manager log is corrupt", e);
+    }
+  }
+}
