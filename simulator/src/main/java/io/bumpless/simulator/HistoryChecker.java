@@ -1,0 +1,116 @@
+package io.bumpless.simulator;
+
+import io.bumpless.client.substation.Command;
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.InputAnswer;
+import io.bumpless.engine.Interpreter;
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.SubstationReply.AbsentLink;
+import io.bumpless.simulator.SimulatedOperator.Activation;
+import io.bumpless.simulator.SubstationFeed.CycleId;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares what the substations saw with the sequential {@link Interpreter}. A probe's output
+ * depends on every version and input upstream, so equal commands show P1, P4, P5 and P6.
+ */
+final class HistoryChecker {
+  private final SubstationFeed feed;
+  private final Map<String, Long> expectedEpochs = new HashMap<>();
+
+  HistoryChecker(SubstationFeed feed) {
+    this.feed = feed;
+  }
+
+  void checkHistory(List<Activation> activations, Set<AbsentLink> absentLinks) {
+    Deque<Activation> remaining = new ArrayDeque<>(activations);
+    List<SubstationSpec> substations = List.of();
+    Set<CycleId> uncheckedCycles = new LinkedHashSet<>(feed.getSentPayloads().keySet());
+    try (Interpreter interpreter = new Interpreter(_ -> ComponentCode.getBuiltIn())) {
+      for (long next = activations.getFirst().status().activationTick();
+          next <= feed.getLastTick();
+          next++) {
+        long tick = next;
+        if (!remaining.isEmpty() && remaining.getFirst().status().activationTick() == tick) {
+          Activation activation = remaining.removeFirst();
+          interpreter.switchNetwork(activation.network());
+          substations = activation.network().substations();
+          activation
+              .status()
+              .substations()
+              .forEach(name -> expectedEpochs.put(name, activation.status().epoch()));
+        }
+        interpreter.runTick(
+            tick,
+            substation -> getAcceptedPayload(new CycleId(substation, tick)),
+            (producer, consumer) -> absentLinks.contains(new AbsentLink(tick, producer, consumer)));
+        for (SubstationSpec substation : substations) {
+          CycleId id = new CycleId(substation.name(), tick);
+          uncheckedCycles.remove(id);
+          checkCycle(id, interpreter.getCommand(substation.name()));
+        }
+      }
+    }
+    for (CycleId id : uncheckedCycles) {
+      checkThat(
+          getAcceptedPayload(id) == null,
+          id,
+          "P4: an input was accepted outside the substation's lifetime");
+    }
+  }
+
+  private byte @Nullable [] getAcceptedPayload(CycleId id) {
+    CycleResult result = feed.getResults().get(id);
+    return result != null && result.input() == InputAnswer.ACCEPTED
+        ? feed.getSentPayloads().get(id)
+        : null;
+  }
+
+  private void checkCycle(CycleId id, Value expected) {
+    CycleResult result = feed.getResults().get(id);
+    boolean isSent = feed.getSentPayloads().containsKey(id);
+    if (result == null) {
+      checkThat(!isSent, id, "P2: a sent cycle has no result");
+      return;
+    }
+    boolean isAnswered =
+        result.input() == InputAnswer.ACCEPTED || result.input() == InputAnswer.REFUSED;
+    checkThat(isAnswered == isSent, id, "P4: exactly the sent inputs must be accepted or refused");
+    checkThat(result.conflictCount() == 0, id, "P6: copies of the result differ");
+    checkThat(!result.hasFailed(), id, "P6: a correct component failed");
+    Command command = result.command();
+    if (command == null) {
+      checkThat(
+          result.input() != InputAnswer.ACCEPTED || expected.kind() != ValueKind.PRESENT,
+          id,
+          "P2: the command was dropped");
+      return;
+    }
+    checkThat(
+        expected.kind() == ValueKind.PRESENT
+            && Arrays.equals(command.payload(), expected.copyPayload()),
+        id,
+        "P1, P4: the command differs from the sequential interpreter's");
+    checkThat(
+        command.epoch() == expectedEpochs.getOrDefault(id.substation(), 0L),
+        id,
+        "P1: the epoch tag is wrong");
+  }
+
+  private void checkThat(boolean condition, CycleId id, String violation) {
+    if (!condition) {
+      throw new AssertionError(violation + ": " + id + ", " + feed.getResults().get(id));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.bumpless.simulator;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates random valid networks of probes, and changes to them. Names come from a small set, so
+ * that removed ones return. A component reads only components with a lower name, so there is no
+ * loop.
+ */
+final class NetworkGenerator {
+  static final Timing TIMING = new Timing(20, 100_000, 40_000);
+
+  private static final int GROUP_COUNT = 3;
+  private static final int MAX_SUBSTATIONS = 6;
+  private static final int MAX_COMPONENTS = 10;
+
+  private final RandomGenerator random;
+  private final List<String> workers;
+  private final int minReplicas;
+
+  NetworkGenerator(RandomGenerator random, List<String> workers, int minReplicas) {
+    this.random = random;
+    this.workers = workers;
+    this.minReplicas = minReplicas;
+  }
+
+  /** Returns a random successor of {@code current}, which may be empty. */
+  Network changeNetwork(Network current) {
+    Map<String, SubstationSpec> oldSubstations = new HashMap<>();
+    Map<String, ComponentSpec> oldComponents = new HashMap<>();
+    current.substations().forEach(substation -> oldSubstations.put(substation.name(), substation));
+    current.components().forEach(component -> oldComponents.put(component.name(), component));
+    List<String> substationNames = chooseNames("s", MAX_SUBSTATIONS, oldSubstations.keySet());
+    List<String> componentNames = chooseNames("c", MAX_COMPONENTS, oldComponents.keySet());
+
+    List<String> sources = new ArrayList<>(substationNames);
+    List<ComponentSpec> components = new ArrayList<>();
+    for (String name : componentNames) {
+      ComponentSpec old = oldComponents.get(name);
+      ComponentDefinition definition =
+          chooseDefinition(name, old == null ? null : old.definition(), sources, componentNames);
+      components.add(
+          old == null || random.nextInt(5) == 0
+              ? placeComponent(definition)
+              : new ComponentSpec(definition, old.replicas(), old.nodes()));
+      sources.add(name);
+    }
+    List<SubstationSpec> substations = new ArrayList<>();
+    for (String name : substationNames) {
+      SubstationSpec old = oldSubstations.get(name);
+      boolean isKept =
+          old != null && componentNames.contains(old.commandFrom()) && random.nextInt(8) != 0;
+      substations.add(
+          isKept
+              ? old
+              : new SubstationSpec(
+                  name,
+                  chooseNeighbours(name, componentNames, 1).getFirst(),
+                  "g" + getGroup(name)));
+    }
+    return new Network(TIMING, substations, components);
+  }
+
+  /** Returns {@code network} with one component that no rehearsal may pass. */
+  Network addDefect(Network network) {
+    List<ComponentSpec> components = new ArrayList<>(network.components());
+    int index = random.nextInt(components.size());
+    ComponentDefinition old = components.get(index).definition();
+    SortedMap<String, String> params = new TreeMap<>(old.params());
+    params.put("fault", random.nextBoolean() ? "throw" : "hang");
+    components.set(
+        index,
+        placeComponent(createDefinition(old.name(), old.inputs(), old.delayedInputs(), params)));
+    return new Network(TIMING, network.substations(), components);
+  }
+
+  private List<String> chooseNames(String prefix, int maxCount, Set<String> oldNames) {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < maxCount; i++) {
+      boolean wasPresent = oldNames.isEmpty() || oldNames.contains(prefix + i);
+      if (i == 0 || random.nextDouble() < (wasPresent ? 0.85 : 0.4)) {
+        names.add(prefix + i);
+      }
+    }
+    return names;
+  }
+
+  private ComponentDefinition chooseDefinition(
+      String name,
+      @Nullable ComponentDefinition old,
+      List<String> sources,
+      List<String> componentNames) {
+    boolean isWiringKept =
+        old != null
+            && sources.containsAll(old.inputs())
+            && componentNames.containsAll(old.delayedInputs())
+            && random.nextInt(8) != 0;
+    if (old != null && isWiringKept) {
+      return random.nextInt(3) != 0
+          ? old
+          : createDefinition(name, old.inputs(), old.delayedInputs(), chooseParams(name));
+    }
+    return createDefinition(
+        name,
+        chooseNeighbours(name, sources, 1 + random.nextInt(3)),
+        chooseDistinct(componentNames, random.nextInt(4) == 0 ? 1 : 0),
+        chooseParams(name));
+  }
+
+  private ComponentDefinition createDefinition(
+      String name,
+      List<String> inputs,
+      List<String> delayedInputs,
+      SortedMap<String, String> params) {
+    String version = Integer.toString(random.nextInt(1000));
+    return new ComponentDefinition(
+        name,
+        "probe",
+        null,
+        version,
+        inputs,
+        delayedInputs,
+        10,
+        params,
+        FailedInputPolicy.FAIL,
+        false);
+  }
+
+  private SortedMap<String, String> chooseParams(String name) {
+    SortedMap<String, String> params = new TreeMap<>();
+    params.put("state_bytes", Integer.toString(getNumber(name) == 7 ? 0 : 8 << getNumber(name)));
+    params.put("writes_per_tick", Integer.toString(random.nextInt(3)));
+    params.put("state_format", Integer.toString(random.nextInt(2)));
+    return params;
+  }
+
+  private ComponentSpec placeComponent(ComponentDefinition definition) {
+    int replicas = random.nextInt(minReplicas, 4);
+    return new ComponentSpec(
+        definition, replicas, random.nextBoolean() ? List.of() : chooseDistinct(workers, replicas));
+  }
+
+  /** Prefers the group of {@code name}, so that regions stay apart, merge and split. */
+  private List<String> chooseNeighbours(String name, List<String> candidates, int count) {
+    List<String> near =
+        candidates.stream().filter(other -> getGroup(other) == getGroup(name)).toList();
+    return chooseDistinct(near.isEmpty() || random.nextInt(6) == 0 ? candidates : near, count);
+  }
+
+  private List<String> chooseDistinct(List<String> candidates, int count) {
+    List<String> shuffled = new ArrayList<>(candidates);
+    Collections.shuffle(shuffled, random);
+    return List.copyOf(shuffled.subList(0, Math.min(count, shuffled.size())));
+  }
+
+  private static int getGroup(String name) {
+    return getNumber(name) % GROUP_COUNT;
+  }
+
+  private static int getNumber(String name) {
+    return Integer.parseInt(name.substring(1));
+  }
+}

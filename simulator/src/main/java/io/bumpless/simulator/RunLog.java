@@ -1,0 +1,53 @@
+package io.bumpless.simulator;
+
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.runtime.simulation.Simulation;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the events of a run in virtual time, and counts the paths that it reached. */
+final class RunLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunLog.class);
+
+  private final Simulation simulation;
+  private final SortedMap<String, Long> counters = new TreeMap<>();
+
+  RunLog(Simulation simulation) {
+    this.simulation = simulation;
+    simulation.getNetwork().addFilter(this::countMessage);
+  }
+
+  void addEvent(String event) {
+    long tick = NetworkGenerator.TIMING.getTickAt(simulation.getUnixUs());
+    LOGGER.info("{}, tick {}: {}", simulation.describeMoment(), tick, event);
+  }
+
+  void incrementCounter(String name) {
+    counters.merge(name, 1L, Long::sum);
+  }
+
+  SortedMap<String, Long> getCounters() {
+    return counters;
+  }
+
+  private boolean countMessage(String sender, String receiver, Message message) {
+    if (LOGGER.isTraceEnabled()) {
+      LOGGER.trace("{}: {} > {}: {}", simulation.describeMoment(), sender, receiver, message);
+    }
+    if (message instanceof GatewayPeerMessage.Batch batch) {
+      batch
+          .messages()
+          .forEach(
+              addressed ->
+                  incrementCounter(
+                      "group message " + addressed.message().getClass().getSimpleName()));
+    } else if (message instanceof WorkerPeerMessage) {
+      incrementCounter("worker message " + message.getClass().getSimpleName());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,103 @@
+package io.bumpless.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.gateway.Gateway;
+import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.manager.Manager;
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.worker.Worker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The production managers, gateways and workers on simulated machines. */
+final class SimulatedCluster {
+  private static final int MANAGER_COUNT = 3;
+  private static final long MEMORY_BYTES = 4L << 30;
+
+  /** Small segments make a short run rotate and truncate the seal log. */
+  private static final GatewaySettings GATEWAY_SETTINGS =
+      new GatewaySettings(1 << 30, 32 << 10, GatewaySettings.DEFAULT.resultRetention());
+
+  /** Short intervals make a short run repair replicas and complete many cuts. */
+  private static final ManagerSettings MANAGER_SETTINGS =
+      new ManagerSettings(Duration.ofSeconds(5), Duration.ofSeconds(2));
+
+  private final Simulation simulation;
+  private final Topology topology;
+  private final Map<String, OperatorService> services = new HashMap<>();
+  private final Set<String> isolatedNodes = new HashSet<>();
+
+  SimulatedCluster(Simulation simulation, int gatewayCount, int workerCount) {
+    this.simulation = simulation;
+    List<Topology.Node> nodes = new ArrayList<>();
+    addNodes(nodes, NodeRole.MANAGER, MANAGER_COUNT);
+    addNodes(nodes, NodeRole.GATEWAY, gatewayCount);
+    addNodes(nodes, NodeRole.WORKER, workerCount);
+    topology = new Topology(nodes, List.of());
+    ConsensusModel consensus =
+        new ConsensusModel(simulation, MANAGER_COUNT, isolatedNodes::contains);
+    for (Topology.Node node : nodes) {
+      simulation
+          .addNode(node.name(), environment -> createRole(node.role(), environment, consensus))
+          .start();
+    }
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  /** Cuts {@code node} off, also from the manager log, and returns the action that heals it. */
+  Runnable isolateNode(String node, boolean isOneWay) {
+    isolatedNodes.add(node);
+    Runnable healNetwork = simulation.getNetwork().partitionNodes(List.of(node), isOneWay);
+    return () -> {
+      isolatedNodes.remove(node);
+      healNetwork.run();
+    };
+  }
+
+  /** Passes the service of each manager that an operator can reach to {@code request}. */
+  void callManagers(Consumer<OperatorService> request) {
+    for (String manager : topology.getNames(NodeRole.MANAGER)) {
+      if (simulation.getNode(manager).isRunning() && !isolatedNodes.contains(manager)) {
+        request.accept(requireNonNull(services.get(manager)));
+      }
+    }
+  }
+
+  private Role createRole(NodeRole role, Environment environment, ConsensusModel consensus) {
+    return switch (role) {
+      case GATEWAY -> new Gateway(environment, GATEWAY_SETTINGS);
+      case WORKER -> new Worker(environment, topology);
+      case MANAGER -> {
+        Manager manager =
+            new Manager(environment, topology, consensus.createLog(environment), MANAGER_SETTINGS);
+        services.put(
+            environment.nodeName(),
+            manager.createOperatorService(action -> environment.scheduler().schedule(0, action)));
+        yield manager;
+      }
+    };
+  }
+
+  private static void addNodes(List<Topology.Node> nodes, NodeRole role, int count) {
+    for (int i = 0; i < count; i++) {
+      String name = role.name().toLowerCase(Locale.ROOT) + "-" + i;
+      nodes.add(new Topology.Node(name, role, "zone-" + i, MEMORY_BYTES));
+    }
+  }
+}
