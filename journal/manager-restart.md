@@ -1,0 +1,38 @@
+# Restarting a manager whose disk may be empty or old
+
+## Problem
+
+Raft assumes that a voter remembers its term, vote and log. Ratis formats an empty directory and votes at once, and no program
+can detect an old disk locally. With three managers, one that has lost an entry and one that never had it can elect a leader
+without that committed entry.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Remove the member and add it again | Needs a leader, so a total outage would not end unattended. Not built |
+| Adopt only the term, and let the leader send the log | The node could vote before it has the log. Also, a Ratis leader never lowers a follower's match index. Not built |
+| Adopt the highest term and the most recent log before Ratis starts | Chosen |
+
+A starting manager asks its peers for their positions: both of two, or three of four. If a peer's log is more recent, it copies
+that peer's snapshot and entries, and writes them as Ratis files. It records a vote for itself in the highest term, so that it
+grants no second vote in it. A peer that is recovering too answers from its disk.
+
+A running peer answers from Ratis's memory, because a leader sends entries before they reach its own file.
+
+A corrupt log is cut at the first bad entry, and then treated as an old disk. A manager without peers stops instead.
+
+## Remaining assumption with five or more managers
+
+Ratis messages carry no incarnation, so peers cannot discard what the previous process sent. With three managers that is
+harmless: whoever could count such an acknowledgement or vote is one of the two peers that answer, so its log and term are adopted. With five,
+one peer need not answer. If the answers name it as the current leader, the node waits for it. One case stays open: a candidate that
+is paused throughout the restart, holding a vote of the previous process, while that process also loses its disk.
+
+## A wrong guess
+
+The separate heartbeat channel was turned off to save a TLS connection per peer, with an election timeout from 750 ms. In the
+test with a 16 MiB entry, a follower started an election while the entry was in transit, and the proposal was lost. The channel is
+on again, and the timeout is 1 to 2 s. The test then passed, but its three servers in one JVM still had one extra election while
+they replayed that entry. The log's contract allows an uncommitted proposal to be lost, so the test now proposes again after a
+change of leader, at most twice. It never proposes a committed entry again.
