@@ -2,7 +2,14 @@ package io.bumpless.cli;
 
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
+import io.bumpless.cli.operator.ApplyCommand;
+import io.bumpless.cli.operator.CancelCommand;
+import io.bumpless.cli.operator.CommitCommand;
 import io.bumpless.cli.operator.ExplainCommand;
+import io.bumpless.cli.operator.HistoryCommand;
+import io.bumpless.cli.operator.PlanCommand;
+import io.bumpless.cli.operator.RevertCommand;
+import io.bumpless.cli.operator.StatusCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
 import picocli.CommandLine;
@@ -20,6 +27,13 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       ValidateCommand.class,
+      PlanCommand.class,
+      ApplyCommand.class,
+      CommitCommand.class,
+      CancelCommand.class,
+      RevertCommand.class,
+      StatusCommand.class,
+      HistoryCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       ExplainCommand.class,

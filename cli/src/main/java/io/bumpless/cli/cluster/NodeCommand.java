@@ -1,10 +1,12 @@
 package io.bumpless.cli.cluster;
 
+import io.bumpless.cli.operator.DrainCommand;
+import io.bumpless.cli.operator.SafeToStopCommand;
 import picocli.CommandLine.Command;
 
 /** The commands that act on one node. */
 @Command(
     name = "node",
     description = "Run and manage single nodes.",
-    subcommands = {NodeStartCommand.class})
+    subcommands = {NodeStartCommand.class, DrainCommand.class, SafeToStopCommand.class})
 public final class NodeCommand {}

@@ -158,10 +158,10 @@ final class Fixtures {
     }
 
     private static void throwAtDepth(int depth) {
-      if (depth == 0) {
-        throw new IllegalStateException("1");
+      if (depth > 0) {
+        throwAtDepth(depth - 1);
       }
-      throwAtDepth(depth - 1);
+      throw new IllegalStateException("1");
     }
   }
 

@@ -79,6 +79,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
+  @Override
+  public List<String> getActiveVoters() {
+    return server == null ? List.of() : server.getActiveVoters();
+  }
+
   /** Answers peers even while this manager recovers, so that a total outage ends unattended. */
   public void handleMessage(String sender, ManagerPeerMessage message) {
     if (source == null) {

@@ -40,7 +40,7 @@ final class RatisSettings {
   static final SizeInBytes PREALLOCATED_SIZE = SizeInBytes.valueOf(256L << 10);
 
   /** Above Ratis's default, so that a busy machine does not start elections. */
-  private static final long MIN_ELECTION_TIMEOUT_MS = 1000;
+  static final long MIN_ELECTION_TIMEOUT_MS = 1000;
 
   private static final long MIN_FIRST_ELECTION_TIMEOUT_MS = 300;
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 256;

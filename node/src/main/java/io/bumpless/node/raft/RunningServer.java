@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -52,6 +53,18 @@ final class RunningServer implements RaftSource, Closeable {
     String leader = Objects.toString(info.getLeaderId(), null);
     boolean isUnready = server.getId().toString().equals(leader) && !info.isLeaderReady();
     return new Leadership(isUnready || term != info.getCurrentTerm() ? null : leader, term);
+  }
+
+  /** Returns, on a leader, this node and the followers that have answered it recently. */
+  List<String> getActiveVoters() {
+    List<String> voters = new ArrayList<>(List.of(server.getId().toString()));
+    for (ServerRpcProto follower :
+        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
+      if (follower.getLastRpcElapsedTimeMs() < RatisSettings.MIN_ELECTION_TIMEOUT_MS) {
+        voters.add(follower.getId().getId().toStringUtf8());
+      }
+    }
+    return List.copyOf(voters);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The proposer sees the entry if it is applied.

@@ -1,0 +1,83 @@
+package io.bumpless.node;
+
+import io.bumpless.gateway.Gateway;
+import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.manager.Manager;
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.model.NodeRole;
+import io.bumpless.node.http.ApiServer;
+import io.bumpless.node.raft.RaftRole;
+import io.bumpless.node.raft.RatisLog;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.host.RoleHost;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.worker.Worker;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One running manager, gateway or worker. */
+public final class Node implements Closeable {
+  private final RoleHost host;
+  private @Nullable RatisLog log;
+  private @Nullable ApiServer apiServer;
+
+  private Node(RoleHost host) {
+    this.host = host;
+  }
+
+  /** Starts the node {@code name} of a cluster. It has not caught up yet when this returns. */
+  public static Node start(ClusterDirectory directory, String name, Path dataDirectory)
+      throws IOException {
+    Cluster cluster = directory.readCluster();
+    NodeRole role = cluster.getMember(name).role();
+    Credential credential = directory.readCredential(name);
+    RoleHost host = RoleHost.createNode(cluster, credential, dataDirectory);
+    Node node = new Node(host);
+    try {
+      switch (role) {
+        case GATEWAY -> host.start(new Gateway(host.getEnvironment(), GatewaySettings.DEFAULT));
+        case WORKER -> host.start(new Worker(host.getEnvironment(), cluster.getTopology()));
+        case MANAGER -> node.startManager(cluster, credential, dataDirectory);
+      }
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  /** Completes on {@link #close}, or with the failure that stopped the node. */
+  public CompletableFuture<Void> getTermination() {
+    return host.getTermination();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (host) {
+      if (apiServer != null) {
+        apiServer.close();
+      }
+      if (log != null) {
+        log.close();
+      }
+    }
+  }
+
+  private void startManager(Cluster cluster, Credential credential, Path dataDirectory)
+      throws IOException {
+    Environment environment = host.getEnvironment();
+    log = new RatisLog(environment, host, cluster, credential, dataDirectory);
+    Manager manager = new Manager(environment, cluster.getTopology(), log, ManagerSettings.DEFAULT);
+    host.start(new RaftRole(manager, log));
+    Member self = cluster.getMember(environment.nodeName());
+    InetSocketAddress address = new InetSocketAddress(self.host(), self.httpPort());
+    apiServer = new ApiServer(address, credential, manager.createOperatorService(host));
+  }
+}
