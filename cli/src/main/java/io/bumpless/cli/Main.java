@@ -2,6 +2,7 @@ package io.bumpless.cli;
 
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
+import io.bumpless.cli.doctor.DoctorCommand;
 import io.bumpless.cli.operator.ApplyCommand;
 import io.bumpless.cli.operator.CancelCommand;
 import io.bumpless.cli.operator.CommitCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       ExplainCommand.class,
+      DoctorCommand.class,
       RigCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -108,8 +108,8 @@ public final class LocalCluster {
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
       int prefixIndex = Collections.indexOfSubList(arguments, prefix);
-      if (prefixIndex >= 0 && prefixIndex + prefix.size() + 1 == arguments.size()) {
-        processes.put(arguments.getLast(), process);
+      if (prefixIndex >= 0 && prefixIndex + prefix.size() < arguments.size()) {
+        processes.put(arguments.get(prefixIndex + prefix.size()), process);
       }
     }
     return processes;

@@ -1,0 +1,74 @@
+package io.bumpless.cli.deployment;
+
+import io.bumpless.rig.process.NodeJvm;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+
+/**
+ * Writes, per host, the only files that it needs: the cluster file, and its nodes' credentials and
+ * units.
+ */
+final class HostBundles {
+  private static final String UNIT =
+      """
+      [Unit]
+      Description=bumpless %1$s
+      Wants=network-online.target time-sync.target
+      After=network-online.target time-sync.target
+      StartLimitIntervalSec=0
+
+      [Service]
+      User=bumpless
+      StateDirectory=bumpless/%1$s
+      StateDirectoryMode=0700
+      ExecStart=/opt/bumpless/runtime/bin/java \\
+        %2$s \\
+        -cp /opt/bumpless/lib/* %3$s /etc/bumpless %1$s /var/lib/bumpless/%1$s
+      Restart=always
+      RestartSec=1
+      SuccessExitStatus=143
+      LimitNOFILE=65536
+      NoNewPrivileges=yes
+      PrivateTmp=yes
+      ProtectHome=yes
+      ProtectSystem=strict
+
+      [Install]
+      WantedBy=multi-user.target
+      """;
+
+  private HostBundles() {}
+
+  /** Returns the directory that has one subdirectory per host. */
+  static Path writeBundles(ClusterDirectory directory, Cluster cluster) throws IOException {
+    Path hostsDirectory = directory.path().resolve("hosts");
+    for (Member node : cluster.members()) {
+      ClusterDirectory bundle = new ClusterDirectory(hostsDirectory.resolve(node.host()));
+      copyCredential(
+          directory.getCredentialDirectory(node.name()),
+          bundle.getCredentialDirectory(node.name()));
+      cluster.writeFile(bundle.getClusterFile());
+      String options = String.join(" \\\n  ", NodeJvm.getOptions(node.role()));
+      Files.writeString(
+          bundle.path().resolve("bumpless-" + node.name() + ".service"),
+          UNIT.formatted(node.name(), options, NodeJvm.MAIN_CLASS));
+    }
+    return hostsDirectory;
+  }
+
+  private static void copyCredential(Path source, Path target) throws IOException {
+    Files.createDirectories(target);
+    try (Stream<Path> files = Files.list(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.bumpless.cli.doctor;
+
+import io.bumpless.cli.doctor.Finding.Level;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Checks the certificates and ports of a cluster's nodes. */
+final class NodeChecks {
+  private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
+  private static final int CONNECT_TIMEOUT_MS = 2000;
+  private static final int MAX_CONCURRENT_CONNECTIONS = 256;
+
+  private NodeChecks() {}
+
+  /** Returns true if the host of {@code node} is an address of this machine. */
+  static boolean isLocal(Member node) {
+    return findBindFailure(node.host(), 0).isEmpty();
+  }
+
+  static Finding checkCertificate(ClusterDirectory directory, Member node) {
+    String check = node.name() + " certificate";
+    Identity expected = new Identity(Identity.Kind.fromRole(node.role()), node.name());
+    try {
+      Credential credential = directory.readCredential(node.name());
+      X509Certificate certificate = credential.certificate();
+      credential
+          .createTrustManager(expected::equals)
+          .checkClientTrusted(
+              new X509Certificate[] {certificate}, certificate.getPublicKey().getAlgorithm());
+      Instant expiry = certificate.getNotAfter().toInstant();
+      return new Finding(
+          expiry.isAfter(Instant.now().plus(EXPIRY_WARNING_TIME)) ? Level.OK : Level.WARNING,
+          check,
+          "expires " + expiry);
+    } catch (IOException | CertificateException e) {
+      return new Finding(Level.ERROR, check, e.toString());
+    }
+  }
+
+  static Finding checkPorts(Member node, boolean isRunning) {
+    String check = node.name() + " ports";
+    if (isRunning) {
+      return new Finding(Level.OK, check, "the node is running");
+    }
+    return Stream.of(node.port(), node.raftPort(), node.httpPort())
+        .flatMap(port -> findBindFailure(node.host(), port).stream())
+        .findFirst()
+        .map(failure -> new Finding(Level.ERROR, check, failure))
+        .orElse(new Finding(Level.OK, check, "free"));
+  }
+
+  static Finding checkPeers(List<Member> nodes) {
+    List<String> unreachable =
+        nodes.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_CONNECTIONS, node -> Map.entry(node.name(), isReachable(node))))
+            .filter(result -> !result.getValue())
+            .map(Map.Entry::getKey)
+            .toList();
+    return unreachable.isEmpty()
+        ? new Finding(Level.OK, "peers", "all " + nodes.size() + " nodes accept connections")
+        : new Finding(Level.WARNING, "peers", "no connection to " + String.join(", ", unreachable));
+  }
+
+  private static boolean isReachable(Member node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_TIMEOUT_MS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static Optional<String> findBindFailure(String host, int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(host, port));
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of("cannot listen on " + host + ":" + port + ": " + e.getMessage());
+    }
+  }
+}
