@@ -13,6 +13,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.Worker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
