@@ -84,7 +84,7 @@ final class DeliveryFixture implements SubstationListener {
     long activationTick = sealer.endTick + 10;
     sealer.revisions.add(createRevision(activationTick, timing, commandStreamIds));
     version++;
-    deliveries.forEach((name, delivery) -> simulation.getNode(name).execute(() -> delivery.applyAssignment(createAssignment())));
+    deliveries.forEach((name, delivery) -> simulation.getNode(name).execute(() -> delivery.applyAssignment(createAssignment(), version)));
     return activationTick;
   }
 
@@ -165,7 +165,6 @@ final class DeliveryFixture implements SubstationListener {
   private GatewayAssignment createAssignment() {
     List<String> names = sealer.revisions.stream().flatMap(each -> each.substations().stream()).map(SubstationPlan::name).distinct().toList();
     return new GatewayAssignment(
-        version,
         sealer.revisions.size(),
         List.of(new GroupPlan(GROUP_ID, "group", GATEWAYS, FIRST_TICK, cutTick, List.copyOf(sealer.revisions))),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
@@ -192,7 +191,7 @@ final class DeliveryFixture implements SubstationListener {
       hub.start();
       delivery.start();
       hub.setRoutes(createAssignment().routes());
-      delivery.applyAssignment(createAssignment());
+      delivery.applyAssignment(createAssignment(), version);
     }
 
     @Override
