@@ -1,0 +1,167 @@
+package io.bumpless.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Main;
+import io.bumpless.node.Node;
+import io.bumpless.rig.cluster.LocalCluster;
+import io.bumpless.rig.scenario.ClusterSize;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the operator commands against real nodes in this process. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class OperatorCommandsTest {
+  private static final String NETWORK =
+      """
+      rate_hz: 20
+      deadline_ms: 100
+      input_wait_ms: 40
+      replicas: 1
+      substations:
+        - {name: north, command_from: %1$s}
+      components:
+        - {name: %1$s, type: probe, version: "%2$s", inputs: [north], wcet_us: 50, params: {fault: %3$s}}
+      """;
+
+  @TempDir private Path temporaryDirectory;
+  private final List<Node> nodes = new ArrayList<>();
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    directory = new ClusterDirectory(temporaryDirectory.resolve("cluster"));
+    LocalCluster.createDirectory(directory, new ClusterSize(1, 1, 2));
+    for (Member member : directory.readCluster().members()) {
+      nodes.add(Node.start(directory, member.name(), directory.getDataDirectory(member.name())));
+    }
+    assertThat(
+            runCommand(ExitCode.SUCCESS, "apply", writeNetwork("relay", "1", "none"), "--id=first"))
+        .contains("change first applied as epoch 1");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    for (Node node : nodes) {
+      node.close();
+    }
+  }
+
+  @Test
+  void plansHoldsCancelsCommitsAndReverts() throws IOException {
+    String upgrade = writeNetwork("relay", "2", "none");
+    directory.issueCredential(new Identity(Identity.Kind.APPROVER, "approver"));
+
+    assertThat(runCommand(ExitCode.SUCCESS, "plan", upgrade)).containsPattern("changed +1 .relay.");
+    assertThat(runCommand(ExitCode.SUCCESS, "apply", upgrade, "--hold", "--id=trial"))
+        .contains("change trial held", "DIFFERING OUTPUTS");
+    assertThat(runCommand(ExitCode.SUCCESS, "status")).contains("epoch 1,", "change trial held");
+    runCommand(ExitCode.SUCCESS, "cancel", "trial");
+    assertThat(getRunningVersion()).isEqualTo("1");
+
+    runCommand(ExitCode.SUCCESS, "apply", upgrade, "--hold", "--id=upgrade", "-m", "new relay");
+    runCommand(ExitCode.SUCCESS, "commit", "upgrade", "--user=approver");
+    assertThat(getRunningVersion()).isEqualTo("2");
+    runCommand(ExitCode.FAILURE, "cancel", "upgrade");
+
+    runCommand(ExitCode.SUCCESS, "revert", "upgrade");
+    assertThat(getRunningVersion()).isEqualTo("1");
+    assertThat(runForJson("history").findValuesAsText("state"))
+        .containsExactly("applied", "rolled_back", "applied", "applied");
+    assertThat(runCommand(ExitCode.SUCCESS, "history", "upgrade"))
+        .containsPattern("decided by +approver")
+        .contains("new relay");
+  }
+
+  @Test
+  void leavesTheNetworkUnchangedAfterBadRequests() throws IOException {
+    directory.issueCredential(new Identity(Identity.Kind.VIEWER, "viewer"));
+    String upgrade = writeNetwork("relay", "2", "none");
+    String renamed = writeNetwork("renamed", "3", "none");
+
+    assertThat(runCommand(ExitCode.FAILURE, "apply", upgrade, "--base-epoch=0"))
+        .contains("refused");
+    assertThat(runCommand(ExitCode.FAILURE, "apply", upgrade, "--user=viewer"))
+        .contains("does not permit");
+    assertThat(runCommand(ExitCode.FAILURE, "apply", writeNetwork("relay", "2", "hang")))
+        .contains("rolled_back", "execution budget");
+    assertThat(runCommand(ExitCode.FAILURE, "apply", renamed))
+        .contains("1 (relay); confirm with --yes");
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "apply", "missing.yaml"))
+        .contains("missing.yaml");
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "commit", "unknown"))
+        .contains("no change unknown");
+    assertThat(getRunningVersion()).isEqualTo("1");
+
+    runCommand(ExitCode.SUCCESS, "apply", renamed, "--yes");
+    assertThat(getRunningVersion()).isEqualTo("3");
+  }
+
+  @Test
+  void drainsAWorkerUntilItIsSafeToStop() throws Exception {
+    String worker = getComponent().at("/nodes/0").asText();
+    assertThat(runCommand(ExitCode.FAILURE, "node", "safe-to-stop", worker)).contains("relay");
+
+    runCommand(ExitCode.SUCCESS, "node", "drain", worker);
+    while (getComponent().get("nodes").toString().contains(worker)) {
+      Thread.sleep(200);
+    }
+
+    runCommand(ExitCode.SUCCESS, "node", "safe-to-stop", worker);
+  }
+
+  private String getRunningVersion() throws IOException {
+    return getComponent().get("version").asText();
+  }
+
+  private JsonNode getComponent() throws IOException {
+    return runForJson("status", "--region=" + runForJson("status").at("/regions/0/name").asText())
+        .get(0);
+  }
+
+  private String writeNetwork(String name, String version, String fault) throws IOException {
+    Path file = Files.createTempFile(temporaryDirectory, "network", ".yaml");
+    return Files.writeString(file, NETWORK.formatted(name, version, fault)).toString();
+  }
+
+  private JsonNode runForJson(String... arguments) throws IOException {
+    return new JsonMapper()
+        .readTree(runCommand(ExitCode.SUCCESS, appendArgument(arguments, "--json")));
+  }
+
+  /** Checks the exit code, and returns stdout followed by stderr. */
+  private String runCommand(int expectedExitCode, String... arguments) {
+    StringWriter stdout = new StringWriter();
+    StringWriter stderr = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(stdout))
+            .setErr(new PrintWriter(stderr))
+            .execute(appendArgument(arguments, "--cluster=" + directory.path()));
+    String output = stdout.toString() + stderr;
+    assertThat(exitCode).as(output).isEqualTo(expectedExitCode);
+    return output;
+  }
+
+  private static String[] appendArgument(String[] arguments, String argument) {
+    return Stream.concat(Stream.of(arguments), Stream.of(argument)).toArray(String[]::new);
+  }
+}
