@@ -188,7 +188,9 @@ final class StatusViews {
         replicaCount,
         context.monitor().getClockOffsetUs(node.name()),
         divergenceCount,
-        worker == null ? 0 : worker.failedStepCount());
+        worker == null ? 0 : worker.failedStepCount(),
+        gateway == null ? 0 : gateway.retainedBytes(),
+        gateway == null ? 0 : gateway.retentionLimitBytes());
   }
 
   private ClusterStatus.Region describeRegion(Region region) {

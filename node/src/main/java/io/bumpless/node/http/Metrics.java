@@ -91,6 +91,8 @@ final class Metrics {
             "node_clock_offset_seconds",
             "The node's clock minus the leader's",
             node -> node.clockOffsetUs() / 1e6)
+        .addGauge("node_retained_bytes", "Size of a gateway's logs", Node::retainedBytes)
+        .addGauge("node_retention_limit_bytes", "Limit of that size", Node::retentionLimitBytes)
         .addCounter("node_divergences", "Outputs whose copies differed", Node::divergenceCount)
         .addCounter("node_failed_steps", "Steps that threw or hung", Node::failedStepCount);
     if (status.timing() != null) {

@@ -69,6 +69,8 @@ final class FakeManager {
                         1210,
                         0,
                         0,
+                        0,
+                        0,
                         0))
             .toList();
     List<ClusterStatus.Region> regions =

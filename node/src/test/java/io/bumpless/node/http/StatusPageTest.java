@@ -66,7 +66,7 @@ class StatusPageTest {
 
   @Test
   void showsTheClusterWithMarkupAsText() throws Exception {
-    String page = renderPage();
+    String page = renderPage("status-page.png");
 
     assertThat(page)
         .contains(
@@ -81,10 +81,11 @@ class StatusPageTest {
     ApiException error = new ApiException(ApiException.Code.UNAVAILABLE, "follower", "manager-2");
     api.manager.forcedResult = () -> CompletableFuture.failedFuture(error);
 
-    assertThat(renderPage()).contains("out of date: open this page on the leader, manager-2");
+    assertThat(renderPage("status-page-follower.png"))
+        .contains("out of date: open this page on the leader, manager-2");
   }
 
-  private String renderPage() throws IOException, InterruptedException {
+  private String renderPage(String screenshotName) throws IOException, InterruptedException {
     assumeTrue(CHROMIUM.isPresent(), "chromium is not on the PATH");
     String host = proxy.getAddress().getAddress().getHostAddress();
     List<String> command =
@@ -103,7 +104,7 @@ class StatusPageTest {
                 "--user-data-dir=" + temporaryDirectory.resolve("browser"),
                 "--window-size=1300,1200",
                 "--virtual-time-budget=2500",
-                "--screenshot=" + Path.of("target", "status-page.png").toAbsolutePath(),
+                "--screenshot=" + Path.of("target", screenshotName).toAbsolutePath(),
                 "--dump-dom"));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox");

@@ -25,6 +25,7 @@ public record ClusterStatus(
    *
    * @param replicaCount the component replicas of a worker, or the input groups of a gateway
    * @param clockOffsetUs its wall clock minus the leader's
+   * @param retainedBytes the size of a gateway's logs; it refuses inputs at the limit
    */
   public record Node(
       String name,
@@ -35,7 +36,9 @@ public record ClusterStatus(
       int replicaCount,
       long clockOffsetUs,
       long divergenceCount,
-      long failedStepCount) {}
+      long failedStepCount,
+      long retainedBytes,
+      long retentionLimitBytes) {}
 
   /**
    * One region. Counts of cycles start again when a gateway restarts.
