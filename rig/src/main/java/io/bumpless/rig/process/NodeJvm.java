@@ -39,6 +39,10 @@ public final class NodeJvm {
 
   public static List<String> getOptions(NodeRole role) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    String aotCache = System.getProperty("bumpless.aotCache");
+    if (aotCache != null) {
+      options.add("-XX:AOTCache=" + aotCache);
+    }
     if (role == NodeRole.MANAGER) {
       options.addAll(MANAGER_OPTIONS);
     }

@@ -31,15 +31,16 @@ public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final EventLoop cycleLoop = createEventLoop("cycle-loop", 0);
-  private final EventLoop bulkLoop = createEventLoop("bulk-loop", RoleLoop.LOW_NICENESS);
+  private final EventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
+  private final EventLoop bulkLoop = createEventLoop("bulk-loop", ThreadPriority.LOW);
   private final ExecutorService connector =
-      Executors.newSingleThreadExecutor(new NiceThreadFactory("connector", 0));
+      Executors.newSingleThreadExecutor(ThreadPriority.NORMAL.createFactory("connector"));
   private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
   private final NettyTransport transport;
   private final Environment environment;
 
   private RoleHost(Cluster cluster, Credential credential, Storage storage) throws IOException {
+    ThreadPriority.lowerCompilerThreads();
     // A restarted process must never repeat a random identifier, whatever its clock says.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     var threads = new TransportThreads(cycleLoop, bulkLoop, connector);
@@ -132,9 +133,9 @@ public final class RoleHost implements Executor, AutoCloseable {
     }
   }
 
-  private static EventLoop createEventLoop(String name, int niceness) {
+  private static EventLoop createEventLoop(String name, ThreadPriority priority) {
     return new MultiThreadIoEventLoopGroup(
-            1, new NiceThreadFactory(name, niceness), EpollIoHandler.newFactory())
+            1, priority.createFactory(name), EpollIoHandler.newFactory())
         .next();
   }
 }

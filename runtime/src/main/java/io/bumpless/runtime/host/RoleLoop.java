@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a role's messages, timers and completions on one event loop, in turns, beside its lanes. */
 final class RoleLoop implements Scheduler {
-  static final int LOW_NICENESS = 5;
-  private static final int LOWEST_NICENESS = 10;
 
   private final EventLoop eventLoop;
   private final CompletableFuture<Void> termination;
@@ -38,14 +36,15 @@ final class RoleLoop implements Scheduler {
     this.eventLoop = eventLoop;
     this.termination = termination;
     for (Lane lane : Lane.values()) {
-      int niceness =
+      ThreadPriority priority =
           switch (lane) {
-            case LOG, CONTROL -> 0;
-            case COMPUTE -> LOW_NICENESS;
-            case BULK, DISK -> LOWEST_NICENESS;
+            case LOG -> ThreadPriority.CYCLE;
+case CONTROL -> ThreadPriority.NORMAL;
+            case COMPUTE -> ThreadPriority.LOW;
+            case BULK, DISK -> ThreadPriority.LOWEST;
           };
       String name = "lane-" + lane.name().toLowerCase(Locale.ROOT);
-      lanes.put(lane, Executors.newSingleThreadExecutor(new NiceThreadFactory(name, niceness)));
+      lanes.put(lane, Executors.newSingleThreadExecutor(priority.createFactory(name)));
     }
   }
 

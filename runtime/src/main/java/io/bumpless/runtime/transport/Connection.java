@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends ChannelInboundHandlerAdapter {
   static final int PROTOCOL_VERSION = 1;
+  private static final int MAX_HANDSHAKE_SWEEPS = 20;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
   private static final int MAX_NODE_FRAME_BYTES = 256 << 20;
   private static final int MAX_CLIENT_FRAME_BYTES = 2 << 20;
@@ -58,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable ByteBuf unflushedFrames;
   private boolean owesReceipt;
   private boolean isAwaitingData = true;
+  private boolean hasReceivedData;
   private int silentSweepCount;
 
   /** Takes over {@code channel}. {@code dialedMember} is null if the peer opened it. */
@@ -113,7 +115,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * new connection works long before TCP would retransmit on the old one.
    */
   void sweep(int maxSilentSweepCount) {
-    if (isAwaitingData && ++silentSweepCount > maxSilentSweepCount) {
+    // A handshake that times out on an overloaded machine would only be repeated, and add load.
+    int limit = peerName == null && hasReceivedData ? MAX_HANDSHAKE_SWEEPS : maxSilentSweepCount;
+    if (isAwaitingData && ++silentSweepCount > limit) {
       closeWithCause(new IOException("the peer does not respond"));
     } else if (owesReceipt && peerName != null) {
       reserveFrame(0);
@@ -169,6 +173,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Counts parts of frames too, because a large one takes long on a slow link. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    hasReceivedData = true;
     if (peerName != null) {
       isAwaitingData = false;
       silentSweepCount = 0;
