@@ -81,6 +81,9 @@ public final class Gateway implements Role {
     sealer.finishTurn(delivery::handleReleasedTicks);
     boolean hasDeliveries = delivery.finishTurn();
     boolean hasBacklog = hub.flush();
+    if (sealer.takeStatusChange()) {
+      sendStatus();
+    }
     return hasDeliveries || hasBacklog || sealer.hasPendingWork();
   }
 

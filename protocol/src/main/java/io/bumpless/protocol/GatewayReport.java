@@ -9,7 +9,7 @@ public sealed interface GatewayReport extends Message {
    * The answer to a {@link GatewayCommand.Poll}.
    *
    * @param assignmentVersion the assignment that is in effect and fsynced, or 0
-   * @param retainedBytes disk space of the seal log and the result log
+   * @param retainedBytes disk space of the seal log
    */
   record Status(
       long sequence,

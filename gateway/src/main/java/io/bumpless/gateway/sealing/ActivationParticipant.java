@@ -119,6 +119,9 @@ final class ActivationParticipant {
     if (log.getState().noGoCount() > before.noGoCount()) {
       context.counters().increment(SealingCounters.Event.NO_GO);
     }
+    if (log.getState().newest().number() > before.newest().number()) {
+      context.onStatusChange().run();
+    }
     announceOpenAttempt();
   }
 

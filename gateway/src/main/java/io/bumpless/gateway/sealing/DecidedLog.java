@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.Ballot;
 import io.bumpless.protocol.Epoch;
@@ -124,6 +125,10 @@ final class DecidedLog {
     recentRecords[Math.floorMod(sealed.tick(), RECENT_RECORD_COUNT)] = sealed;
     context.sealLog().append(new SealLogEntry.Chosen(groupId, sealed.tick(), position));
     applyRecord(sealed, position);
+    ActivationAttempt open = state.openAttempt();
+    if (open != null && sealed.tick() >= open.epoch().activationTick()) {
+      context.counters().increment(SealingCounters.Event.TICK_IN_DOUBT);
+    }
   }
 
   /** Logs and adds the record of the end tick. */

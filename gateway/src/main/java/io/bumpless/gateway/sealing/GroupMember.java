@@ -48,8 +48,6 @@ final class GroupMember implements Proposer.Host {
 
   private ActivationState announcedState;
   private long clockTick;
-  private long reportedFirstTick;
-  private long reportedEndTick;
   private boolean isPollRequested;
   private boolean hasNewTicks;
 
@@ -139,6 +137,8 @@ final class GroupMember implements Proposer.Host {
     if (memberIndex >= 0 && memberIndex != members.getOwnIndex()) {
       acceptor.discardVotes(memberIndex);
       proposer.discardPromise(memberIndex);
+      recovery.discardState(memberIndex);
+      collector.discardReport(memberIndex);
     }
   }
 
@@ -170,7 +170,7 @@ final class GroupMember implements Proposer.Host {
       recovery.finishIfComplete(this::requestPoll);
       return expiryNs;
     }
-    reportExpiredTicks(expiredEndTick);
+    collector.reportExpiredTicks();
     return Math.min(
         expiryNs, proposer.poll(nowNs, 1000 * timing.deadlineUs() / STAGGERS_PER_DEADLINE));
   }
@@ -254,16 +254,6 @@ final class GroupMember implements Proposer.Host {
     acceptor.countVote(members.getOwnIndex(), vote);
     members.sendToPeers(vote);
     requestPoll();
-  }
-
-  private void reportExpiredTicks(long expiredEndTick) {
-    long firstTick = decided.getEndTick();
-    if (firstTick < expiredEndTick
-        && (firstTick != reportedFirstTick || expiredEndTick != reportedEndTick)) {
-      reportedFirstTick = firstTick;
-      reportedEndTick = expiredEndTick;
-      members.sendToPeers(new GroupMessage.InputsExpired(collector.createReport()));
-    }
   }
 
   /** Returns true if every input of the revision that runs {@code tick} has arrived. */

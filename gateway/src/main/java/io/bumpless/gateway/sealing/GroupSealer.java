@@ -44,6 +44,7 @@ public final class GroupSealer implements Sealer {
   private final NavigableSet<Long> wakeTimesNs = new TreeSet<>();
   private Map<Integer, StoredGroup> storedGroups = new HashMap<>();
   private long nextHeartbeatNs;
+  private boolean hasStatusChange;
 
   public GroupSealer(Environment environment, StreamHub hub, GatewaySettings settings) {
     context =
@@ -53,7 +54,8 @@ public final class GroupSealer implements Sealer {
             new PeerLinks(environment, new PeerReceiver()),
             new SealLog(environment, settings),
             new HashMap<>(),
-            new SealingCounters());
+            new SealingCounters(),
+            () -> hasStatusChange = true);
   }
 
   /** Replays the seal log. Blocks on storage. */
@@ -82,7 +84,8 @@ public final class GroupSealer implements Sealer {
     for (int groupId : retiredGroupIds) {
       requireNonNull(groups.remove(groupId)).close();
     }
-    storedGroups.keySet().removeIf(context.links()::isKnownGroup);
+    // An assignment is fsynced before its groups log anything, so the other groups are retired.
+    storedGroups.clear();
   }
 
   public void handlePeerMessage(String peer, GatewayPeerMessage message) {
@@ -119,6 +122,13 @@ public final class GroupSealer implements Sealer {
 
   public boolean hasPendingWork() {
     return !pollQueue.isEmpty();
+  }
+
+  /** Returns true once after a group has sealed a go, or this gateway has become its voter. */
+  public boolean takeStatusChange() {
+    boolean hadStatusChange = hasStatusChange;
+    hasStatusChange = false;
+    return hadStatusChange;
   }
 
   /** Describes a hosted group, together with what delivery knows of it. */
@@ -184,9 +194,6 @@ public final class GroupSealer implements Sealer {
   }
 
   private void truncateLog() {
-    if (!storedGroups.isEmpty()) {
-      return;
-    }
     long oldestPosition = Long.MAX_VALUE;
     for (GroupMember group : groups.values()) {
       oldestPosition = Math.min(oldestPosition, group.checkpoint());

@@ -3,6 +3,7 @@ package io.bumpless.gateway.sealing;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Value;
+import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +35,8 @@ final class InputCollector {
   private final long[] expiredEndTicks;
   private long firstTick;
   private long clockTick;
+  private long reportedFirstTick;
+  private long reportedEndTick;
 
   /** Most inputs are for the same tick as the one before, so they skip the map. */
   private long cachedTick = -1;
@@ -69,11 +72,30 @@ final class InputCollector {
         addInput(reported.tick(), streamId, value);
       }
     }
-    expiredEndTicks[memberIndex] = records.getLast().tick() + 1;
+    expiredEndTicks[memberIndex] = records.isEmpty() ? 0 : records.getLast().tick() + 1;
+  }
+
+  /** Forgets which ticks had expired at a member that has restarted. */
+  void discardReport(int memberIndex) {
+    expiredEndTicks[memberIndex] = 0;
+  }
+
+  /**
+   * Reports the undecided ticks that have expired here. After the clock is set back, this withdraws
+   * the earlier report, which would otherwise form a majority with the next wrong clock.
+   */
+  void reportExpiredTicks() {
+    long endTick = expiredEndTicks[members.getOwnIndex()];
+    if (firstTick < Math.max(endTick, reportedEndTick)
+        && (firstTick != reportedFirstTick || endTick != reportedEndTick)) {
+      reportedFirstTick = firstTick;
+      reportedEndTick = endTick;
+      members.sendToPeers(new GroupMessage.InputsExpired(createReport()));
+    }
   }
 
   /** Returns this member's inputs for its oldest expired ticks. */
-  List<SealRecord> createReport() {
+  private List<SealRecord> createReport() {
     List<SealRecord> records = new ArrayList<>();
     long endTick = Math.min(expiredEndTicks[members.getOwnIndex()], firstTick + MAX_REPORT_TICKS);
     for (long tick = firstTick, sizeBytes = 0;

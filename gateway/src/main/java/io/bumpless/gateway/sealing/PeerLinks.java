@@ -29,6 +29,7 @@ final class PeerLinks {
 
   private static final class Link {
     List<Addressed> unsent = new ArrayList<>();
+    List<Addressed> lastSent = List.of();
     long receivedToken;
     long issuedToken;
     long peerIncarnation;
@@ -50,11 +51,6 @@ final class PeerLinks {
 
   long getIncarnation() {
     return incarnation;
-  }
-
-  /** Returns true if an assignment has named this group or a later one. */
-  boolean isKnownGroup(int groupId) {
-    return groupId <= maxGroupId;
   }
 
   void addKnownGroup(int groupId) {
@@ -85,8 +81,10 @@ final class PeerLinks {
     Link link = getLink(peer);
     switch (message) {
       case IssueToken(long receiverIncarnation, long token) -> {
-        if (receiverIncarnation == incarnation) {
+        if (receiverIncarnation == incarnation && token != link.receivedToken) {
           link.receivedToken = token;
+          // The peer has dropped this batch, and a vote request cannot wait for the next heartbeat.
+          sendBatch(peer, link, link.lastSent);
         }
       }
       case Batch batch -> handleBatch(peer, link, batch);
@@ -111,11 +109,14 @@ final class PeerLinks {
 
   private void flushLink(String peer, Link link) {
     if (!link.unsent.isEmpty()) {
-      environment
-          .transport()
-          .send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, link.unsent));
+      sendBatch(peer, link, link.unsent);
       link.unsent = new ArrayList<>();
     }
+  }
+
+  private void sendBatch(String peer, Link link, List<Addressed> messages) {
+    link.lastSent = messages;
+    environment.transport().send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, messages));
   }
 
   private Link getLink(String peer) {

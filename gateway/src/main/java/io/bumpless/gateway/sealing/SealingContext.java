@@ -12,4 +12,5 @@ record SealingContext(
     PeerLinks links,
     SealLog sealLog,
     Map<Integer, List<String>> gatewaysByGroup,
-    SealingCounters counters) {}
+    SealingCounters counters,
+    Runnable onStatusChange) {}

@@ -1,6 +1,7 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.protocol.GroupMessage;
+import java.util.Arrays;
 
 /**
  * Keeps a restarted member from voting until it knows everything that it may have voted for. An old
@@ -12,8 +13,8 @@ final class VoterRecovery {
   private final Acceptor acceptor;
   private final DecidedLog decided;
   private final SealingContext context;
+  private final long[] requiredEndTicks;
   private int answeredMask;
-  private long requiredEndTick;
   private boolean isSyncing;
   private boolean isVoter;
 
@@ -22,6 +23,7 @@ final class VoterRecovery {
     this.acceptor = acceptor;
     this.decided = decided;
     this.context = context;
+    this.requiredEndTicks = new long[members.getCount()];
   }
 
   boolean isVoter() {
@@ -52,9 +54,18 @@ final class VoterRecovery {
       context.counters().increment(SealingCounters.Event.PROMISE_RECOVERED);
     }
     answeredMask |= 1 << memberIndex;
-    requiredEndTick = Math.max(requiredEndTick, state.decidedEndTick());
+    requiredEndTicks[memberIndex] = state.decidedEndTick();
     acceptor.raisePromise(state.promise());
     state.proposals().forEach(acceptor::adoptProposal);
+  }
+
+  /**
+   * Asks a restarted member again. Decisions are not fsynced, so one that its previous incarnation
+   * reported may now be known to no member, and waiting to fetch it would block the group for good.
+   */
+  void discardState(int memberIndex) {
+    answeredMask &= ~(1 << memberIndex);
+    requiredEndTicks[memberIndex] = 0;
   }
 
   /**
@@ -63,13 +74,14 @@ final class VoterRecovery {
   void finishIfComplete(Runnable onVoter) {
     if (!isSyncing
         && members.intersectsEveryQuorum(answeredMask)
-        && decided.getEndTick() >= requiredEndTick) {
+        && decided.getEndTick() >= Arrays.stream(requiredEndTicks).max().orElseThrow()) {
       isSyncing = true;
       context
           .sealLog()
           .runWhenDurable(
               () -> {
                 isVoter = true;
+                context.onStatusChange().run();
                 onVoter.run();
               });
     }

@@ -1,0 +1,173 @@
+package io.bumpless.gateway.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import io.bumpless.gateway.sealing.SealingCounters.Event;
+
+class GroupSealerTest {
+  private static final long HEALTHY_LATENCY_US = 5_000;
+
+  @Test
+  void groupsShareTheirBatches() {
+    assertThat(countBatchesPerSecond(200)).isLessThan(2 * countBatchesPerSecond(3));
+  }
+
+  @Test
+  void firstAttemptSucceedsBetweenGatewaysThatShareNoGroup() {
+    SealingCluster cluster = new SealingCluster(1, 9, 1);
+    cluster.manager.addGroup();
+    cluster.manager.addGroup();
+    cluster.runForMs(1010);
+    long commitTick = cluster.getTick();
+
+    cluster.applyEpoch();
+
+    assertThat(cluster.getCount(Event.NO_GO)).isZero();
+    assertThat(cluster.manager.getAppliedEpoch().activationTick()).isBetween(commitTick + 5, commitTick + 6);
+  }
+
+  @Test
+  void holdsBackTicksUntilTheOutcomeIsKnown() {
+    SealingCluster cluster = new SealingCluster(1, 6, 2);
+    Runnable heal = dropBatchesWith(cluster, GroupMessage.Resolve.class);
+    long commitTick = cluster.getTick();
+    cluster.manager.commitEpoch();
+    cluster.runForMs(2000);
+
+    assertThat(cluster.getCount(Event.TICK_IN_DOUBT)).isPositive();
+    assertThat(cluster.history.getReleases(1).lastKey()).isLessThan(commitTick + 7);
+    heal.run();
+    cluster.waitUntilApplied();
+    cluster.assertReleasedSince(commitTick, InputFeed.ALL_PRESENT_MASK, 2_500_000);
+  }
+
+  @Test
+  void restartedMemberWaitsForBothPeers() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    SimulatedNode restarted = cluster.gateways.get(0);
+    cluster.gateways.get(1).crash();
+    restarted.crash();
+    restarted.start();
+    cluster.runForMs(2000);
+    assertThat(cluster.isVoter(restarted)).isFalse();
+
+    cluster.gateways.get(1).setStorage(new MemoryStorage());
+    cluster.gateways.get(1).start();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void recoversWhenTheOnlyLearnerOfADecisionRestarts() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    SimulatedNode learner = cluster.gateways.getFirst();
+    cluster.runForMs(20);
+    long tick = cluster.getTick() + 1;
+    Runnable healVotes =
+        cluster.simulation.getNetwork().addFilter(
+                (_, receiver, message) -> receiver.equals(learner.getName()) || !hasMessage(message, GroupMessage.Accepted.class));
+    Runnable healFetches = dropBatchesWith(cluster, GroupMessage.Decided.class);
+    assertThat(cluster.simulation.runUntil(() -> cluster.history.getReleases(0).containsKey(tick), Duration.ofSeconds(1))).isTrue();
+    for (SimulatedNode peer : cluster.gateways.subList(1, 3)) {
+      peer.crash();
+      peer.start();
+    }
+    cluster.runForMs(20);
+    learner.crash();
+    healVotes.run();
+    healFetches.run();
+    learner.start();
+
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void sealsTenMinutesOfOutageWithinASecond() {
+    SealingCluster cluster = new SealingCluster(1, 3, 2);
+    cluster.gateways.forEach(SimulatedNode::crash);
+    long outageTick = cluster.getTick() + 1;
+    cluster.runForMs(600_000);
+    long restartTick = cluster.getTick();
+    cluster.gateways.forEach(SimulatedNode::start);
+    cluster.runForMs(2000);
+
+    cluster.assertReleasedSince(restartTick + 20, InputFeed.ALL_PRESENT_MASK, HEALTHY_LATENCY_US);
+    assertThat(cluster.history.getReleasesBetween(outageTick, restartTick))
+        .hasSize(2 * (int) (restartTick - outageTick))
+        .allMatch(release -> release.presentMask() == 0);
+  }
+
+  @Test
+  void refusesInputsAtTheRetentionLimitUntilACut() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1, 8L * SealingCluster.SEGMENT_BYTES);
+    cluster.runForMs(40_000);
+    cluster.assertReleasedSince(cluster.getTick() - 20, 0, HEALTHY_LATENCY_US);
+
+    cluster.manager.advanceCuts();
+    cluster.runForMs(4000);
+    cluster.assertReleasedSince(cluster.getTick() - 20, InputFeed.ALL_PRESENT_MASK, HEALTHY_LATENCY_US);
+  }
+
+  @Test
+  void rolledBackGroupDoesNotPreventTruncationAfterARestart() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    cluster.manager.addGroup();
+    cluster.runForMs(1000);
+    cluster.manager.removeLastGroup();
+    cluster.runForMs(1000);
+    SimulatedNode gateway = cluster.gateways.getFirst();
+    gateway.crash();
+    gateway.start();
+    cluster.runForMs(30_000);
+    cluster.manager.advanceCuts();
+    cluster.runForMs(2500);
+
+    assertThat(cluster.getRole(gateway).getSealer().getRetainedBytes()).isLessThan(3L * SealingCluster.SEGMENT_BYTES);
+  }
+
+  @Test
+  void fetchesTheRecordsAfterACorruptEntryFromPeers() throws IOException {
+    SealingCluster cluster = new SealingCluster(1, 3, 2);
+    cluster.runForMs(5000);
+    SimulatedNode gateway = cluster.gateways.getFirst();
+    gateway.crash();
+    String segment = gateway.getStorage().list("seal-").get(1);
+    try (StorageFile file = gateway.getStorage().open(segment, Storage.AccessPattern.RANDOM)) {
+      file.write(1000, ByteBuffer.wrap("corruption".getBytes(StandardCharsets.UTF_8)));
+    }
+    gateway.start();
+
+    cluster.waitUntilRecovered();
+  }
+
+  private static int countBatchesPerSecond(int groupCount) {
+    SealingCluster cluster = new SealingCluster(1, 3, groupCount);
+    List<Message> messages = new ArrayList<>();
+    long firstTick = cluster.getTick();
+    cluster.simulation.getNetwork().addFilter((_, _, message) -> messages.add(message));
+    cluster.runForMs(1000);
+    cluster.assertReleasedSince(firstTick, InputFeed.ALL_PRESENT_MASK, HEALTHY_LATENCY_US);
+    return (int) messages.stream().filter(GatewayPeerMessage.class::isInstance).count();
+  }
+
+  private static Runnable dropBatchesWith(SealingCluster cluster, Class<?> type) {
+    return cluster.simulation.getNetwork().addFilter((_, _, message) -> !hasMessage(message, type));
+  }
+
+  private static boolean hasMessage(Message message, Class<?> type) {
+    return message instanceof GatewayPeerMessage.Batch batch
+        && batch.messages().stream().anyMatch(addressed -> type.isInstance(addressed.message()));
+  }
+}

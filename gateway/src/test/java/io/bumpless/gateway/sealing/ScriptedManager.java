@@ -1,0 +1,168 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
+import io.bumpless.protocol.GatewayReport.GroupStatus;
+
+/** Assigns groups, activates epochs and advances cuts on request. Every scope has all groups. */
+final class ScriptedManager implements Role {
+  static final Timing TIMING = new Timing(20, 100_000, 40_000);
+
+  private static final long POLL_INTERVAL_NS = 45_000_000;
+
+  record Group(int id, List<String> gateways, long firstTick, long firstEpoch) {}
+
+  private final Environment environment;
+  private final List<String> gateways;
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<Integer, Long> cutTicks = new TreeMap<>();
+  private final Map<String, GatewayReport.Status> statuses = new TreeMap<>();
+  private Epoch appliedEpoch = new Epoch(0, 0);
+  private long committedEpoch;
+  private long preparedEpoch;
+  private long version;
+  private int nextGroupId;
+
+  ScriptedManager(Environment environment, List<String> gateways) {
+    this.environment = environment;
+    this.gateways = gateways;
+  }
+
+  List<Group> getGroups() {
+    return groups;
+  }
+
+  Epoch getAppliedEpoch() {
+    return appliedEpoch;
+  }
+
+  boolean isApplied() {
+    return appliedEpoch.number() == committedEpoch;
+  }
+
+  /** Prepares a group for the next epoch. Consecutive groups have different members if possible. */
+  void addGroup() {
+    int groupId = nextGroupId++;
+    int memberCount = Math.min(3, gateways.size());
+    List<String> members =
+        IntStream.range(0, memberCount)
+            .mapToObj(index -> gateways.get((3 * groupId + (groupId + index) % memberCount) % gateways.size()))
+            .toList();
+    preparedEpoch = committedEpoch + 1;
+    groups.add(new Group(groupId, members, TIMING.getTickAt(environment.clock().getUnixUs()), preparedEpoch));
+    version++;
+  }
+
+  void removeLastGroup() {
+    groups.removeLast();
+    version++;
+  }
+
+  void commitEpoch() {
+    preparedEpoch = ++committedEpoch;
+    version++;
+    pollGateways();
+  }
+
+  /** Moves each cut to the last tick that a majority of its group has read. */
+  void advanceCuts() {
+    for (Group group : groups) {
+      long[] resultTicks = getStatuses(group).mapToLong(GroupStatus::resultTick).sorted().toArray();
+      int index = resultTicks.length - (group.gateways().size() / 2 + 1);
+      if (index >= 0) {
+        cutTicks.merge(group.id(), resultTicks[index], Math::max);
+      }
+    }
+    version++;
+  }
+
+  /** Returns true if every member of every group is a voter that has read {@code tick}. */
+  boolean isReadEverywhere(long tick) {
+    return groups.stream()
+        .allMatch(group -> getStatuses(group).filter(status -> status.isVoter() && status.resultTick() >= tick).count() == group.gateways().size());
+  }
+
+  @Override
+  public void start() {
+    environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::pollGateways);
+  }
+
+  @Override
+  public void handleMessage(String gateway, Message message) {
+    GatewayReport.Status status = (GatewayReport.Status) message;
+    statuses.put(gateway, status);
+    if (status.assignmentVersion() < version) {
+      byte[] assignment = SealerRole.ASSIGNMENT_CODEC.encode(createAssignment(gateway));
+      environment.transport().send(gateway, new GatewayCommand.Assign(version, assignment));
+    }
+    if (!isApplied() && groups.stream().allMatch(group -> findCommittedEpoch(group).isPresent())) {
+      appliedEpoch = findCommittedEpoch(groups.getFirst()).orElseThrow();
+    }
+  }
+
+  @Override
+  public boolean finishTurn() {
+    return false;
+  }
+
+  private Optional<Epoch> findCommittedEpoch(Group group) {
+    return getStatuses(group).map(GroupStatus::epoch).filter(epoch -> epoch.number() == committedEpoch).findFirst();
+  }
+
+  private Stream<GroupStatus> getStatuses(Group group) {
+    return statuses.values().stream()
+        .flatMap(status -> status.groups().stream())
+        .filter(status -> status.groupId() == group.id());
+  }
+
+  private void pollGateways() {
+    gateways.forEach(gateway -> environment.transport().send(gateway, new GatewayCommand.Poll(0)));
+    if (!isApplied()) {
+      Group deciding = groups.get((int) (committedEpoch % groups.size()));
+      int[] scope = groups.stream().mapToInt(Group::id).toArray();
+      var request = new GatewayCommand.Activate(committedEpoch, deciding.id(), scope, appliedEpoch.activationTick() + 1);
+      deciding.gateways().forEach(gateway -> environment.transport().send(gateway, request));
+    }
+  }
+
+  private GatewayAssignment createAssignment(String gateway) {
+    return new GatewayAssignment(
+        preparedEpoch,
+        groups.stream().filter(group -> group.gateways().contains(gateway)).map(this::createPlan).toList(),
+        groups.stream().map(group -> new GroupLocation(group.id(), group.gateways(), List.of())).toList(),
+        List.of());
+  }
+
+  private GroupPlan createPlan(Group group) {
+    List<SubstationPlan> substations =
+        IntStream.range(0, InputFeed.SUBSTATIONS_PER_GROUP)
+            .map(index -> InputFeed.getHandle(group.id(), index))
+            .mapToObj(handle -> new SubstationPlan(Integer.toString(handle), handle, -1))
+            .toList();
+    List<GroupRevision> revisions =
+        LongStream.rangeClosed(group.firstEpoch(), preparedEpoch)
+            .mapToObj(number -> new Epoch(number, Epoch.NOT_ACTIVATED))
+            .map(epoch -> new GroupRevision(epoch, TIMING, substations, List.of()))
+            .toList();
+    long cutTick = cutTicks.getOrDefault(group.id(), 0L);
+    return new GroupPlan(group.id(), "group-" + group.id(), group.gateways(), group.firstTick(), cutTick, revisions);
+  }
+}

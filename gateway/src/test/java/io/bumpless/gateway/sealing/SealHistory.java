@@ -1,0 +1,77 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.gateway.delivery.SealedTick;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.runtime.simulation.Simulation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Every tick that any gateway has ever released. Adding one checks it against all the others. */
+final class SealHistory {
+  /** The first release of one tick of one group. {@code presentMask} has a bit per substation. */
+  record Release(int presentMask, long latencyUs) {}
+
+  private final Simulation simulation;
+  private final Map<Integer, NavigableMap<Long, Release>> releasesByGroup = new TreeMap<>();
+  private final NavigableMap<Long, Long> epochsByTick = new TreeMap<>();
+
+  SealHistory(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void addRelease(int groupId, long firstEpoch, long tick, SealedTick sealed) {
+    GatewayAssignment.GroupRevision revision = sealed.getRevision();
+    int presentMask = revision == null ? 0 : readPresentMask(groupId, tick, sealed);
+    long latencyUs = simulation.getUnixUs() - ScriptedManager.TIMING.getStartUs(tick);
+    Release first = getReleases(groupId).putIfAbsent(tick, new Release(presentMask, latencyUs));
+    checkInvariant(
+        first == null || first.presentMask() == presentMask, "the inputs changed", groupId, tick);
+    if (revision == null) {
+      checkInvariant(
+          epochsByTick.getOrDefault(tick, 0L) < firstEpoch, "no epoch is active", groupId, tick);
+    } else {
+      long epoch = revision.epoch().number();
+      checkInvariant(
+          epochsByTick.computeIfAbsent(tick, _ -> epoch) == epoch, "epochs differ", groupId, tick);
+    }
+  }
+
+  NavigableMap<Long, Release> getReleases(int groupId) {
+    return releasesByGroup.computeIfAbsent(groupId, _ -> new TreeMap<>());
+  }
+
+  /** Returns the releases of all groups from {@code firstTick} to before {@code endTick}. */
+  List<Release> getReleasesBetween(long firstTick, long endTick) {
+    return releasesByGroup.values().stream()
+        .flatMap(releases -> releases.subMap(firstTick, endTick).values().stream())
+        .toList();
+  }
+
+  private int readPresentMask(int groupId, long tick, SealedTick sealed) {
+    int presentMask = 0;
+    Value value = new Value();
+    for (int index = 0; index < InputFeed.SUBSTATIONS_PER_GROUP; index++) {
+      sealed.readInput(index, value);
+      if (value.kind() == ValueKind.PRESENT) {
+        presentMask |= 1 << index;
+        byte[] expected = InputFeed.createPayload(InputFeed.getHandle(groupId, index), tick);
+        checkInvariant(
+            Arrays.equals(value.copyPayload(), expected), "a payload is wrong", groupId, tick);
+      }
+    }
+    return presentMask;
+  }
+
+  private void checkInvariant(boolean condition, String violation, int groupId, long tick) {
+    if (!condition) {
+      throw new AssertionError(
+          "%s: %s at groupId=%d tick=%d"
+              .formatted(simulation.describeMoment(), violation, groupId, tick));
+    }
+  }
+}

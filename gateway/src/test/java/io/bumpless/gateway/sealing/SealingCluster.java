@@ -1,0 +1,135 @@
+package io.bumpless.gateway.sealing;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Simulated gateways with a scripted manager and an input feed, and no workers. */
+final class SealingCluster {
+  static final int SEGMENT_BYTES = 8 * 1024;
+
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
+
+  final Simulation simulation;
+  final SealHistory history;
+  final List<SimulatedNode> gateways = new ArrayList<>();
+  final ScriptedManager manager;
+  final InputFeed feed;
+
+  private final Map<String, SealerRole> newestRoles = new HashMap<>();
+  private final List<SealingCounters> counters = new ArrayList<>();
+
+  SealingCluster(long seed, int gatewayCount, int groupCount) {
+    this(seed, gatewayCount, groupCount, Long.MAX_VALUE);
+  }
+
+  /** Starts the cluster, and runs it until its first epoch is active. */
+  SealingCluster(long seed, int gatewayCount, int groupCount, long sealLogLimitBytes) {
+    simulation = new Simulation(seed);
+    history = new SealHistory(simulation);
+    var settings = new GatewaySettings(sealLogLimitBytes, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention());
+    for (int index = 0; index < gatewayCount; index++) {
+      gateways.add(simulation.addNode("gateway-" + index, environment -> createRole(environment, settings)));
+      gateways.getLast().start();
+    }
+    List<String> names = gateways.stream().map(SimulatedNode::getName).toList();
+    manager = startRole("manager", environment -> new ScriptedManager(environment, names));
+    feed = startRole("feed", environment -> new InputFeed(environment, manager));
+    for (int index = 0; index < groupCount; index++) {
+      manager.addGroup();
+    }
+    applyEpoch();
+  }
+
+  long getTick() {
+    return ScriptedManager.TIMING.getTickAt(simulation.getUnixUs());
+  }
+
+  void runForMs(long durationMs) {
+    simulation.runFor(Duration.ofMillis(durationMs));
+  }
+
+  /** Commits an epoch, and runs until its activation tick. */
+  void applyEpoch() {
+    manager.commitEpoch();
+    waitUntilApplied();
+  }
+
+  void waitUntilApplied() {
+    waitUntil("the epoch is active", () -> manager.isApplied() && getTick() >= manager.getAppliedEpoch().activationTick());
+  }
+
+  /** Runs until every member votes and has released the current tick. */
+  void waitUntilRecovered() {
+    long tick = getTick() + 1;
+    waitUntil("every member has recovered", () -> manager.isReadEverywhere(tick));
+  }
+
+  /** Returns true if {@code gateway} runs and votes in each of its groups. */
+  boolean isVoter(SimulatedNode gateway) {
+    return gateway.isRunning()
+        && manager.getGroups().stream()
+            .filter(group -> group.gateways().contains(gateway.getName()))
+            .allMatch(group -> getRole(gateway).isVoter(group.id()));
+  }
+
+  SealerRole getRole(SimulatedNode gateway) {
+    return requireNonNull(newestRoles.get(gateway.getName()));
+  }
+
+  /** Returns the sum over every gateway process, crashed ones included. */
+  long getCount(SealingCounters.Event event) {
+    return counters.stream().mapToLong(process -> process.getCount(event)).sum();
+  }
+
+  /** Asserts what every group released from {@code firstTick} until now, and its virtual latency. */
+  void assertReleasedSince(long firstTick, int expectedMask, long maxLatencyUs) {
+    long endTick = getTick();
+    runForMs(maxLatencyUs / 1000);
+    assertThat(history.getReleasesBetween(firstTick, endTick))
+        .as(simulation.describeMoment())
+        .isNotEmpty()
+        .hasSize((int) (endTick - firstTick) * manager.getGroups().size())
+        .filteredOn(release -> release.presentMask() != expectedMask || release.latencyUs() > maxLatencyUs)
+        .isEmpty();
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNs = simulation.getNowNs() + PROGRESS_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.getNowNs())
+          .as("%s: waiting until %s", simulation.describeMoment(), description)
+          .isLessThan(deadlineNs);
+      runForMs(5);
+    }
+  }
+
+  private SealerRole createRole(Environment environment, GatewaySettings settings) {
+    SealerRole role = new SealerRole(environment, settings, history);
+    newestRoles.put(environment.nodeName(), role);
+    counters.add(role.getSealer().getCounters());
+    return role;
+  }
+
+  private <T extends Role> T startRole(String name, Function<Environment, T> factory) {
+    List<T> roles = new ArrayList<>();
+    simulation
+        .addNode(name, environment -> {
+              roles.add(factory.apply(environment));
+              return roles.getLast();
+            })
+        .start();
+    return roles.getFirst();
+  }
+}
