@@ -86,14 +86,17 @@ public final class StepScheduler {
   public void runSlice() {
     if (!liveJobs.isEmpty()) {
       long tick = liveJobs.element().tick;
-      runJobs(liveJobs);
+      runJobs(liveJobs, tick);
       pacer.recordStep(requireNonNull(timing), tick, clock.getMonotonicNs());
     } else if (!overdueJobs.isEmpty()) {
-      runJobs(overdueJobs);
+      runJobs(overdueJobs, Long.MAX_VALUE);
     }
   }
 
-  private void runJobs(Queue<Job> jobs) {
+  /**
+   * Stops before a step after {@code lastTick}, which would hold back the outputs of this slice.
+   */
+  private void runJobs(Queue<Job> jobs, long lastTick) {
     long endNs = clock.getMonotonicNs() + SLICE_NS;
     int stepCount = 0;
     do {
@@ -101,6 +104,7 @@ public final class StepScheduler {
       job.isQueued = false;
       job.target.step();
     } while (!jobs.isEmpty()
+        && jobs.element().tick <= lastTick
         && ++stepCount < MAX_STEPS_PER_SLICE
         && clock.getMonotonicNs() < endNs);
   }
