@@ -4,6 +4,7 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.Admission;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
@@ -49,8 +50,11 @@ final class PlanReporter {
     return createdBytes + movedBytes + migratedBytes;
   }
 
-  PlanReport createReport(List<String> otherRefusals) {
+  PlanReport createReport(Admission admission, List<String> otherRefusals) {
     refusals.addAll(otherRefusals);
+    refusals.addAll(admission.deadlineRefusals());
+    refusals.addAll(admission.memoryRefusals());
+    warnings.addAll(admission.warnings());
     List<String> substations =
         scope.stream()
             .flatMap(group -> group.revisions().getFirst().substations().stream())
@@ -71,9 +75,9 @@ final class PlanReporter {
         deletedState,
         movedBytes,
         migratedBytes,
-        0,
-        0,
-        0,
+        admission.marginBeforeUs(),
+        admission.marginDuringUs(),
+        admission.marginAfterUs(),
         durationUs);
   }
 
@@ -83,9 +87,7 @@ final class PlanReporter {
     if (old == null) {
       added.add(name);
       createdBytes += edit.profile().stateBytes();
-      if (edit.targets().isEmpty()) {
-        refusals.add("component " + name + ": no worker is up and undrained");
-      }
+
       return;
     }
     long stateBytes = request.observation().getStateBytes(old);

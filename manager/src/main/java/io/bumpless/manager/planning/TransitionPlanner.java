@@ -8,6 +8,7 @@ import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.model.plan.Placement;
@@ -76,6 +77,7 @@ final class TransitionPlanner {
     List<GatewayAssignment.GroupPlan> groupPlans = groups.createPlans(groupNames, epoch);
     List<Integer> rehearsedIds =
         graph.findBetween(request.profiles().keySet()).stream().map(streamIds::get).toList();
+    Admission admission = new AdmissionCheck(request, edits).analyzeChange(regions);
     PlanReporter reporter = new PlanReporter(request, edits, groupPlans);
     long timeoutUs =
         BASE_TIMEOUT_US + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
@@ -89,9 +91,10 @@ final class TransitionPlanner {
             rehearsedIds,
             streamIds.getNextId(),
             timeoutUs,
-            true);
+            admission.isVotingAllowed());
     PlanReport report =
-        reporter.createReport(ChangeValidator.checkPayloadTypes(request.network(), profiles));
+        reporter.createReport(
+            admission, ChangeValidator.checkPayloadTypes(request.network(), profiles));
     return new Plan(report, report.refusals().isEmpty() ? transition : null);
   }
 

@@ -1,0 +1,28 @@
+package io.bumpless.model.analysis;
+
+/**
+ * The latest time at which a processor that never idles with work pending finishes its work, if
+ * each piece of work may arrive at any time up to its latest release.
+ *
+ * <p>The last busy period starts at some time b and holds only work whose latest release is at
+ * least b. So it ends by the maximum, over b, of b plus that work.
+ */
+final class BusyWindow {
+  private long unreleasedUs;
+  private long endUs = Long.MIN_VALUE;
+
+  BusyWindow(long totalCostUs) {
+    unreleasedUs = totalCostUs;
+  }
+
+  /**
+   * Adds work in ascending order of {@code releaseUs}, and returns the bound on its completion.
+   *
+   * @param blockingUs lower-priority work that may hold the processor at {@code releaseUs}
+   */
+  long addRelease(long releaseUs, long costUs, long blockingUs) {
+    endUs = Math.max(endUs, releaseUs + blockingUs + unreleasedUs);
+    unreleasedUs -= costUs;
+    return endUs;
+  }
+}

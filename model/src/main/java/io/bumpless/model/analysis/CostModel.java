@@ -1,0 +1,90 @@
+package io.bumpless.model.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The time that the runtime and the declared links add to the components' execution times. */
+public final class CostModel {
+  /** Stepping time after which a worker sends its outputs and reads new inputs. */
+  public static final long SLICE_US = 1_000;
+
+  /** With fewer replicas, waiting for two equal copies would not survive the loss of one. */
+  public static final int MIN_VOTING_REPLICAS = 3;
+
+  /** Dispatching one step and publishing its output. */
+  public static final long STEP_OVERHEAD_US = 1;
+
+  /** Sending a batch from one process to another, beyond the declared link delay. */
+  private static final long HOP_US = 200;
+
+  /** Agreeing on a seal record and fsyncing it, beyond the declared link delays. */
+  private static final long SEALING_US = 5_000;
+
+  /** A tick with a missing input needs a report, a proposal and an acceptance. */
+  private static final int SEALING_HOP_COUNT = 3;
+
+  private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
+  private final long[][] zoneDelaysUs;
+  private final long[] gatewayDelaysUs;
+  private final long sealingUs;
+
+  CostModel(Topology topology) {
+    Map<String, Integer> zoneIndexes = new HashMap<>();
+    Set<Integer> gatewayZones = new HashSet<>();
+    for (Topology.Node node : topology.nodes()) {
+      int zone = zoneIndexes.computeIfAbsent(node.zone(), _ -> zoneIndexes.size());
+      zoneIndexesByNode.put(node.name(), zone);
+      if (node.role() == NodeRole.GATEWAY) {
+        gatewayZones.add(zone);
+      }
+    }
+    zoneDelaysUs = new long[zoneIndexes.size()][zoneIndexes.size()];
+    for (Topology.Link link : topology.links()) {
+      Integer first = zoneIndexes.get(link.firstZone());
+      Integer second = zoneIndexes.get(link.secondZone());
+      if (first != null && second != null) {
+        zoneDelaysUs[first][second] = link.delayUs();
+        zoneDelaysUs[second][first] = link.delayUs();
+      }
+    }
+    gatewayDelaysUs = new long[zoneIndexes.size()];
+    Arrays.setAll(gatewayDelaysUs, zone -> findMax(zoneDelaysUs[zone], gatewayZones));
+    sealingUs = SEALING_US + SEALING_HOP_COUNT * findMax(gatewayDelaysUs, gatewayZones);
+  }
+
+  /** Returns the time after the start of a tick by which it is sealed. */
+  long getSealedUs(Timing timing) {
+    return timing.inputWaitUs() + sealingUs;
+  }
+
+  int getZoneIndex(String node) {
+    return requireNonNull(zoneIndexesByNode.get(node), node);
+  }
+
+  /** Returns the one-way time between two different workers. */
+  long getHopUs(int firstZoneIndex, int secondZoneIndex) {
+    return HOP_US + zoneDelaysUs[firstZoneIndex][secondZoneIndex];
+  }
+
+  /** Returns the one-way time between a worker and the gateway that is farthest from it. */
+  long getGatewayHopUs(int zoneIndex) {
+    return HOP_US + gatewayDelaysUs[zoneIndex];
+  }
+
+  /** Returns the time from a worker to a substation, through a gateway. */
+  long getDeliveryUs(int zoneIndex) {
+    return getGatewayHopUs(zoneIndex) + HOP_US;
+  }
+
+  private static long findMax(long[] values, Set<Integer> indexes) {
+    return indexes.stream().mapToLong(index -> values[index]).max().orElse(0);
+  }
+}

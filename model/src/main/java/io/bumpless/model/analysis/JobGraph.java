@@ -1,0 +1,178 @@
+package io.bumpless.model.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.model.SubstationSpec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs of one tick in one mode, and the propagation of their bounds along the edges. */
+final class JobGraph {
+  /** The share of a core that low-priority rehearsal and transfer threads take from steps. */
+  private static final int PREPARATION_LOAD_PERCENT = 10;
+
+  private final Mode mode;
+  private final CostModel costs;
+  private final Map<String, Replicas> components = new LinkedHashMap<>();
+  private final Map<WorkerDemand, List<Job>> jobsByWorker = new LinkedHashMap<>();
+  private final Queue<Job> releasedJobs =
+      new PriorityQueue<>((first, second) -> Long.compare(first.releaseUs, second.releaseUs));
+
+  JobGraph(
+      Mode mode,
+      CostModel costs,
+      Function<String, WorkerDemand> workers,
+      Set<String> preparingWorkers,
+      boolean isVotingAllowed) {
+    this.mode = mode;
+    this.costs = costs;
+    for (Mode.Task task : mode.tasks()) {
+      Replicas replicas = new Replicas(task, isVotingAllowed);
+      components.put(task.name(), replicas);
+      long costUs = task.spec().definition().wcetUs() + CostModel.STEP_OVERHEAD_US;
+      long preparationUs = Math.ceilDiv(costUs * PREPARATION_LOAD_PERCENT, 100);
+      for (String host : task.hosts()) {
+        long hostCostUs = costUs + (preparingWorkers.contains(host) ? preparationUs : 0);
+        Job job = new Job(replicas, workers.apply(host), hostCostUs);
+        replicas.jobs.add(job);
+        jobsByWorker.computeIfAbsent(job.worker, _ -> new ArrayList<>()).add(job);
+      }
+    }
+    jobsByWorker.forEach(WorkerDemand::addMode);
+    for (Replicas consumer : components.values()) {
+      for (String input : consumer.spec.definition().inputs()) {
+        Replicas producer = components.get(input);
+        if (producer == null) {
+          consumer.substationInputCount++;
+        } else {
+          producer.consumers.add(consumer);
+        }
+      }
+    }
+  }
+
+  Mode getMode() {
+    return mode;
+  }
+
+  Collection<Replicas> getComponents() {
+    return components.values();
+  }
+
+  long getSealedUs() {
+    return costs.getSealedUs(mode.timing());
+  }
+
+  /**
+   * Bounds every job under the workers' assumptions about earlier ticks, and returns the last
+   * finish. Jobs are visited in order of release, so a job that has not been visited is known to
+   * have a later one.
+   */
+  long computeBounds() {
+    long sealedUs = getSealedUs();
+    jobsByWorker.forEach((worker, jobs) -> worker.startPass(jobs, sealedUs));
+    for (Replicas replicas : components.values()) {
+      replicas.unfinishedCount = replicas.jobs.size();
+      for (Job job : replicas.jobs) {
+        job.releaseUs = 0;
+        job.pendingInputCount = replicas.spec.definition().inputs().size();
+        for (int index = 0; index < replicas.substationInputCount; index++) {
+          addInput(job, sealedUs + costs.getGatewayHopUs(job.worker.zoneIndex), null);
+        }
+      }
+    }
+    long lastFinishUs = 0;
+    while (!releasedJobs.isEmpty()) {
+      Job job = releasedJobs.remove();
+      job.finishUs = job.worker.computeFinishUs(job);
+      lastFinishUs = Math.max(lastFinishUs, job.finishUs);
+      propagateOutput(job);
+    }
+    return lastFinishUs;
+  }
+
+  /** Returns true if the last bounds exceeded what the workers assumed of earlier ticks. */
+  boolean widenAssumptions() {
+    boolean isWidened = false;
+    for (List<Job> jobs : jobsByWorker.values()) {
+      for (Job job : jobs) {
+        isWidened |= job.worker.widenAssumption(job);
+      }
+    }
+    return isWidened;
+  }
+
+  /** Returns the bound of each substation's cycle. */
+  List<CycleBound> getCycleBounds() {
+    List<CycleBound> bounds = new ArrayList<>();
+    for (SubstationSpec substation : mode.substations()) {
+      Job last =
+          requireNonNull(components.get(substation.commandFrom()))
+              .findDecidingCopy(this::getDeliveryUs);
+      List<CycleBound.Stage> path = new ArrayList<>();
+      for (Job job = last; job != null; job = job.criticalInput) {
+        path.add(
+            new CycleBound.Stage(
+                job.replicas.spec.name(), job.worker.name, job.finishUs - job.releaseUs));
+      }
+      bounds.add(
+          new CycleBound(
+              substation.name(), getDeliveryUs(last), mode.timing().deadlineUs(), path.reversed()));
+    }
+    return bounds;
+  }
+
+  /**
+   * A consumer beside an unvoted producer inherits its release: their worker stays busy until both
+   * have run, so its other work delays the pair once.
+   */
+  private void propagateOutput(Job job) {
+    Replicas producer = job.replicas;
+    producer.unfinishedCount--;
+    for (Replicas consumer : producer.consumers) {
+      for (Job receiver : consumer.jobs) {
+        if (readsLocally(receiver, producer)) {
+          if (receiver.worker == job.worker) {
+            addInput(receiver, job.releaseUs, job);
+          }
+        } else if (producer.unfinishedCount == 0) {
+          Job copy = producer.findDecidingCopy(sender -> getArrivalUs(sender, receiver));
+          addInput(receiver, Math.max(getArrivalUs(copy, receiver), job.releaseUs), copy);
+        }
+      }
+    }
+  }
+
+  private static boolean readsLocally(Job receiver, Replicas producer) {
+    for (Job copy : producer.jobs) {
+      if (copy.worker == receiver.worker) {
+        return !producer.isVoted;
+      }
+    }
+    return false;
+  }
+
+  private void addInput(Job job, long arrivalUs, @Nullable Job producer) {
+    if (job.addInput(arrivalUs, producer)) {
+      releasedJobs.add(job);
+    }
+  }
+
+  private long getArrivalUs(Job sender, Job receiver) {
+    return sender.worker == receiver.worker
+        ? sender.finishUs
+        : sender.finishUs + costs.getHopUs(sender.worker.zoneIndex, receiver.worker.zoneIndex);
+  }
+
+  private long getDeliveryUs(Job sender) {
+    return sender.finishUs + costs.getDeliveryUs(sender.worker.zoneIndex);
+  }
+}

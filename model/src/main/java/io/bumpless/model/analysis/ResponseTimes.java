@@ -1,0 +1,123 @@
+package io.bumpless.model.analysis;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The response time bounds of every cycle while each tick runs one of several modes.
+ *
+ * @param isBounded false if a backlog may grow from tick to tick; {@code cycles} then covers only
+ *     the first ticks
+ * @param maxLoadUs the stepping time per tick of {@code busiestWorker}
+ */
+record ResponseTimes(
+    List<CycleBound> cycles,
+    boolean isBounded,
+    String busiestWorker,
+    long maxLoadUs,
+    long periodUs) {
+
+  private static final int MAX_PASS_COUNT = 64;
+
+  /** The iteration gives up once a bound exceeds this many deadlines. */
+  private static final int MAX_DEADLINE_MULTIPLE = 4;
+
+  /**
+   * Iterates until the bounds of a tick are within what was assumed of earlier ticks. By induction
+   * over ticks, they then hold for every tick.
+   */
+  static ResponseTimes compute(Workload workload) {
+    long periodUs = workload.periodUs();
+    List<JobGraph> graphs = workload.graphs();
+    if (workload.workers().isEmpty()) {
+      return new ResponseTimes(List.of(), true, "", 0, periodUs);
+    }
+    WorkerDemand busiest =
+        Collections.max(workload.workers(), Comparator.comparingLong(WorkerDemand::getLoadUs));
+    long nextSealedUs =
+        periodUs + graphs.stream().mapToLong(JobGraph::getSealedUs).min().orElseThrow();
+    long limitUs = MAX_DEADLINE_MULTIPLE * graphs.getLast().getMode().timing().deadlineUs();
+    boolean isBounded = false;
+    for (int passCount = 0; passCount < MAX_PASS_COUNT && !isBounded; passCount++) {
+      long finishUs = graphs.stream().mapToLong(JobGraph::computeBounds).max().orElseThrow();
+      if (busiest.getLoadUs() > periodUs || finishUs > Math.max(limitUs, nextSealedUs)) {
+        break;
+      }
+      // A tick that ends before the next one's latest release adds nothing to that one's bounds.
+      isBounded = finishUs <= nextSealedUs || !widenAssumptions(graphs);
+    }
+    List<CycleBound> cycles =
+        graphs.stream().flatMap(graph -> graph.getCycleBounds().stream()).toList();
+    return new ResponseTimes(cycles, isBounded, busiest.name, busiest.getLoadUs(), periodUs);
+  }
+
+  private static boolean widenAssumptions(List<JobGraph> graphs) {
+    boolean isWidened = false;
+    for (JobGraph graph : graphs) {
+      isWidened |= graph.widenAssumptions();
+    }
+    return isWidened;
+  }
+
+  /** Returns the least margin of any cycle, or an overloaded worker's deficit if that is less. */
+  long getMarginUs() {
+    long marginUs = cycles.isEmpty() ? 0 : findWorstCycle().getMarginUs();
+    return isOverloaded() ? Math.min(marginUs, periodUs - maxLoadUs) : marginUs;
+  }
+
+  boolean isSchedulable() {
+    return isBounded && getMarginUs() >= 0;
+  }
+
+  /**
+   * Returns true if this has more margin than a schedulable {@code other}, or else misses no
+   * deadline that {@code other} meets and none by more.
+   */
+  boolean relieves(ResponseTimes other) {
+    if (other.isSchedulable()) {
+      return !other.cycles.isEmpty() && isBounded && getMarginUs() > other.getMarginUs();
+    }
+    if (!other.isBounded) {
+      return maxLoadUs <= other.maxLoadUs
+          && (other.isOverloaded() || getMarginUs() >= other.getMarginUs());
+    }
+    Map<String, Long> requiredMarginsUs = new HashMap<>();
+    for (CycleBound cycle : other.cycles) {
+      requiredMarginsUs.put(cycle.substation(), Math.min(0, cycle.getMarginUs()));
+    }
+    return isBounded
+        && cycles.stream()
+            .allMatch(
+                cycle ->
+                    cycle.getMarginUs() >= requiredMarginsUs.getOrDefault(cycle.substation(), 0L));
+  }
+
+  /** Says why this is not schedulable. */
+  String describeMiss() {
+    List<String> causes = new ArrayList<>();
+    if (findWorstCycle().getMarginUs() < 0) {
+      causes.add(findWorstCycle().describeMiss());
+    }
+    if (!isBounded) {
+      causes.add(
+          "worker %s needs %s in each period of %s, and its backlog has no bound"
+              .formatted(
+                  busiestWorker,
+                  CycleBound.formatDuration(maxLoadUs),
+                  CycleBound.formatDuration(periodUs)));
+    }
+    return String.join("; ", causes);
+  }
+
+  boolean isOverloaded() {
+    return maxLoadUs > periodUs;
+  }
+
+  private CycleBound findWorstCycle() {
+    return Collections.min(cycles, Comparator.comparingLong(CycleBound::getMarginUs));
+  }
+}
