@@ -5,6 +5,7 @@ import io.bumpless.protocol.api.RevertRequest;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code bumpless revert}. */
@@ -13,12 +14,17 @@ public final class RevertCommand extends OperatorCommand {
   @Parameters(paramLabel = "CHANGE", description = "Id of the applied change to undo.")
   private String revertedId;
 
+  @Option(
+      names = "--reset-state",
+      description = "Delete the state of the reverted components, and start from initial state.")
+  private boolean resetState;
+
   @Mixin private SubmissionOptions submission;
 
   @Override
   int runCommand(OperatorClient client) throws IOException {
     output.printProgress("submitting change " + submission.getId());
-    client.revertChange(new RevertRequest(submission.getId(), revertedId, submission.getComment()));
+    client.revertChange(new RevertRequest(submission.getId(), revertedId, resetState, submission.getComment()));
     return ChangeProgress.followChange(client, submission.getId(), output);
   }
 }

@@ -1,5 +1,8 @@
 package io.bumpless.manager.change;
 
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.api.ChangeState;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
@@ -29,10 +32,17 @@ public final class ChangeDriver {
   private static final long PROPOSAL_RETRY_NS = 1_000_000_000;
   private static final int MAX_REASON_COUNT = 20;
 
+  /** How long a change that could be committed waits for the slowest nodes. */
+  private static final long STRAGGLER_TIMEOUT_NS = 3_000_000_000L;
+
+  /** The same for the first network, when no cycle waits and every node runs cold code. */
+  private static final long FIRST_STRAGGLER_TIMEOUT_NS = 30_000_000_000L;
+
   private final LeaderContext context;
   private final PlanningService planning;
   private @Nullable Change observedHead;
   private long stateStartNs;
+  private long lastObstacleNs;
   private long nextProposalNs;
   private boolean isPlanning;
 
@@ -49,17 +59,22 @@ public final class ChangeDriver {
     if (head != observedHead) {
       observedHead = head;
       stateStartNs = getMonotonicNs();
+ lastObstacleNs = stateStartNs;
       nextProposalNs = 0;
       requestActivation();
     }
     if (head == null || getMonotonicNs() < nextProposalNs) {
       return;
     }
-    switch (head.state()) {
+    if (!head.isCommitted() && context.getState().getAdministration().isFrozenFor(head)) {
+ abort(head, "a change freeze is in force");
+ return;
+ }
+ switch (head.state()) {
       case QUEUED -> startPlanning(head);
-      case PREPARING -> checkPreparation(head, layout);
+      case PREPARING, HELD -> checkPreparation(head, layout);
       case COMMITTED -> checkActivation(requireNonNull(layout.getDesired().transition()));
-      case HELD, APPLIED, REFUSED, ROLLED_BACK -> {}
+      case APPLIED, REFUSED, ROLLED_BACK -> {}
     }
   }
 
@@ -87,7 +102,8 @@ public final class ChangeDriver {
   private void startPlanning(Change change) {
     long epoch = context.getState().getDesired().deployment().getEpoch().number();
     Long baseEpoch = change.request() == null ? null : change.request().baseEpoch();
-    if (isPlanning) {
+    // The first placement lasts, so it waits for nodes that are still starting.
+ if (isPlanning || (epoch == 0 && context.monitor().hasUndecidedNodes())) {
       return;
     }
     Network network = context.getState().resolveNetwork(change);
@@ -98,7 +114,9 @@ public final class ChangeDriver {
               + " is not one of the last "
               + ChangeQueue.MAX_REVERTIBLE_COUNT
               + " applied changes");
-    } else if (baseEpoch != null && baseEpoch != epoch) {
+    } else if (change.isRevert() && NetworkDiff.compute(context.getState().getDesired().deployment().network(), network).isEmpty()) {
+ abort(change, "the running network has none of the edits of " + change.submission().revertedId());
+ } else if (baseEpoch != null && baseEpoch != epoch) {
       abort(
           change,
           "the change was planned against epoch "
@@ -108,12 +126,16 @@ public final class ChangeDriver {
               + " is running");
     } else {
       isPlanning = true;
-      planning.plan(change.getId(), network, plan -> finishPlanning(change, plan));
+      planning.plan(change.getId(), network, change.submission().resetsState(), plan -> finishPlanning(change, plan));
     }
   }
 
-  private void finishPlanning(Change change, Plan plan) {
+  @SuppressWarnings("ReferenceEquality")
+ private void finishPlanning(Change change, Plan plan) {
     isPlanning = false;
+ if (context.getState().getChanges().getHead() != change) {
+ return; // A revert overtook the change, or an operator cancelled it.
+ }
     List<String> refusals = plan.report().refusals();
     if (plan.transition() != null) {
       propose(new LogEntry.Prepare(plan.transition()));
@@ -133,22 +155,40 @@ public final class ChangeDriver {
     Transition transition = requireNonNull(layout.getDesired().transition());
     Preparation preparation = new Preparation(layout, transition, context.monitor().observe());
     Optional<String> failure = preparation.findFailure();
-    Optional<String> obstacle = preparation.findObstacle();
+    
     if (failure.isPresent()) {
       abort(change, failure.get());
-    } else if (obstacle.isEmpty()) {
-      boolean isHeld = change.request() != null && change.request().hold();
-      propose(
-          isHeld
-              ? new LogEntry.Hold(transition.epoch(), preparation.getRehearsals())
-              : new LogEntry.Commit(transition.epoch(), context.createOrigin("")));
-    } else if (getMonotonicNs() - stateStartNs > transition.timeoutUs() * 1000) {
+    } else if (change.state() == ChangeState.PREPARING) {
+      preparation.findObstacle().ifPresentOrElse(
+              obstacle -> checkTimeout(change, transition, obstacle),
+              () -> finishPreparation(change, preparation));
+    }
+  }
+
+  private void finishPreparation(Change change, Preparation preparation) {
+    ClusterState state = context.getState();
+    boolean isFirst = state.getDesired().deployment().getEpoch().number() == 0;
+    long timeoutNs = isFirst ? FIRST_STRAGGLER_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS;
+    if (getMonotonicNs() - lastObstacleNs < timeoutNs && preparation.findStraggler().isPresent()) {
+      return;
+    }
+    long epoch = preparation.transition().epoch();
+    boolean isHeld = (change.request() != null && change.request().hold())
+        || !state.getAdministration().isApprovedBy(change, LogEntry.Origin.MANAGER);
+    propose(isHeld
+            ? new LogEntry.Hold(epoch, preparation.getRehearsals())
+            : new LogEntry.Commit(epoch, context.createOrigin(LogEntry.Origin.MANAGER)));
+  }
+
+  private void checkTimeout(Change change, Transition transition, String obstacle) {
+    lastObstacleNs = getMonotonicNs();
+    if (lastObstacleNs - stateStartNs > transition.timeoutUs() * 1000) {
       abort(
           change,
           "preparation timed out after "
               + transition.timeoutUs() / 1_000_000
               + " s: "
-              + obstacle.get());
+              + obstacle);
     }
   }
 
@@ -175,7 +215,7 @@ public final class ChangeDriver {
   }
 
   private void abort(Change change, String reason) {
-    propose(new LogEntry.Abort(change.getId(), reason, context.createOrigin("")));
+    propose(new LogEntry.Abort(change.getId(), reason, context.createOrigin(LogEntry.Origin.MANAGER)));
   }
 
   private void propose(LogEntry entry) {

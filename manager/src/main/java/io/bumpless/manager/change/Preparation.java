@@ -1,5 +1,8 @@
 package io.bumpless.manager.change;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -15,10 +18,11 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * How far the nodes are with preparing a transition. A node that is down, or an old replica that
- * lags, is left behind: it catches up later, and neither delays nor fails the change.
+ * How far the nodes are with preparing a transition. An obstacle prevents the commit. A straggler
+ * delays it only briefly, and a node that is down not at all: both catch up later.
  */
 public record Preparation(Layout layout, Transition transition, Observation observation) {
+  private static final long LARGE_STATE_BYTES = 64 << 20;
 
   /** Returns why the change must be rolled back, if it must. */
   Optional<String> findFailure() {
@@ -33,56 +37,74 @@ public record Preparation(Layout layout, Transition transition, Observation obse
     return Optional.empty();
   }
 
-  /** Returns what the commit still waits for, if anything. */
+  /** Returns what prevents the commit, if anything. */
   public Optional<String> findObstacle() {
+    return findFirst(transition.groups(), this::findObstacle)
+        .or(() -> findFirst(getTargetsByStream().entrySet(),
+                    targets -> findObstacle(targets.getKey(), targets.getValue())));
+  }
+
+  /** Returns a node or replica that is up but unprepared, although others could stand in for it. */
+  public Optional<String> findStraggler() {
     return Stream.concat(
             observation.gateways().keySet().stream(), observation.workers().keySet().stream())
         .filter(node -> !observation.currentNodes().contains(node))
         .findFirst()
         .map(node -> node + " has not stored the plan yet")
-        .or(
-            () ->
-                transition.groups().stream()
-                    .flatMap(group -> findObstacle(group).stream())
-                    .findFirst())
-        .or(
-            () ->
-                transition.edits().stream()
-                    .flatMap(edit -> findObstacle(edit.streamId(), edit.targets()).stream())
-                    .findFirst())
-        .or(
-            () ->
-                transition.rehearsedStreamIds().stream()
-                    .flatMap(streamId -> findObstacle(streamId, List.of()).stream())
-                    .findFirst());
+        .or(() -> findFirst(getTargetsByStream().entrySet(),
+                    targets -> findStraggler(targets.getKey(), targets.getValue())));
   }
 
   private Optional<String> findObstacle(GroupPlan group) {
-    boolean hasMajority = observation.getVoters(group).size() > group.gateways().size() / 2;
-    return hasMajority
+    long readyCount =
+        observation.getVoters(group).stream().filter(observation.currentNodes()::contains).count();
+    return readyCount > group.gateways().size() / 2
         ? Optional.empty()
-        : Optional.of("group " + group.name() + " has no majority of its gateways");
+        : Optional.of("no majority of the gateways of group " + group.name() + " has the plan");
   }
 
   private Optional<String> findObstacle(int streamId, List<String> targets) {
-    boolean hasReadyReplica = false;
-    for (String host : layout.getOverlap().getComponent(streamId).hosting().hosts()) {
-      boolean isCaughtUp = observation.isCaughtUp(host, streamId);
-      if (isCaughtUp && observation.isPrepared(host, streamId)) {
-        hasReadyReplica = true;
-      } else if (isCaughtUp || (targets.contains(host) && observation.isUp(host))) {
-        return Optional.of(
-            getName(streamId)
-                + " on "
-                + host
-                + (isCaughtUp
-                    ? " is loading, migrating or rehearsing"
-                    : " is receiving its state"));
+    DeployedComponent component = layout.getOverlap().getComponent(streamId);
+    List<String> participants = getParticipants(streamId, targets);
+    for (String host : participants) {
+      if (observation.isTransferring(host, streamId) && !observation.isPrepared(host, streamId)) {
+        return Optional.of(getName(streamId) + " on " + host + " is receiving or migrating its state");
       }
     }
-    return hasReadyReplica
+    // Initializing a large state reports no progress, but takes too long to finish after the commit.
+    boolean isLarge = component.profile().stateBytes() >= LARGE_STATE_BYTES && !targets.isEmpty();
+    int requiredCount = Math.max(layout.isVoted(component) ? 2 : 1, isLarge ? participants.size() : 0);
+    long preparedCount = participants.stream().filter(host -> observation.isPrepared(host, streamId)).count();
+    return preparedCount >= requiredCount
         ? Optional.empty()
-        : Optional.of(getName(streamId) + " has no replica that is up and caught up");
+        : Optional.of("%s has %d of %d required replicas up, caught up and prepared"
+                .formatted(getName(streamId), preparedCount, requiredCount));
+  }
+
+  private Optional<String> findStraggler(int streamId, List<String> targets) {
+    return getParticipants(streamId, targets).stream()
+        .filter(host -> !observation.isPrepared(host, streamId))
+        .findFirst()
+        .map(host -> getName(streamId) + " on " + host + " is loading or rehearsing");
+  }
+
+  /** Returns the hosts that are up, without old replicas that lag. */
+  private List<String> getParticipants(int streamId, List<String> targets) {
+    return layout.getOverlap().getComponent(streamId).hosting().hosts().stream()
+        .filter(host -> targets.contains(host) ? observation.isUp(host) : observation.isCaughtUp(host, streamId))
+        .toList();
+  }
+
+  /** Returns the edited and rehearsed components, with their new hosts if the placement changes. */
+  private Map<Integer, List<String>> getTargetsByStream() {
+    Map<Integer, List<String>> targets = new LinkedHashMap<>();
+    transition.edits().forEach(edit -> targets.put(edit.streamId(), edit.targets()));
+    transition.rehearsedStreamIds().forEach(streamId -> targets.putIfAbsent(streamId, List.of()));
+    return targets;
+  }
+
+  private static <T> Optional<String> findFirst(Collection<T> elements, Function<T, Optional<String>> check) {
+    return elements.stream().flatMap(element -> check.apply(element).stream()).findFirst();
   }
 
   public List<ChangeStatus.Transfer> getTransfers() {

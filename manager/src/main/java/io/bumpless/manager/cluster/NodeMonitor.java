@@ -27,7 +27,14 @@ public final class NodeMonitor {
    */
   private static final long FAILURE_TIMEOUT_NS = 900_000_000;
 
-  private static final long RESEND_INTERVAL_NS = 500_000_000;
+  private static final long MIN_RESEND_INTERVAL_NS = 500_000_000;
+  private static final long MAX_RESEND_INTERVAL_NS = 2_000_000_000;
+
+  /**
+   * Multiplies the repair delay while most workers are down. That is usually an outage or a
+   * partition that will end, and the remaining workers could not carry the whole network.
+   */
+  private static final int OUTAGE_DELAY_FACTOR = 12;
 
   private static final class NodeState {
     final Topology.Node node;
@@ -35,6 +42,7 @@ public final class NodeMonitor {
     long assignmentVersion;
     long reportedVersion;
     long nextAssignNs;
+ long resendIntervalNs;
     long answeredPollNs = Long.MIN_VALUE / 2;
     long clockOffsetUs;
     WorkerReport.@Nullable Status workerStatus;
@@ -136,7 +144,13 @@ public final class NodeMonitor {
         && !nodes.values().stream().allMatch(this::isUp);
   }
 
+  /** Returns true while some node is down, but has not been for the repair delay. */
+  public boolean hasUndecidedNodes() {
+    return nodes.values().stream().anyMatch(state -> !isUp(state) && getSilenceNs(state) <= repairDelayNs);
+  }
+
   public Observation observe() {
+  long lostAfterNs = repairDelayNs * (areMostWorkersDown() ? OUTAGE_DELAY_FACTOR : 1);
     Observation observation =
         new Observation(
             new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
@@ -150,7 +164,7 @@ public final class NodeMonitor {
             if (state.reportedVersion >= state.assignmentVersion) {
               observation.currentNodes().add(name);
             }
-          } else if (getMonotonicNs() - Math.max(startNs, state.answeredPollNs) > repairDelayNs) {
+          } else if (getSilenceNs(state) > lostAfterNs) {
             observation.lostNodes().add(name);
           }
         });
@@ -190,6 +204,7 @@ public final class NodeMonitor {
         state.assignment = assignment;
         state.assignmentVersion = built.getDesired().version();
         state.nextAssignNs = 0;
+ state.resendIntervalNs = MIN_RESEND_INTERVAL_NS;
         sendAssignmentIfOutdated(state);
       }
     }
@@ -199,7 +214,8 @@ public final class NodeMonitor {
     if (isUp(state)
         && state.reportedVersion < state.assignmentVersion
         && getMonotonicNs() >= state.nextAssignNs) {
-      state.nextAssignNs = getMonotonicNs() + RESEND_INTERVAL_NS;
+      state.nextAssignNs = getMonotonicNs() + state.resendIntervalNs;
+ state.resendIntervalNs = Math.min(2 * state.resendIntervalNs, MAX_RESEND_INTERVAL_NS);
       environment
           .transport()
           .send(
@@ -208,6 +224,15 @@ public final class NodeMonitor {
                   ? new WorkerCommand.Assign(state.assignmentVersion, state.assignment)
                   : new GatewayCommand.Assign(state.assignmentVersion, state.assignment));
     }
+  }
+
+  private boolean areMostWorkersDown() {
+    List<NodeState> workers = nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
+    return 2 * workers.stream().filter(this::isUp).count() < workers.size();
+  }
+
+  private long getSilenceNs(NodeState state) {
+    return getMonotonicNs() - Math.max(startNs, state.answeredPollNs);
   }
 
   private boolean isUp(NodeState state) {

@@ -37,10 +37,20 @@ public record Observation(
         && Arrays.binarySearch(status.laggingStreamIds(), streamId) < 0;
   }
 
-  /** Returns true if that replica can switch to its pending revision without delay. */
+  /** Returns true if that replica is caught up and can switch to its newest revision at once. */
   public boolean isPrepared(String worker, int streamId) {
     WorkerReport.Status status = workers.get(worker);
-    return status != null && Arrays.binarySearch(status.unpreparedStreamIds(), streamId) < 0;
+    return status != null
+        && currentNodes.contains(worker)
+        && isCaughtUp(worker, streamId)
+        && Arrays.binarySearch(status.unpreparedStreamIds(), streamId) < 0;
+  }
+
+  /** Returns true while that replica copies or migrates its state. */
+  public boolean isTransferring(String worker, int streamId) {
+    WorkerReport.Status status = workers.get(worker);
+    return status != null
+        && status.transfers().stream().anyMatch(transfer -> transfer.streamId() == streamId);
   }
 
   /** Returns the reports of the members of {@code group} that are up, by gateway. */

@@ -1,5 +1,7 @@
 package io.bumpless.manager.operator;
 
+import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.manager.Leader;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.state.Artifacts;
@@ -81,7 +83,7 @@ public final class ManagerOperatorService implements OperatorService {
     return compose(
         _ -> {
           CompletableFuture<PlanReport> report = new CompletableFuture<>();
-          leaders.get().getPlanning().plan("", network, plan -> report.complete(plan.report()));
+          leaders.get().getPlanning().plan("", network, false, plan -> report.complete(plan.report()));
           return report;
         });
   }
@@ -109,6 +111,7 @@ public final class ManagerOperatorService implements OperatorService {
     return compose(
         context -> {
           if (getChange(context, id).state() == ChangeState.HELD) {
+ checkCommit(context, getChange(context, id), user);
             context.propose(
                 new LogEntry.Commit(
                     context.getState().getDesired().lastEpoch(), context.createOrigin(user)));
@@ -174,7 +177,7 @@ public final class ManagerOperatorService implements OperatorService {
             throw new ApiException(
                 ApiException.Code.NOT_FOUND, node + " is not a worker of this cluster");
           }
-          context.propose(new LogEntry.Drain(node, isDrained));
+          context.propose(new LogEntry.Drain(node, isDrained, context.createOrigin(user)));
           return waitForProposal(
               () -> context.getState().getDesired().drainedNodes().contains(node) == isDrained);
         });
@@ -185,11 +188,43 @@ public final class ManagerOperatorService implements OperatorService {
     return read(views -> views.checkSafeToStop(node));
   }
 
+  @Override
+  public CompletableFuture<Administration> setSafeguard(String user, SafeguardRequest request) {
+    return compose(
+        context -> {
+          Supplier<Administration> current = () -> context.getState().getAdministration().createSnapshot();
+          context.propose(new LogEntry.SetSafeguard(request, context.createOrigin(user)));
+          return waitForProposal(
+                  () -> current.get().safeguards().contains(request.safeguard()) == request.enabled())
+              .thenApply(_ -> current.get());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Administration> getAdministration() {
+    return read(StatusViews::describeAdministration);
+  }
+
+  /** Throws if {@code user} may not commit the held {@code change}, or if it is no longer ready. */
+  private static void checkCommit(LeaderContext context, Change change, String user) {
+    if (!context.getState().getAdministration().isApprovedBy(change, user)) {
+      throw new ApiException(
+          ApiException.Code.FORBIDDEN,
+          user + " submitted change " + change.getId() + "; a second approver must commit it");
+    }
+    String obstacle = new StatusViews(context).describeChange(change).reason();
+    if (!obstacle.isEmpty()) {
+      throw new ApiException(
+          ApiException.Code.UNAVAILABLE, "change " + change.getId() + " is not ready: " + obstacle,
+          context.environment().nodeName());
+    }
+  }
+
   private CompletableFuture<ChangeStatus> enqueueChange(
       LeaderContext context, String id, LogEntry entry) {
     ChangeQueue changes = context.getState().getChanges();
     if (changes.find(id) == null) {
-      if (changes.getUnfinished().size() >= ChangeQueue.MAX_UNFINISHED_COUNT) {
+      if (!changes.hasCapacity(entry instanceof LogEntry.Revert)) {
         throw new ApiException(
             ApiException.Code.RATE_LIMITED,
             ChangeQueue.MAX_UNFINISHED_COUNT + " changes are queued already");

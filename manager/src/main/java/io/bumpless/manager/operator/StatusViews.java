@@ -1,5 +1,7 @@
 package io.bumpless.manager.operator;
 
+import io.bumpless.protocol.api.Administration;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
@@ -52,16 +54,23 @@ final class StatusViews {
   }
 
   ChangeStatus describeChange(Change change) {
-    Transition transition = layout == null ? null : layout.getDesired().transition();
-    if (change.state() == ChangeState.PREPARING
-        && transition != null
-        && transition.changeId().equals(change.getId())) {
-      Preparation preparation = new Preparation(requireNonNull(layout), transition, observation);
-      return change.createStatus(
-          preparation.findObstacle().orElse(""), preparation.getTransfers(), List.of());
+    boolean isHeld = change.state() == ChangeState.HELD;
+    if (change.state() != ChangeState.PREPARING && !isHeld) {
+      return change.createStatus("", List.of(), List.of());
     }
-    return change.createStatus(
-        "", List.of(), change.state() == ChangeState.HELD ? state.getHeldRehearsals() : List.of());
+    List<ChangeStatus.Rehearsal> rehearsals = isHeld ? state.getHeldRehearsals() : List.of();
+    Transition transition = layout == null ? null : layout.getDesired().transition();
+    if (transition == null || transition.epoch() != state.getDesired().lastEpoch()) {
+      return change.createStatus("the plan has not been sent yet", List.of(), rehearsals);
+    }
+    Preparation preparation = new Preparation(requireNonNull(layout), transition, observation);
+    Optional<String> obstacle =
+        isHeld ? preparation.findObstacle() : preparation.findObstacle().or(preparation::findStraggler);
+    return change.createStatus(obstacle.orElse(""), preparation.getTransfers(), rehearsals);
+  }
+
+  Administration describeAdministration() {
+    return state.getAdministration().createSnapshot();
   }
 
   List<ChangeStatus> listChanges(long afterSequence, int limit) {

@@ -1,5 +1,6 @@
 package io.bumpless.manager.planning;
 
+import java.util.Set;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
@@ -12,6 +13,7 @@ import java.util.Map;
  * Everything that planning reads. It is immutable, so planning runs off the event loop.
  *
  * @param profiles what the code of each added or redefined component declares, by name
+ * @param resetNames the components that start from initial state, as if removed and added again
  * @param unixUs the cluster's time, from which new groups seal
  */
 record PlanRequest(
@@ -20,5 +22,5 @@ record PlanRequest(
     Observation observation,
     Network network,
     NetworkDiff diff,
-    Map<String, ComponentProfile> profiles,
+    Map<String, ComponentProfile> profiles, Set<String> resetNames,
     long unixUs) {}

@@ -1,5 +1,6 @@
 package io.bumpless.manager.planning;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
@@ -40,9 +41,11 @@ public final class PlanningService {
   /**
    * Passes the plan from the running network to {@code network} to {@code onPlan}. It changes
    * nothing.
+   *
+   * @param resetsState whether redefined components start from initial state
    */
-  public void plan(String changeId, Network network, Consumer<Plan> onPlan) {
-    Job job = new Job(changeId, network, onPlan);
+  public void plan(String changeId, Network network, boolean resetsState, Consumer<Plan> onPlan) {
+    Job job = new Job(changeId, network, resetsState, onPlan);
     context
         .environment()
         .scheduler()
@@ -67,14 +70,16 @@ public final class PlanningService {
     private final long startNs = context.environment().clock().getMonotonicNs();
     private final String changeId;
     private final Network network;
+ private final boolean resetsState;
     private final Consumer<Plan> onPlan;
     private @Nullable Validation validation;
     private long nextRequestNs;
     private int requestCount;
 
-    Job(String changeId, Network network, Consumer<Plan> onPlan) {
+    Job(String changeId, Network network, boolean resetsState, Consumer<Plan> onPlan) {
       this.changeId = changeId;
       this.network = network;
+ this.resetsState = resetsState;
       this.onPlan = onPlan;
     }
 
@@ -86,7 +91,7 @@ public final class PlanningService {
           candidates.add(
               new Candidate(
                   edit.after().definition(),
-                  edit.before() == null ? null : edit.before().definition()));
+                  edit.before() == null || resetsState ? null : edit.before().definition()));
         }
       }
       return new Validation(
@@ -163,7 +168,7 @@ public final class PlanningService {
       long unixUs = observation.getMedianUnixUs(context.environment().clock().getUnixUs());
       PlanRequest request =
           new PlanRequest(
-              context.topology(), desired, observation, network, result.diff(), profiles, unixUs);
+              context.topology(), desired, observation, network, result.diff(), profiles, resetsState ? profiles.keySet() : Set.of(), unixUs);
       context
           .environment()
           .scheduler()

@@ -1,5 +1,6 @@
 package io.bumpless.manager.planning;
 
+import java.util.Set;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.plan.NetworkGraph;
@@ -9,20 +10,21 @@ import java.util.Map;
 
 /**
  * The stream of each name in a new network. A name keeps its stream unless it was removed in
- * between.
+ * between, or its state is reset.
  */
 final class StreamIds {
   private final Map<String, Integer> idsByName = new HashMap<>();
   private int nextId;
 
-  StreamIds(DesiredState desired, NetworkGraph graph) {
+  StreamIds(DesiredState desired, NetworkGraph graph, Set<String> resetNames) {
     nextId = desired.nextId();
     for (DeployedComponent component : desired.deployment().components().values()) {
       if (!component.isRemoved() && graph.findComponent(component.spec().name()) != null) {
         idsByName.put(component.spec().name(), component.streamId());
       }
     }
-    for (GatewayAssignment.GroupPlan group : desired.deployment().groups().values()) {
+    resetNames.forEach(idsByName::remove);
+ for (GatewayAssignment.GroupPlan group : desired.deployment().groups().values()) {
       for (GatewayAssignment.SubstationPlan substation :
           group.revisions().getLast().substations()) {
         if (graph.findSubstation(substation.name()) != null) {

@@ -43,18 +43,25 @@ final class TransitionPlanner {
   private final GroupPlanner groups;
   private final Regions regions = new Regions();
   private final Map<String, DeployedComponent> running = new LinkedHashMap<>();
+ private final List<DeployedComponent> removed = new ArrayList<>();
   private final Map<String, ComponentProfile> profiles = new HashMap<>();
 
   TransitionPlanner(PlanRequest request) {
     this.request = request;
     graph = new NetworkGraph(request.network());
-    streamIds = new StreamIds(request.desired(), graph);
+    streamIds = new StreamIds(request.desired(), graph, request.resetNames());
     groups = new GroupPlanner(request, streamIds);
     for (DeployedComponent component : request.desired().deployment().components().values()) {
-      if (!component.isRemoved()) {
-        running.put(component.spec().name(), component);
-        profiles.put(component.spec().name(), component.profile());
-      }
+      String name = component.spec().name();
+ if (component.isRemoved()) {
+ continue;
+ }
+ if (graph.findComponent(name) == null || request.resetNames().contains(name)) {
+ removed.add(component);
+ } else {
+ running.put(name, component);
+ }
+ profiles.put(name, component.profile());
     }
     profiles.putAll(request.profiles());
     for (Network network : getNetworks()) {
@@ -107,6 +114,11 @@ final class TransitionPlanner {
     Set<String> keys = new HashSet<>();
     diff.components().forEach(edit -> keys.add(regions.getKey(edit.name())));
     diff.substations().forEach(edit -> keys.add(regions.getKey(edit.name())));
+ for (ComponentSpec component : request.network().components()) {
+ if (component.definition().delayedInputs().stream().anyMatch(request.resetNames()::contains)) {
+ keys.add(regions.getKey(component.name()));
+ }
+ }
     for (SubstationSpec substation : request.network().substations()) {
       if (keys.isEmpty() || !diff.oldTiming().equals(diff.newTiming())) {
         keys.add(regions.getKey(substation.name()));
@@ -130,13 +142,11 @@ final class TransitionPlanner {
         createEdit(placements.get(index).spec(), hosts.get(index)).ifPresent(edits::add);
       }
     }
-    for (DeployedComponent old : running.values()) {
-      if (graph.findComponent(old.spec().name()) == null) {
+    for (DeployedComponent old : removed) {
         WorkerAssignment.Revision removal =
             new WorkerAssignment.Revision(request.desired().lastEpoch() + 1, null, List.of());
         edits.add(
             new Transition.Edit(old.streamId(), old.spec(), old.profile(), List.of(), removal));
-      }
     }
     return edits;
   }

@@ -1,5 +1,7 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
@@ -28,8 +30,7 @@ public record Change(
       long sequence,
       Origin origin,
       String comment,
-      String revertedId,
-      List<String> artifactSha256s) {}
+      String revertedId, boolean resetsState, List<String> artifactSha256s) {}
 
   /** How the change ended. {@code details} are kept for the latest applied changes only. */
   public record Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {}
@@ -37,12 +38,26 @@ public record Change(
   /** The edits of an applied change, and the substations whose epoch it advanced. */
   public record Details(NetworkDiff diff, List<String> substations) {}
 
+  static Change createQueued(ChangeRequest request, long sequence, Origin origin) {
+    List<String> sha256s =
+        Artifacts.collectSha256s(
+            request.network().components().stream().map(ComponentSpec::definition));
+    return createQueued(
+        new Submission(request.id(), sequence, origin, request.comment(), "", false, sha256s), request);
+  }
+
+  static Change createQueued(RevertRequest request, long sequence, Origin origin) {
+    return createQueued(
+        new Submission(request.id(), sequence, origin, request.comment(), request.revertedId(),
+            request.resetState(), List.of()), null);
+  }
+
   static Change createQueued(Submission submission, @Nullable ChangeRequest request) {
     return new Change(
         submission,
         request,
         ChangeState.QUEUED,
-        new Origin("", 0),
+        new Origin(Origin.MANAGER, 0),
         new Result(0, new Epoch(0, 0), "", null));
   }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeQueue {
   public static final int MAX_UNFINISHED_COUNT = 64;
 
+  /** Further capacity for reverts, so that a full queue does not block one. */
+  private static final int RESERVED_REVERT_COUNT = 8;
+
   /** Applied changes whose edits are kept, so that they can be reverted. */
   public static final int MAX_REVERTIBLE_COUNT = 32;
 
@@ -44,6 +47,10 @@ public final class ChangeQueue {
   /** Returns the change that is running or runs next, or null. */
   public @Nullable Change getHead() {
     return unfinished.isEmpty() ? null : unfinished.getFirst();
+  }
+
+  public boolean hasCapacity(boolean isRevert) {
+    return unfinished.size() < MAX_UNFINISHED_COUNT + (isRevert ? RESERVED_REVERT_COUNT : 0);
   }
 
   public List<Change> getUnfinished() {

@@ -1,5 +1,7 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.SafeguardRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.LogEntry.Origin;
@@ -28,13 +30,14 @@ public final class ClusterState {
       DesiredState desired,
       List<Change> changes,
       List<Artifacts.Stored> artifacts,
-      List<ChangeStatus.Rehearsal> heldRehearsals) {
+      List<ChangeStatus.Rehearsal> heldRehearsals, Administration administration) {
     public static final Snapshot EMPTY =
-        new Snapshot(DesiredState.EMPTY, List.of(), List.of(), List.of());
+        new Snapshot(DesiredState.EMPTY, List.of(), List.of(), List.of(), Administration.EMPTY);
   }
 
   private final ChangeQueue changes;
   private final Artifacts artifacts;
+  private final AdministrationLog administration;
   private DesiredState desired;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
 
@@ -43,10 +46,11 @@ public final class ClusterState {
     changes = new ChangeQueue(snapshot.changes());
     artifacts = new Artifacts(snapshot.artifacts());
     heldRehearsals = snapshot.heldRehearsals();
+ administration = new AdministrationLog(snapshot.administration());
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(desired, changes.getAll(), artifacts.getAll(), heldRehearsals);
+    return new Snapshot(desired, changes.getAll(), artifacts.getAll(), heldRehearsals, administration.createSnapshot());
   }
 
   public DesiredState getDesired() {
@@ -60,6 +64,10 @@ public final class ClusterState {
   public Artifacts getArtifacts() {
     return artifacts;
   }
+
+  public AdministrationLog getAdministration() {
+ return administration;
+}
 
   /** Returns the rehearsals of the change that was held last. */
   public List<ChangeStatus.Rehearsal> getHeldRehearsals() {
@@ -81,9 +89,9 @@ public final class ClusterState {
   public void applyEntry(long index, LogEntry entry) {
     switch (entry) {
       case LogEntry.Submit(ChangeRequest request, Origin origin) ->
-          enqueue(index, request.id(), origin, request.comment(), "", request);
+          enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
       case LogEntry.Revert(RevertRequest request, Origin origin) ->
-          enqueue(index, request.id(), origin, request.comment(), request.revertedId(), null);
+          enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
       case LogEntry.Prepare(Transition transition) -> prepare(index, transition);
       case LogEntry.Hold hold ->
           findRunning(hold.epoch(), ChangeState.PREPARING)
@@ -94,6 +102,8 @@ public final class ClusterState {
                   });
       case LogEntry.Commit(long epoch, Origin origin) ->
           findRunning(epoch, ChangeState.PREPARING, ChangeState.HELD)
+ .filter(change -> !administration.isFrozenFor(change))
+ .filter(change -> administration.isApprovedBy(change, origin.user()))
               .ifPresent(change -> changes.update(change.withState(ChangeState.COMMITTED, origin)));
       case LogEntry.Apply apply ->
           findRunning(apply.epoch().number(), ChangeState.COMMITTED)
@@ -107,33 +117,23 @@ public final class ClusterState {
                   desired.deployment().withHostings(maintain.hostings()).withCuts(maintain.cuts()));
         }
       }
-      case LogEntry.Drain(String node, boolean isDrained) ->
-          desired = desired.withDrained(index, node, isDrained);
+      case LogEntry.Drain(String node, boolean isDrained, Origin origin) -> {
+ if (desired.drainedNodes().contains(node) != isDrained) {
+  desired = desired.withDrained(index, node, isDrained);
+  administration.addAction(origin, (isDrained ? "drained " : "undrained ") + node, "");
+ }
+}
+case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) -> administration.setSafeguard(request, origin);
       case LogEntry.StoreArtifact(var chunk) ->
           artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence()));
     }
   }
 
-  private void enqueue(
-      long index,
-      String id,
-      Origin origin,
-      String comment,
-      String revertedId,
-      @Nullable ChangeRequest request) {
-    if (changes.find(id) != null) {
+  private void enqueue(long index, Change change) {
+    if (changes.find(change.getId()) != null || !changes.hasCapacity(change.isRevert())) {
       return;
     }
-    List<String> sha256s =
-        request == null
-            ? List.of()
-            : Artifacts.collectSha256s(
-                request.network().components().stream().map(ComponentSpec::definition));
-    changes.add(
-        Change.createQueued(
-            new Change.Submission(
-                id, changes.getLastSequence() + 1, origin, comment, revertedId, sha256s),
-            request));
+    changes.add(change);
     Transition transition = desired.transition();
     if (transition != null
         && !transition.changeId().equals(requireNonNull(changes.getHead()).getId())) {

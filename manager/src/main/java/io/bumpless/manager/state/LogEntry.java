@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -14,8 +15,11 @@ import java.util.Map;
  */
 public sealed interface LogEntry {
 
-  /** Who asked, and when by the leader's clock. {@code user} is empty for the manager itself. */
-  record Origin(String user, long unixUs) {}
+  /** Who asked, and when by the leader's clock. */
+  record Origin(String user, long unixUs) {
+    /** The user of the steps that the manager takes by itself. */
+    public static final String MANAGER = "";
+  }
 
   /** A complete cut of one region. */
   record Cut(long tick, List<Integer> streamIds, List<Integer> groupIds) {}
@@ -46,7 +50,10 @@ public sealed interface LogEntry {
       implements LogEntry {}
 
   /** Excludes a worker from placement, or includes it again. */
-  record Drain(String node, boolean isDrained) implements LogEntry {}
+  record Drain(String node, boolean isDrained, Origin origin) implements LogEntry {}
+
+  /** Enables or disables a safeguard. */
+  record SetSafeguard(SafeguardRequest request, Origin origin) implements LogEntry {}
 
   /** Stores part of a JAR. */
   record StoreArtifact(WorkerCommand.ArtifactChunk chunk) implements LogEntry {}

@@ -49,7 +49,11 @@ public record NetworkDiff(
             before.substations(), after.substations(), SubstationSpec::name, SubstationEdit::new));
   }
 
-  /**
+  public boolean isEmpty() {
+ return oldTiming.equals(newTiming) && components.isEmpty() && substations.isEmpty();
+ }
+
+ /**
    * Undoes these edits wherever {@code network} still has their result, and keeps all its other
    * edits.
    */
@@ -79,18 +83,9 @@ public record NetworkDiff(
     if (current == null || after == null) {
       return current == null && after == null ? before : current;
     }
-    boolean hasEditedDefinition = current.definition().equals(after.definition());
-    if (before == null) {
-      return hasEditedDefinition ? null : current;
-    }
-    ComponentSpec placement =
-        current.replicas() == after.replicas() && current.nodes().equals(after.nodes())
-            ? before
-            : current;
-    return new ComponentSpec(
-        (hasEditedDefinition ? before : current).definition(),
-        placement.replicas(),
-        placement.nodes());
+    return before == null
+        ? null
+        : Reversal.revertComponent(new Reversal<>(before, after, current));
   }
 
   private static <T, E> List<E> findEdits(

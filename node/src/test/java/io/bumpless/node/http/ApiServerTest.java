@@ -49,7 +49,7 @@ class ApiServerTest {
           "/v1/changes",
           new ChangeRequest("id", NETWORK, null, false, ""),
           "/v1/reverts",
-          new RevertRequest("id", "swap", ""));
+          new RevertRequest("id", "swap", false, ""));
 
   @TempDir private Path temporaryDirectory;
   private ClusterDirectory directory;

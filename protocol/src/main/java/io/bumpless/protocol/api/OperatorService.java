@@ -39,4 +39,8 @@ public interface OperatorService {
   CompletableFuture<?> setDrained(String user, String node, boolean isDrained);
 
   CompletableFuture<StopVerdict> checkSafeToStop(String node);
+
+  CompletableFuture<Administration> setSafeguard(String user, SafeguardRequest request);
+
+  CompletableFuture<Administration> getAdministration();
 }

@@ -1,0 +1,55 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import io.bumpless.manager.state.LogEntry.Origin;
+
+/** The safeguards in force, and the audit record of administrators' actions. */
+public final class AdministrationLog {
+  private static final int MAX_ACTION_COUNT = 10_000;
+
+  private final Set<Safeguard> safeguards = new TreeSet<>();
+  private final Deque<Administration.Action> actions;
+
+  AdministrationLog(Administration snapshot) {
+    safeguards.addAll(snapshot.safeguards());
+    actions = new ArrayDeque<>(snapshot.actions());
+  }
+
+  public Administration createSnapshot() {
+    return new Administration(List.copyOf(safeguards), List.copyOf(actions));
+  }
+
+  /** A revert passes a freeze, because it is how an operator ends an incident. */
+  public boolean isFrozenFor(Change change) {
+    return safeguards.contains(Safeguard.FREEZE) && !change.isRevert();
+  }
+
+  /** Returns true if the commit of {@code change} by {@code user} needs no further approval. */
+  public boolean isApprovedBy(Change change, String user) {
+    return !safeguards.contains(Safeguard.SECOND_APPROVER)
+        || !(user.equals(Origin.MANAGER) || user.equals(change.submission().origin().user()));
+  }
+
+  void setSafeguard(SafeguardRequest request, Origin origin) {
+    Safeguard safeguard = request.safeguard();
+    if (request.enabled() ? safeguards.add(safeguard) : safeguards.remove(safeguard)) {
+      String verb = request.enabled() ? "enabled " : "disabled ";
+      addAction(origin, verb + safeguard.name().toLowerCase(Locale.ROOT), request.comment());
+    }
+  }
+
+  void addAction(Origin origin, String description, String comment) {
+    actions.add(new Administration.Action(origin.unixUs(), origin.user(), description, comment));
+    if (actions.size() > MAX_ACTION_COUNT) {
+      actions.remove();
+    }
+  }
+}

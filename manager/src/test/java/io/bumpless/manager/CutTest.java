@@ -1,0 +1,64 @@
+package io.bumpless.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.WorkerAssignment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CutTest {
+  private final ManagerFixture cluster = ManagerFixture.createRunning();
+
+  @Test
+  void retiresOldRevisionsAndRemovedRegionsAtTheNextCut() {
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.network.removeRegion(1);
+    cluster.applyChange("swap");
+    assertThat(cluster.getComponent("filter-0").revisions()).hasSize(2);
+    assertThat(cluster.getDeployment().components()).hasSize(4);
+
+    long tick = cluster.takeCheckpoint();
+
+    assertThat(cluster.getComponent("filter-0").revisions()).extracting(WorkerAssignment.Revision::epoch).containsExactly(2L);
+    assertThat(cluster.getDeployment().components()).hasSize(2);
+    assertThat(cluster.gateways.getFirst().assignment.groups()).extracting(GatewayAssignment.GroupPlan::cutTick).containsExactly(tick);
+  }
+
+  @Test
+  void requiresEachSnapshotOnTwoWorkers() {
+    long tick = cluster.getTick();
+    cluster.workers.subList(1, 4).forEach(worker -> worker.checkpointTick = tick);
+    cluster.runSeconds(2);
+    assertThat(cluster.getComponent("control-0").cutTick()).isZero();
+
+    cluster.workers.getFirst().checkpointTick = tick;
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getComponent("control-0").cutTick()).isEqualTo(tick);
+  }
+
+  @Test
+  void requiresTheResultsOnAMajorityOfGateways() {
+    cluster.gateways.subList(0, 2).forEach(gateway -> gateway.maxResultTick = 0);
+    long tick = cluster.takeCheckpoint();
+    assertThat(cluster.getComponent("control-0").cutTick()).isZero();
+
+    cluster.gateways.getFirst().maxResultTick = tick;
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getComponent("control-0").cutTick()).isEqualTo(tick);
+  }
+
+  @Test
+  void keepsFormerHostsAsArchivesUntilTheNextCut() {
+    cluster.takeCheckpoint();
+    cluster.network.getComponent("filter-0").nodes = List.of("worker-2", "worker-3");
+    cluster.applyChange("move");
+    cluster.runSeconds(2);
+    assertThat(cluster.getComponent("filter-0").hosting().archives()).containsOnly("worker-0", "worker-1");
+
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.getComponent("filter-0").hosting().getHolders()).containsOnly("worker-2", "worker-3");
+  }
+}

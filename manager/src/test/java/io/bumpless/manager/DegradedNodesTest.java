@@ -1,0 +1,130 @@
+package io.bumpless.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DegradedNodesTest {
+  private final ManagerFixture cluster = ManagerFixture.createRunning();
+  private final TestNetwork.Component filter = cluster.network.getComponent("filter-0");
+
+  @BeforeEach
+  void upgradeFilter() {
+    filter.version = "2";
+  }
+
+  @Test
+  void appliesWithoutDeadNodesAndUpdatesThemWhenTheyReturnEmpty() {
+    cluster.crashNodes("worker-0", "gateway-0");
+    cluster.workers.getFirst().wipeDisk();
+
+    ChangeStatus status = cluster.applyChange("swap");
+    cluster.startNodes("worker-0", "gateway-0");
+    cluster.runSeconds(1);
+
+    assertThat(cluster.workers.getFirst().assignment.epochs()).contains(new Epoch(status.epoch(), status.activationTick()));
+    assertThat(cluster.gateways.getFirst().assignment.groups()).isEqualTo(cluster.gateways.getLast().assignment.groups());
+  }
+
+  @Test
+  void appliesWithoutAWorkerThatAnswersPollsButStoresNoPlan() {
+    cluster.workers.getFirst().storesAssignments = false;
+
+    ChangeStatus status = cluster.applyChange("swap");
+
+    assertThat(cluster.workers.getFirst().assignment.latestEpoch()).isLessThan(status.epoch());
+  }
+
+  @Test
+  void doesNotCountAWorkerWithoutThePlanAsPrepared() {
+    cluster.workers.get(0).storesAssignments = false;
+    cluster.workers.get(1).unprepared.add("filter-0");
+
+    cluster.submitChange("swap");
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getChange("swap").reason()).startsWith("filter-0 has 0 of 1 required");
+  }
+
+  @Test
+  void waitsForASlowReplicaOnlyUntilTheStragglerTimeout() {
+    cluster.workers.getFirst().unprepared.add("filter-0");
+
+    cluster.submitChange("swap");
+    cluster.runSeconds(1);
+
+    assertThat(cluster.getChange("swap").reason()).isEqualTo("filter-0 on worker-0 is loading or rehearsing");
+    cluster.awaitState("swap", ChangeState.APPLIED);
+  }
+
+  @Test
+  void waitsForAStateTransferAndReportsItsProgress() {
+    filter.nodes = List.of("worker-0", "worker-3");
+    cluster.workers.get(3).transferring.add("filter-0");
+
+    cluster.submitChange("move");
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getChange("move").transfers()).containsExactly(new ChangeStatus.Transfer("filter-0", "worker-3", false, 4, 8));
+    cluster.workers.get(3).transferring.clear();
+    cluster.awaitState("move", ChangeState.APPLIED);
+  }
+
+  @Test
+  void keepsTheOldReplicaWhenTheDestinationDiesInMidTransfer() {
+    filter.replicas = 1;
+    filter.nodes = List.of("worker-3");
+    cluster.workers.get(3).transferring.add("filter-0");
+    cluster.submitChange("move");
+    cluster.runSeconds(1);
+
+    cluster.crashNodes("worker-3");
+    cluster.awaitState("move", ChangeState.APPLIED);
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getHosts("filter-0")).singleElement().isIn("worker-0", "worker-1");
+  }
+
+  @Test
+  void doesNotCommitWithoutAGatewayMajority() {
+    cluster.crashNodes("gateway-0", "gateway-1");
+
+    cluster.submitChange("swap");
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getChange("swap").reason()).contains("no majority", "group-sub-0");
+    cluster.startNodes("gateway-1");
+    cluster.awaitState("swap", ChangeState.APPLIED);
+  }
+
+  @Test
+  void requiresTwoPreparedReplicasOfAVotedComponent() {
+    filter.replicas = 3;
+    filter.nodes = List.of("worker-0", "worker-1", "worker-2");
+    cluster.applyChange("triple");
+    filter.version = "3";
+    cluster.workers.subList(0, 2).forEach(worker -> worker.unprepared.add("filter-0"));
+
+    cluster.submitChange("swap");
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getChange("swap").reason()).startsWith("filter-0 has 1 of 2 required");
+  }
+
+  @Test
+  void delaysTheFirstPlacementForWorkersThatAreStarting() {
+    ManagerFixture starting = new ManagerFixture();
+    starting.crashNodes("worker-0", "worker-1");
+    starting.submitChange("initial");
+    starting.runSeconds(5);
+
+    starting.startNodes("worker-0", "worker-1");
+    starting.awaitState("initial", ChangeState.APPLIED);
+
+    assertThat(starting.getComponent("filter-0").hosting().getHolders()).containsExactly("worker-0", "worker-1");
+  }
+}

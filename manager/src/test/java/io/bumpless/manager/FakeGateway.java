@@ -1,0 +1,78 @@
+package io.bumpless.manager;
+
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import java.util.List;
+import java.util.Map;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+
+/** A gateway that seals every tick on time. All gateways share the activation decisions. */
+final class FakeGateway implements Role {
+  private static final Codec<GatewayAssignment> CODEC = Codec.of(GatewayAssignment.class);
+  private static final int ACTIVATION_LEAD_TICKS = 4;
+
+  boolean activates = true;
+  long maxResultTick = Long.MAX_VALUE;
+  GatewayAssignment assignment = new GatewayAssignment(0, List.of(), List.of(), List.of());
+
+  private final Map<Long, Epoch> decisions;
+  private Environment environment;
+  private long version;
+
+  FakeGateway(Map<Long, Epoch> decisions) {
+    this.decisions = decisions;
+  }
+
+  FakeGateway attachTo(Environment newEnvironment) {
+    environment = newEnvironment;
+    return this;
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public boolean finishTurn() {
+    return false;
+  }
+
+  @Override
+  public void handleMessage(String sender, Message message) {
+    switch (message) {
+      case GatewayCommand.Assign assign when assign.version() > version -> {
+        version = assign.version();
+        assignment = CODEC.decode(assign.assignment());
+      }
+      case GatewayCommand.Activate request when activates -> {
+        long tick = Math.max(request.minimumTick(), getTick() + ACTIVATION_LEAD_TICKS);
+        decisions.putIfAbsent(request.epoch(), new Epoch(request.epoch(), tick));
+      }
+      case GatewayCommand.Poll poll -> {
+        var groups = assignment.groups().stream().map(this::createStatus).toList();
+        long unixUs = environment.clock().getUnixUs();
+        environment.transport().send(sender, new GatewayReport.Status(poll.sequence(), unixUs, version, groups, 0, 1, 0));
+      }
+      default -> {}
+    }
+  }
+
+  private GatewayReport.GroupStatus createStatus(GroupPlan group) {
+    Epoch epoch = new Epoch(0, 0);
+    for (GatewayAssignment.GroupRevision revision : group.revisions()) {
+      epoch = decisions.getOrDefault(revision.epoch().number(), epoch);
+    }
+    return new GatewayReport.GroupStatus(
+        group.groupId(), true, getTick(), epoch, Math.min(maxResultTick, getTick() - 1),
+        new GatewayReport.CycleStatistics(0, 0, 0, 0, 0, 0));
+  }
+
+  private long getTick() {
+    return TestNetwork.TIMING.getTickAt(environment.clock().getUnixUs());
+  }
+}

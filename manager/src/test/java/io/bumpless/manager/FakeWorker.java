@@ -1,0 +1,106 @@
+package io.bumpless.manager;
+
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
+
+/** A worker that runs nothing, and reports what the test sets. Sets hold component names. */
+final class FakeWorker implements Role {
+  private static final Codec<WorkerAssignment> CODEC = Codec.of(WorkerAssignment.class);
+
+  final Set<String> transferring = new HashSet<>();
+  final Set<String> unprepared = new HashSet<>();
+  final Set<String> failing = new HashSet<>();
+  boolean storesAssignments = true;
+  boolean answersInspections = true;
+  long checkpointTick;
+  WorkerAssignment assignment;
+
+  private Environment environment;
+  private long version;
+
+  FakeWorker attachTo(Environment newEnvironment) {
+    environment = newEnvironment;
+    return this;
+  }
+
+  void wipeDisk() {
+    assignment = null;
+    version = 0;
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public boolean finishTurn() {
+    return false;
+  }
+
+  @Override
+  public void handleMessage(String sender, Message message) {
+    switch (message) {
+      case WorkerCommand.Assign assign when storesAssignments && assign.version() > version -> {
+        version = assign.version();
+        assignment = CODEC.decode(assign.assignment());
+      }
+      case WorkerCommand.Poll poll -> environment.transport().send(sender, createStatus(poll.sequence()));
+      case WorkerCommand.Inspect inspect when answersInspections -> {
+        var verdicts = inspect.candidates().stream().map(FakeWorker::inspectCandidate).toList();
+        environment.transport().send(sender, new WorkerReport.Inspection(inspect.requestId(), verdicts));
+      }
+      default -> {}
+    }
+  }
+
+  private static WorkerReport.Verdict inspectCandidate(WorkerCommand.Candidate candidate) {
+    return candidate.definition().version().equals("unloadable")
+        ? new WorkerReport.Verdict(null, "the class cannot be loaded")
+        : new WorkerReport.Verdict(new ComponentProfile(8, "", "", List.of()), null);
+  }
+
+  private WorkerReport.Status createStatus(long sequence) {
+    int[] laggingIds = findStreamIds(plan -> transferring.contains(getName(plan)));
+    int[] failingIds = findStreamIds(plan -> isPending(plan) && failing.contains(getName(plan)));
+    return new WorkerReport.Status(
+        sequence,
+        1,
+        environment.clock().getUnixUs(),
+        version,
+        laggingIds,
+        findStreamIds(plan -> isPending(plan) && unprepared.contains(getName(plan))),
+        IntStream.of(failingIds).mapToObj(id -> new WorkerReport.Failure(assignment.latestEpoch(), id, "step threw")).toList(),
+        IntStream.of(findStreamIds(this::isPending)).mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000)).toList(),
+        IntStream.of(laggingIds).mapToObj(id -> new WorkerReport.Transfer(id, false, 4, 8)).toList(),
+        checkpointTick == 0 ? List.of() : List.of(new WorkerReport.Checkpoint(checkpointTick, findStreamIds(_ -> true))),
+        List.of(),
+        0,
+        0);
+  }
+
+  private boolean isPending(ComponentPlan plan) {
+    return assignment.epochs().contains(new Epoch(plan.revisions().getLast().epoch(), Epoch.NOT_ACTIVATED));
+  }
+
+  private int[] findStreamIds(Predicate<ComponentPlan> filter) {
+    return assignment == null
+        ? new int[0]
+        : assignment.components().stream().filter(filter).mapToInt(ComponentPlan::streamId).toArray();
+  }
+
+  private static String getName(ComponentPlan plan) {
+    return plan.revisions().getFirst().definition().name();
+  }
+}

@@ -1,0 +1,156 @@
+package io.bumpless.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** One production manager with three fake gateways and four fake workers, in simulated time. */
+final class ManagerFixture {
+  static final String MANAGER = "manager-0";
+  static final String USER = "operator";
+  static final Duration REPAIR_DELAY = ManagerSettings.DEFAULT.repairDelay();
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  final Simulation simulation = new Simulation(1);
+  final FakeLog log = new FakeLog();
+  final List<FakeWorker> workers = new ArrayList<>();
+  final List<FakeGateway> gateways = new ArrayList<>();
+  final Map<Long, Epoch> decisions = new HashMap<>();
+  final TestNetwork network = new TestNetwork(2);
+  OperatorService service;
+
+  /** Starts the nodes. Worker N is in zone N % 2. */
+  ManagerFixture() {
+    List<Topology.Node> nodes = new ArrayList<>();
+    nodes.add(new Topology.Node(MANAGER, NodeRole.MANAGER, "zone-0", 0));
+    for (int index = 0; index < 3; index++) {
+      gateways.add(new FakeGateway(decisions));
+      nodes.add(new Topology.Node("gateway-" + index, NodeRole.GATEWAY, "zone-" + index, 0));
+      simulation.addNode("gateway-" + index, gateways.getLast()::attachTo).start();
+    }
+    for (int index = 0; index < 4; index++) {
+      workers.add(new FakeWorker());
+      nodes.add(new Topology.Node("worker-" + index, NodeRole.WORKER, "zone-" + index % 2, 1L << 30));
+      simulation.addNode("worker-" + index, workers.getLast()::attachTo).start();
+    }
+    Topology topology = new Topology(nodes, List.of());
+    simulation.addNode(MANAGER, environment -> createManager(environment, topology)).start();
+  }
+
+  static ManagerFixture createRunning() {
+    ManagerFixture fixture = new ManagerFixture();
+    fixture.applyChange("initial");
+    return fixture;
+  }
+
+  ChangeStatus submitChange(String id) {
+    return awaitResult(service.submitChange(USER, new ChangeRequest(id, network.build(), null, false, "")));
+  }
+
+  ChangeStatus holdChange(String id) {
+    awaitResult(service.submitChange(USER, new ChangeRequest(id, network.build(), null, true, "")));
+    return awaitState(id, ChangeState.HELD);
+  }
+
+  ChangeStatus applyChange(String id) {
+    submitChange(id);
+    return awaitState(id, ChangeState.APPLIED);
+  }
+
+  void submitRevert(String id, String revertedId, boolean resetState) {
+    awaitResult(service.revertChange(USER, new RevertRequest(id, revertedId, resetState, "")));
+  }
+
+  ChangeStatus getChange(String id) {
+    return awaitResult(service.awaitChange(id, null, 0));
+  }
+
+  ChangeStatus awaitState(String id, ChangeState expected) {
+    ChangeStatus status = getChange(id);
+    for (ChangeState known = null; status.state() != known && status.state() != expected && !status.state().isFinal(); ) {
+      known = status.state();
+      status = awaitResult(service.awaitChange(id, known, TIMEOUT.toMillis() - 1000));
+    }
+    assertThat(status.state()).as("state of %s", status).isEqualTo(expected);
+    return status;
+  }
+
+  <T> T awaitResult(CompletableFuture<T> result) {
+    assertThat(simulation.runUntil(result::isDone, TIMEOUT)).isTrue();
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof ApiException cause ? cause : e;
+    }
+  }
+
+  void runSeconds(long seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  void crashNodes(String... names) {
+    Stream.of(names).forEach(name -> simulation.getNode(name).crash());
+  }
+
+  void startNodes(String... names) {
+    Stream.of(names).forEach(name -> simulation.getNode(name).start());
+  }
+
+  void replaceLeader() {
+    crashNodes(MANAGER);
+    startNodes(MANAGER);
+    simulation.runFor(Duration.ofMillis(1));
+  }
+
+  /** Makes every worker report snapshots of the current tick, and returns that tick. */
+  long takeCheckpoint() {
+    long tick = getTick();
+    workers.forEach(worker -> worker.checkpointTick = tick);
+    runSeconds(2);
+    return tick;
+  }
+
+  long getTick() {
+    return TestNetwork.TIMING.getTickAt(simulation.getUnixUs());
+  }
+
+  Deployment getDeployment() {
+    return log.readState().desired().deployment();
+  }
+
+  DeployedComponent getComponent(String name) {
+    return getDeployment().components().values().stream()
+        .filter(component -> component.spec().name().equals(name) && !component.isRemoved())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  List<String> getHosts(String name) {
+    return getComponent(name).hosting().hosts();
+  }
+
+  private Manager createManager(Environment environment, Topology topology) {
+    Manager manager = new Manager(environment, topology, log.attachTo(environment), ManagerSettings.DEFAULT);
+    service = manager.createOperatorService(action -> environment.scheduler().schedule(0, action));
+    return manager;
+  }
+}

@@ -1,0 +1,125 @@
+package io.bumpless.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.StopVerdict;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  private static final long REPAIR_SECONDS = ManagerFixture.REPAIR_DELAY.toSeconds() + 3;
+
+  private final ManagerFixture cluster = ManagerFixture.createRunning();
+
+  @Test
+  void movesNothingForAShortRestart() {
+    Deployment before = cluster.getDeployment();
+
+    cluster.crashNodes("worker-0");
+    cluster.runSeconds(4);
+    cluster.startNodes("worker-0");
+    cluster.runSeconds(REPAIR_SECONDS);
+
+    assertThat(cluster.getDeployment()).isEqualTo(before);
+  }
+
+  @Test
+  void replacesALostReplicaInTheUnusedZoneAndReturnsToThePinnedWorker() {
+    cluster.crashNodes("worker-0");
+    cluster.runSeconds(REPAIR_SECONDS);
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-1", "worker-2");
+
+    cluster.workers.getFirst().transferring.add("filter-0");
+    cluster.startNodes("worker-0");
+    cluster.runSeconds(5);
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-0", "worker-1", "worker-2");
+
+    cluster.workers.getFirst().transferring.clear();
+    cluster.runSeconds(2);
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-0", "worker-1");
+  }
+
+  @Test
+  void keepsARepairUnderANewLeader() {
+    cluster.crashNodes("worker-0");
+    cluster.runSeconds(REPAIR_SECONDS);
+    Deployment repaired = cluster.getDeployment();
+
+    cluster.replaceLeader();
+    cluster.runSeconds(5);
+
+    assertThat(cluster.getDeployment()).isEqualTo(repaired);
+  }
+
+  @Test
+  void repairsWhileAChangeIsHeld() {
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.holdChange("swap");
+
+    cluster.crashNodes("worker-0");
+    cluster.runSeconds(REPAIR_SECONDS);
+    cluster.awaitResult(cluster.service.commitChange("operator", "swap"));
+    cluster.awaitState("swap", ChangeState.APPLIED);
+
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-1", "worker-2");
+  }
+
+  @Test
+  void postponesRepairWhileMostWorkersAreDown() {
+    Deployment before = cluster.getDeployment();
+
+    cluster.crashNodes("worker-0", "worker-1", "worker-2");
+    cluster.runSeconds(3 * REPAIR_SECONDS);
+    assertThat(cluster.getDeployment()).isEqualTo(before);
+
+    cluster.startNodes("worker-2");
+    cluster.runSeconds(3);
+    assertThat(cluster.getDeployment()).as("workers of one outage return one by one").isEqualTo(before);
+
+    cluster.runSeconds(REPAIR_SECONDS);
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-2", "worker-3");
+  }
+
+  @Test
+  void drainsAWorkerUntilItIsSafeToStop() {
+    TestNetwork.Component filter = cluster.network.getComponent("filter-0");
+    filter.replicas = 1;
+    filter.nodes = List.of("worker-0");
+    cluster.applyChange("single");
+    cluster.runSeconds(2);
+    assertThat(checkSafeToStop("worker-0").reasons()).singleElement().asString().contains("filter-0");
+
+    cluster.awaitResult(cluster.service.setDrained("administrator", "worker-0", true));
+    cluster.runSeconds(3);
+
+    assertThat(cluster.getDeployment().components().values()).noneMatch(component -> component.hosting().hosts().contains("worker-0"));
+    assertThat(checkSafeToStop("worker-0").isSafe()).isTrue();
+  }
+
+  @Test
+  void reportsAGatewayUnsafeToStopWhileAnotherIsDown() {
+    assertThat(checkSafeToStop("gateway-0").isSafe()).isTrue();
+
+    cluster.crashNodes("gateway-1");
+    cluster.runSeconds(2);
+
+    assertThat(checkSafeToStop("gateway-0").reasons()).contains("group group-sub-0 would lose its majority");
+  }
+
+  @Test
+  void archivesASingleReplicaInAnotherZone() {
+    cluster.network.addComponent("single", "sub-0");
+    cluster.network.getComponent("single").replicas = 1;
+    cluster.network.getComponent("single").nodes = List.of("worker-2");
+
+    cluster.applyChange("add");
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getComponent("single").hosting().archives()).containsExactly("worker-3");
+  }
+
+  private StopVerdict checkSafeToStop(String node) {
+    return cluster.awaitResult(cluster.service.checkSafeToStop(node));
+  }
+}

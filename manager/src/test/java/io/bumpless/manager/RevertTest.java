@@ -1,0 +1,108 @@
+package io.bumpless.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RevertTest {
+  private final ManagerFixture cluster = ManagerFixture.createRunning();
+  private final TestNetwork.Component filter = cluster.network.getComponent("filter-0");
+
+  @Test
+  void overtakesATransferThatThenDoesNotBringTheEditsBack() {
+    filter.version = "2";
+    cluster.applyChange("regretted");
+    filter.params.put("gain", "3");
+    filter.nodes = List.of("worker-0", "worker-3");
+    cluster.workers.get(3).transferring.add("filter-0");
+    cluster.submitChange("move");
+    cluster.awaitState("move", ChangeState.PREPARING);
+
+    cluster.submitRevert("undo", "regretted", false);
+    ChangeStatus undo = cluster.awaitState("undo", ChangeState.APPLIED);
+    cluster.workers.get(3).transferring.clear();
+
+    assertThat(cluster.awaitState("move", ChangeState.APPLIED).epoch()).isGreaterThan(undo.epoch());
+    ComponentSpec spec = cluster.getComponent("filter-0").spec();
+    assertThat(spec.definition().version()).isEqualTo("1");
+    assertThat(spec.definition().params()).isEqualTo(filter.params);
+    assertThat(spec.nodes()).isEqualTo(filter.nodes);
+  }
+
+  @Test
+  void keepsLaterEditsOfTheSameComponent() {
+    TestNetwork.Component control = cluster.network.getComponent("control-0");
+    cluster.network.addComponent("guard", "filter-0");
+    control.inputs = List.of("guard");
+    control.params.put("limit", "1");
+    cluster.applyChange("regretted");
+    control.inputs = List.of("guard", "sub-0");
+    control.params.put("gain", "3");
+    cluster.applyChange("later");
+
+    cluster.submitRevert("undo", "regretted", false);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+
+    ComponentDefinition definition = cluster.getComponent("control-0").spec().definition();
+    assertThat(definition.inputs()).containsExactly("filter-0", "sub-0");
+    assertThat(definition.params()).containsOnlyKeys("gain");
+    assertThat(cluster.getDeployment().network().components()).extracting(ComponentSpec::name).doesNotContain("guard");
+  }
+
+  @Test
+  void refusesARevertWhoseEditsAreAllSuperseded() {
+    filter.version = "2";
+    cluster.applyChange("second");
+    filter.version = "3";
+    cluster.applyChange("third");
+
+    cluster.submitRevert("undo", "second", false);
+
+    assertThat(cluster.awaitState("undo", ChangeState.REFUSED).reason()).contains("none of the edits of second");
+  }
+
+  @Test
+  void resetsStateWithANewStreamAndRewiresEveryConsumer() {
+    cluster.network.getComponent("control-1").delayedInputs = List.of("filter-0");
+    cluster.applyChange("link");
+    filter.version = "2";
+    cluster.applyChange("regretted");
+    int oldStreamId = cluster.getComponent("filter-0").streamId();
+
+    cluster.submitRevert("undo", "regretted", true);
+    ChangeStatus status = cluster.awaitState("undo", ChangeState.APPLIED);
+
+    DeployedComponent reset = cluster.getComponent("filter-0");
+    assertThat(reset.creationEpoch()).isEqualTo(status.epoch());
+    assertThat(cluster.getDeployment().getComponent(oldStreamId).isRemoved()).isTrue();
+    assertThat(cluster.getComponent("control-0").creationEpoch()).isEqualTo(1);
+    assertThat(cluster.getComponent("control-0").revisions().getLast().inputStreamIds()).containsExactly(reset.streamId());
+    assertThat(cluster.getDeployment().groups().values())
+        .flatExtracting(group -> group.revisions().getLast().delayedLinks())
+        .extracting(GatewayAssignment.DelayedLink::producerStreamId)
+        .containsExactly(reset.streamId());
+  }
+
+  @Test
+  void passesAFullQueue() {
+    filter.version = "2";
+    cluster.applyChange("regretted");
+    cluster.holdChange("held");
+    for (int count = 1; count < ChangeQueue.MAX_UNFINISHED_COUNT; count++) {
+      cluster.submitChange("queued-" + count);
+    }
+    assertThatThrownBy(() -> cluster.submitChange("excess")).hasMessageContaining("queued already");
+
+    cluster.submitRevert("undo", "regretted", false);
+
+    cluster.awaitState("undo", ChangeState.APPLIED);
+  }
+}
