@@ -117,7 +117,7 @@ class DegradedNodesTest {
 
   @Test
   void delaysTheFirstPlacementForWorkersThatAreStarting() {
-    ManagerFixture starting = new ManagerFixture();
+    ManagerFixture starting = new ManagerFixture(4);
     starting.crashNodes("worker-0", "worker-1");
     starting.submitChange("initial");
     starting.runSeconds(5);

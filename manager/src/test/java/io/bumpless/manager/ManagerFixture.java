@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** One production manager with three fake gateways and four fake workers, in simulated time. */
+/** One production manager with fake gateways and workers, in simulated time. */
 final class ManagerFixture {
   static final String MANAGER = "manager-0";
   static final String USER = "operator";
@@ -39,7 +39,7 @@ final class ManagerFixture {
   OperatorService service;
 
   /** Starts the nodes. Worker N is in zone N % 2. */
-  ManagerFixture() {
+  ManagerFixture(int workerCount) {
     List<Topology.Node> nodes = new ArrayList<>();
     nodes.add(new Topology.Node(MANAGER, NodeRole.MANAGER, "zone-0", 0));
     for (int index = 0; index < 3; index++) {
@@ -47,7 +47,7 @@ final class ManagerFixture {
       nodes.add(new Topology.Node("gateway-" + index, NodeRole.GATEWAY, "zone-" + index, 0));
       simulation.addNode("gateway-" + index, gateways.getLast()::attachTo).start();
     }
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < workerCount; index++) {
       workers.add(new FakeWorker());
       nodes.add(new Topology.Node("worker-" + index, NodeRole.WORKER, "zone-" + index % 2, 1L << 30));
       simulation.addNode("worker-" + index, workers.getLast()::attachTo).start();
@@ -57,7 +57,7 @@ final class ManagerFixture {
   }
 
   static ManagerFixture createRunning() {
-    ManagerFixture fixture = new ManagerFixture();
+    ManagerFixture fixture = new ManagerFixture(4);
     fixture.applyChange("initial");
     return fixture;
   }

@@ -60,6 +60,7 @@ public final class NodeMonitor {
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private @Nullable Layout layout;
   private boolean isBuildingLayout;
+ private long lastOutageNs;
 
   public NodeMonitor(Environment environment, Topology topology, ManagerSettings settings) {
     this.environment = environment;
@@ -104,6 +105,9 @@ public final class NodeMonitor {
 
   /** Polls every worker, with its checkpoint instructions if {@code cutsByWorker} has any. */
   public void pollWorkers(Map<String, List<WorkerCommand.Cut>> cutsByWorker) {
+ if (areMostWorkersDown()) {
+ lastOutageNs = getMonotonicNs();
+}
     for (String worker : topology.getNames(NodeRole.WORKER)) {
       environment
           .transport()
@@ -150,7 +154,7 @@ public final class NodeMonitor {
   }
 
   public Observation observe() {
-  long lostAfterNs = repairDelayNs * (areMostWorkersDown() ? OUTAGE_DELAY_FACTOR : 1);
+  
     Observation observation =
         new Observation(
             new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
@@ -164,7 +168,7 @@ public final class NodeMonitor {
             if (state.reportedVersion >= state.assignmentVersion) {
               observation.currentNodes().add(name);
             }
-          } else if (getSilenceNs(state) > lostAfterNs) {
+          } else if (isLost(state)) {
             observation.lostNodes().add(name);
           }
         });
@@ -226,7 +230,13 @@ public final class NodeMonitor {
     }
   }
 
-  private boolean areMostWorkersDown() {
+  /** The repair delay starts again after an outage, because its nodes return one by one. */
+ private boolean isLost(NodeState state) {
+ long silenceNs = getSilenceNs(state);
+ return Math.min(silenceNs, getMonotonicNs() - lastOutageNs) > repairDelayNs || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
+ }
+
+ private boolean areMostWorkersDown() {
     List<NodeState> workers = nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
     return 2 * workers.stream().filter(this::isUp).count() < workers.size();
   }

@@ -117,11 +117,15 @@ final class CutPlanner {
     long resultTick =
         region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
     long intervalTicks = getIntervalTicks(region);
+    long firstActivationTick =
+        region.groups().stream()
+            .mapToLong(group -> group.revisions().getFirst().epoch().activationTick())
+            .min().orElse(0);
+    NavigableSet<Long> candidates = new TreeSet<>(snapshotTicks.headSet(resultTick, true));
     // A region whose components are all removed has no snapshots, but is retired by a cut too.
-    return Stream.concat(
-            Stream.of(resultTick / intervalTicks * intervalTicks),
-            snapshotTicks.headSet(resultTick, true).descendingSet().stream())
-        .takeWhile(tick -> tick > region.getCutTick())
+    candidates.add(resultTick / intervalTicks * intervalTicks);
+    return candidates.descendingSet().stream()
+        .takeWhile(tick -> tick > region.getCutTick() && tick >= firstActivationTick)
         .filter(
             tick ->
                 region.components().stream()

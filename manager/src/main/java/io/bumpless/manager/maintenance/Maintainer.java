@@ -56,7 +56,7 @@ public final class Maintainer {
         new CutPlanner(
             context.topology(), layout, observation, context.settings().checkpointInterval());
     Map<Integer, Hosting> hostings =
-        new RepairPlanner(context.topology(), observation, desired.drainedNodes())
+        new RepairPlanner(context.topology(), observation, desired)
             .planHostings(layout);
     return new Round(
         hostings.isEmpty() && allowsCuts

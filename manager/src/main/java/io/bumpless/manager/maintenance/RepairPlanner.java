@@ -1,5 +1,7 @@
 package io.bumpless.manager.maintenance;
 
+import io.bumpless.manager.state.DesiredState;
+import java.util.HashSet;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.Region;
@@ -30,12 +32,16 @@ final class RepairPlanner {
   private final Set<String> eligibleWorkers;
   private final Map<String, String> zonesByNode = new HashMap<>();
 
-  RepairPlanner(Topology topology, Observation observation, List<String> drainedNodes) {
+  RepairPlanner(Topology topology, Observation observation, DesiredState desired) {
     this.topology = topology;
     this.observation = observation;
     eligibleWorkers = new LinkedHashSet<>(topology.getNames(NodeRole.WORKER));
-    eligibleWorkers.removeAll(observation.lostNodes());
-    drainedNodes.forEach(eligibleWorkers::remove);
+    // A worker that is down keeps its replicas until it is lost. One without any stays unused.
+ Set<String> usableWorkers = new HashSet<>(observation.workers().keySet());
+ desired.deployment().components().values().forEach(component -> usableWorkers.addAll(component.hosting().targets()));
+ eligibleWorkers.retainAll(usableWorkers);
+ eligibleWorkers.removeAll(observation.lostNodes());
+ desired.drainedNodes().forEach(eligibleWorkers::remove);
     topology.nodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
   }
 
