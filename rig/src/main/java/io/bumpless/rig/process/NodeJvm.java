@@ -41,7 +41,7 @@ public final class NodeJvm {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     String aotCache = System.getProperty("bumpless.aotCache");
     if (aotCache != null) {
-      options.add("-XX:AOTCache=" + aotCache);
+      options.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));
     }
     if (role == NodeRole.MANAGER) {
       options.addAll(MANAGER_OPTIONS);

@@ -49,14 +49,14 @@ enum ThreadPriority {
     this.sliceNs = sliceNs;
   }
 
-  /** Makes the JIT compilers yield to cycles. Compiler threads that start later inherit it. */
+  /** Makes the optimizing compiler yield to cycles. Compiler threads that start later inherit it. */
   static void lowerCompilerThreads() throws IOException {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         try {
           String name = Files.readString(thread.resolve("comm"));
-          if (name.contains("Compiler")) {
-            (name.startsWith("C1") ? LOW : LOWEST).applyTo(Long.parseLong(thread.getFileName().toString()));
+          if (name.startsWith("C2 Compiler")) {
+            LOWEST.applyTo(Long.parseLong(thread.getFileName().toString()));
           }
         } catch (IOException e) {
           LOGGER.debug("The thread {} has ended", thread, e);
