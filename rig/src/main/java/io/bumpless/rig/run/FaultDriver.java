@@ -87,7 +87,7 @@ final class FaultDriver {
 
   private void pollLeader() throws IOException, InterruptedException {
     while (true) {
-      operator.listChanges(Long.MAX_VALUE);
+      operator.listChanges(Integer.MAX_VALUE);
       updateLeader();
       Thread.sleep(LEADER_POLL_INTERVAL);
     }
