@@ -22,6 +22,7 @@
     <module>worker</module>
     <module>manager</module>
     <module>client</module>
+    <module>pmu</module>
     <module>node</module>
     <module>simulator</module>
     <module>rig</module>

@@ -11,6 +11,13 @@ public final class CommandException extends RuntimeException {
     this.exitCode = exitCode;
   }
 
+  /** Refuses a {@code value} of {@code option} that is outside [min, max]. */
+  public static void checkRange(String option, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new CommandException(ExitCode.INVALID_INPUT, "%s=%d is outside [%d, %d]".formatted(option, value, min, max));
+    }
+  }
+
   public int getExitCode() {
     return exitCode;
   }

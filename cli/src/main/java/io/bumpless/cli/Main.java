@@ -1,5 +1,6 @@
 package io.bumpless.cli;
 
+import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
 import io.bumpless.cli.doctor.DoctorCommand;
@@ -39,7 +40,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ExplainCommand.class,
       DoctorCommand.class,
-      RigCommand.class,
+      PmuCommand.class, RigCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -36,7 +36,7 @@ class ArchitectureTest {
     "manager, model protocol runtime",
     "client, model protocol runtime",
     "node, model protocol runtime engine gateway worker manager",
-    "rig, model protocol runtime sdk engine client"
+    "pmu, model client", "rig, model protocol runtime sdk engine client pmu"
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] packages =

@@ -80,15 +80,12 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (count == null) {
       return DEFAULT_NODE_COUNT;
     }
-    String option = "--" + role.name().toLowerCase(Locale.ROOT) + "s=" + count;
-    if (count < 1 || count > maxCount) {
-      throw new CommandException(
-          ExitCode.INVALID_INPUT, option + " is outside [1, " + maxCount + "]");
-    }
+    String option = "--" + role.name().toLowerCase(Locale.ROOT) + "s";
+CommandException.checkRange(option, count, 1, maxCount);
     if (existing != null && existing.getMembers(role).size() != count) {
       throw new CommandException(
           ExitCode.INVALID_INPUT,
-          option + ", but the existing cluster has " + existing.getMembers(role).size());
+          option + "=" + count + ", but the existing cluster has " + existing.getMembers(role).size());
     }
     return count;
   }

@@ -1,5 +1,7 @@
 package io.bumpless.rig.scenario;
 
+import io.bumpless.rig.feed.CaptureReader;
+import org.jspecify.annotations.Nullable;
 import io.bumpless.model.file.Document;
 import io.bumpless.model.file.Entry;
 import io.bumpless.protocol.SubstationRequest;
@@ -22,7 +24,9 @@ public final class ScenarioReader {
   private static final long DEFAULT_WARMUP_US = 10_000_000;
   private static final double MAX_FEED_DELAY_SECONDS = 10;
 
-  private final Map<Path, PayloadSource> recordings = new HashMap<>();
+  private record RecordingKey(Path file, @Nullable Integer idCode) {}
+
+private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMap<>();
   private final Document document;
   private final Entry root;
 
@@ -91,8 +95,7 @@ public final class ScenarioReader {
       entry.checkKeys(
           "substations",
           "payload_bytes",
-          "recording",
-          "delay_ms",
+          "recording", "id_code", "delay_ms",
           "jitter_ms",
           "drop_percent",
           "duplicate_percent",
@@ -121,15 +124,20 @@ public final class ScenarioReader {
     if (feed.get("payload_bytes").isPresent()) {
       feed.addError("payload_bytes and recording exclude each other");
     }
-    Optional<Path> file = ChangeFileReader.findFile(feed.get("recording"));
-    if (file.isPresent() && !recordings.containsKey(file.get())) {
-      try {
-        recordings.put(file.get(), RecordingReader.readRecording(file.get()));
-      } catch (IOException e) {
-        feed.get("recording").addError(file.get() + ": " + e.getMessage());
-      }
+    Integer idCode = feed.get("id_code").isPresent() ? feed.get("id_code").getInt(0, 0xFFFF) : null;
+    return ChangeFileReader.findFile(feed.get("recording"))
+        .map(file -> new RecordingKey(file, idCode))
+        .flatMap(key -> recordings.computeIfAbsent(key, _ -> loadRecording(feed, key)));
+  }
+
+  private static Optional<PayloadSource> loadRecording(Entry feed, RecordingKey key) {
+    boolean isCapture = key.idCode != null || CaptureReader.isCapture(key.file);
+    try {
+      return Optional.of(isCapture ? CaptureReader.readRecording(key.file, key.idCode) : RecordingReader.readRecording(key.file));
+    } catch (IOException e) {
+      feed.get("recording").addError(key.file + ": " + e.getMessage());
+      return Optional.empty();
     }
-    return file.map(recordings::get);
   }
 
   private void checkFeedSubstations(Scenario scenario) {
