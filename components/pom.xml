@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>org.ejml</groupId>
-      <artifactId>ejml-ddense</artifactId>
+      <artifactId>ejml-dsparse</artifactId>
       <version>0.46.1</version>
     </dependency>
   </dependencies>

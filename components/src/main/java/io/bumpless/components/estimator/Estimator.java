@@ -1,0 +1,53 @@
+package io.bumpless.components.estimator;
+
+import io.bumpless.components.phasor.Quality;
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.DerivedCache;
+import io.bumpless.sdk.MigrationPlan;
+import io.bumpless.sdk.Output;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Step;
+import io.bumpless.sdk.WritableBytes;
+
+/** A linear weighted-least-squares estimator of all bus voltages, from phasor measurements. */
+final class Estimator implements Component {
+  static final String STATE_FORMAT = "estimate/1";
+
+  private final MeasurementModel model;
+  private final Readings readings;
+  private final DerivedCache<LeastSquares> equations;
+  private final BusVoltages buses;
+
+  Estimator(Setup setup) {
+    model = MeasurementModel.readSetup(setup);
+    readings = new Readings(model);
+    equations = setup.declareCache(goodBits -> new LeastSquares(model, goodBits));
+    buses = new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, BusVoltages.VOLTAGE_BYTES, model.busCount()));
+    setup.setStateFormat(STATE_FORMAT);
+  }
+
+  @Override
+  public void step(Step step) {
+    readings.readInputs(step);
+    LeastSquares solution = equations.get(readings.getGoodBits());
+    solution.solveVoltages(readings.getWeightedValues());
+    WritableBytes frame = readings.allocateOutput(step);
+    for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
+      if (solution.isObservable(busIndex)) {
+        buses.storeEstimate(busIndex, solution);
+      }
+      buses.writePhasor(frame, busIndex, solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE);
+    }
+  }
+
+  @Override
+  public void writeSampleInput(int inputIndex, long tick, Output sample) {
+    model.writeSampleInput(inputIndex, sample);
+  }
+
+  /** Accepts the second version's state, so that an upgrade can be reverted. */
+  @Override
+  public void planMigration(MigrationPlan plan) {
+    BusVoltages.planMigration(plan);
+  }
+}

@@ -1,0 +1,120 @@
+package io.bumpless.components.estimator;
+
+import io.bumpless.components.phasor.Quality;
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.DerivedCache;
+import io.bumpless.sdk.Metric;
+import io.bumpless.sdk.MigrationPlan;
+import io.bumpless.sdk.Output;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Step;
+import io.bumpless.sdk.WritableBytes;
+
+/**
+ * The second version of the {@link Estimator}. If the residuals fail a chi-square test, it drops
+ * the measurement with the largest normalized residual and solves again. Its state also holds the
+ * age of each estimate, so that a stale one expires.
+ */
+final class RobustEstimator implements Component {
+  static final String STATE_FORMAT = "estimate/2";
+
+  private static final int AGE_OFFSET = BusVoltages.VOLTAGE_BYTES;
+  private static final int RECORD_BYTES = AGE_OFFSET + Long.BYTES;
+
+  /** The standard normal quantile for one false alarm in 10,000 ticks. */
+  private static final double ALARM_QUANTILE = 3.719;
+
+  /** Below this, a measurement is critical: no other one can contradict it. */
+  private static final double MIN_SENSITIVITY = 1e-6;
+
+  private final MeasurementModel model;
+  private final Readings readings;
+  private final long holdTicks;
+  private final DerivedCache<LeastSquares> equations;
+  private final DerivedCache<LeastSquares> reducedEquations;
+  private final DerivedCache<double[]> sensitivities;
+  private final BusVoltages buses;
+  private final Metric rejectionCount;
+
+  RobustEstimator(Setup setup) {
+    model = MeasurementModel.readSetup(setup);
+    readings = new Readings(model);
+    holdTicks = setup.getParameters().getLong("hold_ticks", 0, Integer.MAX_VALUE, 20);
+    equations = setup.declareCache(goodBits -> new LeastSquares(model, goodBits));
+    reducedEquations = setup.declareCache(goodBits -> new LeastSquares(model, goodBits));
+    sensitivities = setup.declareCache(goodBits -> new LeastSquares(model, goodBits).computeSensitivities());
+    buses = new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, RECORD_BYTES, model.busCount()));
+    rejectionCount = setup.declareMetric("rejected_measurements");
+    setup.setStateFormat(STATE_FORMAT);
+  }
+
+  @Override
+  public void step(Step step) {
+    readings.readInputs(step);
+    LeastSquares solution = equations.get(readings.getGoodBits());
+    solution.solveVoltages(readings.getWeightedValues());
+    int quality = Quality.GOOD;
+    if (hasBadData(solution)) {
+      int badIndex = findBadMeasurement(solution);
+      if (badIndex >= 0) {
+        step.log("rejected measurement " + model.measurements().get(badIndex).name());
+        rejectionCount.add(1);
+        readings.excludeMeasurement(badIndex);
+        solution = reducedEquations.get(readings.getGoodBits());
+        solution.solveVoltages(readings.getWeightedValues());
+      }
+      quality = hasBadData(solution) ? Quality.SUSPECT : Quality.GOOD;
+    }
+    WritableBytes frame = readings.allocateOutput(step);
+    for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
+      buses.writePhasor(frame, busIndex, quality | updateBus(busIndex, solution));
+    }
+  }
+
+  @Override
+  public void writeSampleInput(int inputIndex, long tick, Output sample) {
+    model.writeSampleInput(inputIndex, sample);
+  }
+
+  @Override
+  public void planMigration(MigrationPlan plan) {
+    BusVoltages.planMigration(plan);
+  }
+
+  /** Stores or ages the estimate of one bus, and returns its quality. */
+  private int updateBus(int busIndex, LeastSquares solution) {
+    long ageTicks = solution.isObservable(busIndex) ? 0 : buses.table().getLong(busIndex, AGE_OFFSET) + 1;
+    buses.table().setLong(busIndex, AGE_OFFSET, ageTicks);
+    if (ageTicks > 0) {
+      return ageTicks > holdTicks ? Quality.MISSING : Quality.STALE;
+    }
+    buses.storeEstimate(busIndex, solution);
+    return Quality.GOOD;
+  }
+
+  /** Compares with the Wilson-Hilferty approximation of the chi-square quantile. */
+  private static boolean hasBadData(LeastSquares solution) {
+    int degreesOfFreedom = solution.getDegreesOfFreedom();
+    double variance = 2.0 / (9 * degreesOfFreedom);
+    double root = 1 - variance + ALARM_QUANTILE * Math.sqrt(variance);
+    return degreesOfFreedom > 0 && solution.sumSquaredResiduals() > degreesOfFreedom * root * root * root;
+  }
+
+  /** Returns the index of the largest normalized residual, or -1 if two explain the error equally. */
+  private int findBadMeasurement(LeastSquares solution) {
+    double[] fractions = sensitivities.get(readings.getGoodBits());
+    int largestIndex = -1;
+    double largest = 0;
+    double secondLargest = 0;
+    for (int index = 0; index < fractions.length; index++) {
+      double normalized = fractions[index] < MIN_SENSITIVITY ? 0 : solution.getSquaredResidual(index) / fractions[index];
+      secondLargest = Math.max(secondLargest, Math.min(largest, normalized));
+      if (normalized > largest) {
+        largest = normalized;
+        largestIndex = index;
+      }
+    }
+    // A difference below one squared standard deviation is noise.
+    return largest - secondLargest < 1 ? -1 : largestIndex;
+  }
+}

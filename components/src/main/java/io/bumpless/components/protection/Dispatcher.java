@@ -1,0 +1,69 @@
+package io.bumpless.components.protection;
+
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.Output;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Step;
+import io.bumpless.sdk.Table;
+
+/**
+ * Turns protection stages into a breaker command. An interlock must be known to be normal before
+ * the breaker opens. The open command is latched, so one lost cycle cannot lose it; an operator
+ * clears it by changing {@code reset_count}.
+ */
+final class Dispatcher implements Component {
+  /** The output is the ordinal, as one long. */
+  private enum Action {
+    NONE,
+    ALARM,
+    OPEN,
+    BLOCKED
+  }
+
+  private final int stageCount;
+  private final long latchToken;
+  private final Table latch;
+
+  Dispatcher(Setup setup) {
+    int inputCount = setup.getInputNames().size();
+    stageCount = inputCount - setup.getParameters().getInt("interlock_count", 0, inputCount - 1, 0);
+    latchToken = 1 + setup.getParameters().getLong("reset_count", 0, Integer.MAX_VALUE, 0);
+    latch = setup.declareTable("latch", Long.BYTES, 1);
+    setup.setStateFormat("dispatcher/1");
+    setup.setOutputType("breaker-command/1");
+    for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
+      setup.setInputType(inputIndex, RelayState.TYPE);
+    }
+  }
+
+  @Override
+  public void step(Step step) {
+    Action action = latch.getLong(0, 0) == latchToken ? Action.OPEN : chooseAction(step);
+    latch.setLong(0, 0, action == Action.OPEN ? latchToken : 0);
+    step.getOutput().allocate(Long.BYTES).setLong(0, action.ordinal());
+  }
+
+  @Override
+  public void writeSampleInput(int inputIndex, long tick, Output sample) {
+    RelayState.NORMAL.writeTo(sample);
+  }
+
+  private Action chooseAction(Step step) {
+    boolean isTripped = false;
+    boolean isPickedUp = false;
+    boolean isBlocked = false;
+    for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
+      RelayState state = RelayState.readState(step.getInput(inputIndex));
+      if (inputIndex < stageCount) {
+        isTripped |= state == RelayState.TRIPPED;
+        isPickedUp |= state == RelayState.PICKED_UP;
+      } else {
+        isBlocked |= state != RelayState.NORMAL;
+      }
+    }
+    if (isTripped) {
+      return isBlocked ? Action.BLOCKED : Action.OPEN;
+    }
+    return isPickedUp ? Action.ALARM : Action.NONE;
+  }
+}

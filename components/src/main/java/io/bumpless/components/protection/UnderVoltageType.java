@@ -1,0 +1,38 @@
+package io.bumpless.components.protection;
+
+import java.util.Arrays;
+import io.bumpless.components.phasor.Indexes;
+import io.bumpless.components.phasor.PhasorFrame;
+import io.bumpless.components.phasor.Quality;
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.ReadableBytes;
+import io.bumpless.sdk.Setup;
+
+/** The {@code under-voltage} type: picks up when the lowest of some voltages is below a limit. */
+public final class UnderVoltageType implements ComponentType {
+  @Override
+  public String getName() {
+    return "under-voltage";
+  }
+
+  @Override
+  public Component create(Setup setup) {
+    double thresholdPu = setup.getParameters().getDouble("threshold_pu", 0, 2, 0.9);
+    int[] phasorIndexes = Indexes.readList(setup.getParameters(), "phasors", PhasorFrame.MAX_PHASORS);
+    int phasorCount = Arrays.stream(phasorIndexes).max().orElseThrow() + 1;
+return new Relay(setup, phasorCount, frame -> findLowestMagnitude(frame, phasorIndexes) - thresholdPu);
+  }
+
+  /** Returns NaN if none of the phasors is good. */
+  private static double findLowestMagnitude(ReadableBytes frame, int[] phasorIndexes) {
+    double lowestPu = Double.NaN;
+    for (int index : phasorIndexes) {
+      if (PhasorFrame.getQuality(frame, index) == Quality.GOOD) {
+        double magnitudePu = Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index));
+        lowestPu = Double.isNaN(lowestPu) ? magnitudePu : Math.min(lowestPu, magnitudePu);
+      }
+    }
+    return lowestPu;
+  }
+}
