@@ -2,7 +2,8 @@ package io.bumpless.cli.rig;
 
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
-import io.bumpless.rig.demo.DemoScenario;
+import io.bumpless.rig.demo.GridDemo;
+import io.bumpless.rig.history.HistoryDirectory;
 import io.bumpless.rig.run.Rig;
 import io.bumpless.rig.run.RunOptions;
 import io.bumpless.rig.verify.Verdict;
@@ -35,8 +36,9 @@ public final class DemoCommand implements Callable<Integer> {
     Path directory =
         outputDirectory != null ? outputDirectory : Files.createTempDirectory("bumpless-demo-");
     RigConsole console = new RigConsole(output);
-    Rig rig = console.createRig(DemoScenario.writeFiles(directory.resolve("scenario")), directory);
+    Rig rig = console.createRig(GridDemo.writeFiles(directory.resolve("scenario")), directory);
     rig.runOnLocalCluster(RunOptions.DEFAULT);
+    output.printProgress(GridDemo.describeTrip(new HistoryDirectory(directory)));
     return console.printVerdict(rig) == Verdict.Outcome.VIOLATION
         ? ExitCode.FAILURE
         : ExitCode.SUCCESS;

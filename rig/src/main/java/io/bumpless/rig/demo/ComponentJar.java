@@ -12,13 +12,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
 /** Packs a built-in type into a JAR of its own, as its author's build would. */
 final class ComponentJar {
-  private static final String COMPONENTS_PACKAGE = "io/bumpless/components/";
+  private static final List<String> BUNDLED_PACKAGES = List.of("io/bumpless/components/", "org/ejml/", "pabeles/");
 
   private ComponentJar() {}
 
@@ -30,10 +31,10 @@ final class ComponentJar {
     }
   }
 
-  /** Adds a class and the component classes to which it refers. */
+  /** Adds a class and the component and library classes to which it refers. */
   private static void addClass(JarOutputStream jar, String internalName, Set<String> addedNames)
       throws IOException {
-    if (!internalName.startsWith(COMPONENTS_PACKAGE) || !addedNames.add(internalName)) {
+    if (BUNDLED_PACKAGES.stream().noneMatch(internalName::startsWith) || !addedNames.add(internalName)) {
       return;
     }
     byte[] bytes;

@@ -32,7 +32,7 @@ public final class TrainingRun {
   /** Takes an empty directory, which the caller deletes. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = Path.of(arguments[0]);
-    Scenario scenario = ScenarioReader.readScenario(Files.writeString(DemoScenario.writeFiles(directory), SCENARIO));
+    Scenario scenario = ScenarioReader.readScenario(Files.writeString(TrainingScenario.writeFiles(directory), SCENARIO));
     ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
     LocalCluster.createDirectory(cluster, scenario.cluster());
     for (String name : scenario.cluster().getNames()) {

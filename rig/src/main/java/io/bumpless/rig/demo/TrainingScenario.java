@@ -6,11 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes the scenario of {@code bumpless demo}. */
-public final class DemoScenario {
+/** Writes the scenario of the {@link TrainingRun}. */
+public final class TrainingScenario {
   private static final int SUBSTATION_COUNT = 12;
 
-  private DemoScenario() {}
+  private TrainingScenario() {}
 
   /** Writes the scenario and the files that it names, and returns the scenario file. */
   public static Path writeFiles(Path directory) throws IOException {
