@@ -19,6 +19,11 @@
   <dependencies>
     <dependency>
       <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-components</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
       <artifactId>bumpless-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
