@@ -66,7 +66,7 @@ final class RatisSettings {
     GrpcConfigKeys.TLS.setConf(
         parameters,
         new GrpcTlsConfig(
-            credential.createKeyManagerFactory().getKeyManagers()[0],
+            credential.getKeyManager(),
             credential.createTrustManager(peer -> peer.kind() == Identity.Kind.MANAGER),
             true));
     List<RaftPeer> peers =

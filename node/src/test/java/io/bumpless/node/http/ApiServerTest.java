@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -137,7 +138,7 @@ class ApiServerTest {
     for (Credential credential : Arrays.asList(null, foreign, expired)) {
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(
-          credential == null ? null : credential.createKeyManagerFactory().getKeyManagers(),
+          credential == null ? null : new KeyManager[] {credential.getKeyManager()},
           trustManagers,
           null);
       assertThatThrownBy(() -> sendRequest(context, api.createRequest("GET", "/v1/status", "")))

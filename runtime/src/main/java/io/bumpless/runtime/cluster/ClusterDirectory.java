@@ -3,9 +3,13 @@ package io.bumpless.runtime.cluster;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
+import io.bumpless.runtime.security.RevocationList;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,7 +39,7 @@ public record ClusterDirectory(Path path) {
       identities.add(new Identity(Identity.Kind.fromRole(member.role()), member.name()));
     }
     for (Identity identity : identities) {
-      authority.issueCredential(identity, getCredentialDirectory(identity.name()));
+      issueCredential(authority, cluster, identity, CertificateAuthority.CREDENTIAL_LIFETIME);
     }
     cluster.writeFile(getClusterFile());
   }
@@ -50,8 +54,28 @@ public record ClusterDirectory(Path path) {
 
   /** Issues a further credential. Only the machine that created the cluster can. */
   public Credential issueCredential(Identity identity) throws IOException {
-    return CertificateAuthority.readDirectory(getAuthorityDirectory())
-        .issueCredential(identity, getCredentialDirectory(identity.name()));
+    return issueCredential(identity, CertificateAuthority.CREDENTIAL_LIFETIME);
+  }
+
+  /** Issues a credential with a new key, replacing the files of any that has the same name. */
+  public Credential issueCredential(Identity identity, Duration lifetime) throws IOException {
+    return issueCredential(readAuthority(), readCluster(), identity, lifetime);
+  }
+
+  /** Revokes a certificate for every process that uses a credential of this directory. */
+  public void revokeCertificate(BigInteger serial) throws IOException {
+    readAuthority().revokeCertificate(serial, getRevocationFile());
+  }
+
+  public CertificateAuthority readAuthority() throws IOException {
+    if (!Files.isDirectory(getAuthorityDirectory())) {
+      throw new IOException("there is no certificate authority at " + getAuthorityDirectory());
+    }
+    return CertificateAuthority.readDirectory(getAuthorityDirectory());
+  }
+
+  public Path getRevocationFile() {
+    return path.resolve("credentials").resolve(RevocationList.FILE_NAME);
   }
 
   public Path getClusterFile() {
@@ -71,5 +95,17 @@ public record ClusterDirectory(Path path) {
 
   public Path getDataDirectory(String nodeName) {
     return path.resolve("data").resolve(nodeName);
+  }
+
+  private Credential issueCredential(
+      CertificateAuthority authority, Cluster cluster, Identity identity, Duration lifetime)
+      throws IOException {
+    String name = identity.name();
+    List<String> hosts =
+        identity.kind() == Identity.Kind.MANAGER
+            ? List.of(name, cluster.getMember(name).host())
+            : List.of();
+    return authority.issueCredential(
+        identity, getCredentialDirectory(name), Instant.now().plus(lifetime), hosts);
   }
 }

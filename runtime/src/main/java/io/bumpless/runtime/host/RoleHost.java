@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -30,11 +30,13 @@ import java.util.random.RandomGenerator;
 public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final long CREDENTIAL_RELOAD_SECONDS = 1;
+
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final EventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
   private final EventLoop bulkLoop = createEventLoop("bulk-loop", ThreadPriority.LOW);
-  private final ExecutorService connector =
-      Executors.newSingleThreadExecutor(ThreadPriority.NORMAL.createFactory("connector"));
+  private final ScheduledExecutorService connector =
+      Executors.newSingleThreadScheduledExecutor(ThreadPriority.NORMAL.createFactory("connector"));
   private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
   private final NettyTransport transport;
   private final Environment environment;
@@ -50,6 +52,12 @@ public final class RoleHost implements Executor, AutoCloseable {
     environment =
         new Environment(
             credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
+    var _ =
+        connector.scheduleWithFixedDelay(
+            credential::reloadFiles,
+            CREDENTIAL_RELOAD_SECONDS,
+            CREDENTIAL_RELOAD_SECONDS,
+            TimeUnit.SECONDS);
   }
 
   /** Creates the host of the node that {@code credential} names, and locks its data directory. */

@@ -2,44 +2,66 @@ package io.bumpless.runtime.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Date;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
 
 /** Issues the credentials of one cluster. Nodes never need its key. */
 public final class CertificateAuthority {
   private static final X500Name SUBJECT = new X500Name("CN=bumpless cluster authority");
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3_650);
-  private static final Duration CREDENTIAL_LIFETIME = Duration.ofDays(365);
+  public static final Duration CREDENTIAL_LIFETIME = Duration.ofDays(365);
 
   /** A new certificate is already valid on a machine whose clock is this far behind. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
 
+  /** Holds a copy of each certificate, so that a lost one can be revoked by name. */
+  private static final String ISSUED_DIRECTORY = "issued";
+
+  /** A certificate, with its hexadecimal serial number and ISO 8601 expiry. */
+  public record IssuedCertificate(
+      String name, Identity.Kind kind, String serial, String expiry, boolean isRevoked) {}
+
+  private final Path directory;
   private final KeyPair keys;
   private final X509Certificate certificate;
 
-  private CertificateAuthority(PrivateKey key, X509Certificate certificate) {
+  private CertificateAuthority(Path directory, PrivateKey key, X509Certificate certificate) {
+    this.directory = directory;
     this.keys = new KeyPair(certificate.getPublicKey(), key);
     this.certificate = certificate;
   }
@@ -52,7 +74,8 @@ public final class CertificateAuthority {
     try {
       KeyPair keys = generateKeys();
       Instant expiry = Instant.now().plus(AUTHORITY_LIFETIME);
-      writeFiles(directory, keys, signCertificate(SUBJECT, keys.getPublic(), keys, expiry));
+      writeFiles(
+          directory, keys, signCertificate(SUBJECT, keys.getPublic(), keys, expiry, List.of()));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot create a certificate authority", e);
     }
@@ -61,6 +84,7 @@ public final class CertificateAuthority {
 
   public static CertificateAuthority readDirectory(Path directory) throws IOException {
     return new CertificateAuthority(
+        directory,
         PemFiles.readKey(directory.resolve(PemFiles.KEY_FILE)),
         PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE)));
   }
@@ -73,21 +97,89 @@ public final class CertificateAuthority {
   /** Writes a credential that is valid until {@code expiry} to {@code directory}. */
   public Credential issueCredential(Identity identity, Path directory, Instant expiry)
       throws IOException {
+    return issueCredential(identity, directory, expiry, List.of());
+  }
+
+  /** Also names {@code hosts}, for third-party HTTPS clients, which verify host names. */
+  public Credential issueCredential(
+      Identity identity, Path directory, Instant expiry, List<String> hosts) throws IOException {
     X500Name subject =
         new X500NameBuilder()
             .addRDN(BCStyle.OU, identity.kind().name().toLowerCase(Locale.ROOT))
-            .addRDN(BCStyle.CN, identity.name())
+            .addRDN(BCStyle.CN, new DERUTF8String(identity.name()))
             .build();
     try {
       KeyPair subjectKeys = generateKeys();
       writeFiles(
-          directory, subjectKeys, signCertificate(subject, subjectKeys.getPublic(), keys, expiry));
+          directory,
+          subjectKeys,
+          signCertificate(subject, subjectKeys.getPublic(), keys, expiry, hosts));
       PemFiles.writeFile(
           directory.resolve(PemFiles.AUTHORITY_FILE), "CERTIFICATE", certificate.getEncoded());
+      Credential credential = Credential.readDirectory(directory);
+      String copyName = credential.certificate().getSerialNumber().toString(16) + ".pem";
+      PemFiles.writeFile(
+          this.directory.resolve(ISSUED_DIRECTORY).resolve(copyName),
+          "CERTIFICATE",
+          credential.certificate().getEncoded());
+      return credential;
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a credential for " + identity.name(), e);
     }
-    return Credential.readDirectory(directory);
+  }
+
+  /**
+   * Revokes the certificate with {@code serial}, and writes the whole list to {@code listFile}. The
+   * authority keeps its own copy, from which the next list continues.
+   */
+  public void revokeCertificate(BigInteger serial, Path listFile) throws IOException {
+    Path ownFile = directory.resolve(RevocationList.FILE_NAME);
+    try (FileChannel lock =
+        FileChannel.open(
+            directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lock.lock();
+      Map<BigInteger, Instant> revocations = RevocationList.readFile(ownFile, certificate);
+      revocations.putIfAbsent(serial, Instant.now());
+      var builder = new X509v2CRLBuilder(SUBJECT, Date.from(Instant.now()));
+      revocations.forEach(
+          (revoked, time) -> builder.addCRLEntry(revoked, Date.from(time), CRLReason.unspecified));
+      byte[] list =
+          builder
+              .build(
+                  new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM)
+                      .build(keys.getPrivate()))
+              .getEncoded();
+      PemFiles.writeFile(ownFile, "X509 CRL", list);
+      PemFiles.writeFile(listFile, "X509 CRL", list);
+    } catch (OperatorCreationException e) {
+      throw new IOException("cannot sign the revocation list", e);
+    }
+  }
+
+  /** Returns every certificate that this authority has issued, ordered by name and expiry. */
+  public List<IssuedCertificate> listCertificates() throws IOException {
+    var revocations =
+        RevocationList.readFile(directory.resolve(RevocationList.FILE_NAME), certificate);
+    List<IssuedCertificate> certificates = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(directory.resolve(ISSUED_DIRECTORY), "*.pem")) {
+      for (Path file : files) {
+        X509Certificate issued = PemFiles.readCertificate(file);
+        Identity identity = Identity.fromCertificate(issued);
+        BigInteger serial = issued.getSerialNumber();
+        certificates.add(
+            new IssuedCertificate(
+                identity.name(),
+                identity.kind(),
+                serial.toString(16),
+                issued.getNotAfter().toInstant().toString(),
+                revocations.containsKey(serial)));
+      }
+    } catch (CertificateException e) {
+      throw new IOException(directory + ": " + e.getMessage(), e);
+    }
+    certificates.sort(
+        Comparator.comparing(IssuedCertificate::name).thenComparing(IssuedCertificate::expiry));
+    return certificates;
   }
 
   private static KeyPair generateKeys() throws GeneralSecurityException {
@@ -97,14 +189,27 @@ public final class CertificateAuthority {
   }
 
   private static byte[] signCertificate(
-      X500Name subject, PublicKey key, KeyPair issuerKeys, Instant expiry)
+      X500Name subject, PublicKey key, KeyPair issuerKeys, Instant expiry, List<String> hosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     boolean isAuthority = subject.equals(SUBJECT);
     BigInteger serial = new BigInteger(127, new SecureRandom());
     Date start = Date.from(Instant.now().minus(CLOCK_TOLERANCE));
     JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
     int usage = isAuthority ? KeyUsage.keyCertSign | KeyUsage.cRLSign : KeyUsage.digitalSignature;
-    return new JcaX509v3CertificateBuilder(SUBJECT, serial, start, Date.from(expiry), subject, key)
+    var builder =
+        new JcaX509v3CertificateBuilder(SUBJECT, serial, start, Date.from(expiry), subject, key);
+    if (!hosts.isEmpty()) {
+      GeneralName[] names =
+          hosts.stream()
+              .map(
+                  host ->
+                      new GeneralName(
+                          IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                          host))
+              .toArray(GeneralName[]::new);
+      builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+    }
+    return builder
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
         .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
         .addExtension(
@@ -113,7 +218,9 @@ public final class CertificateAuthority {
             Extension.authorityKeyIdentifier,
             false,
             extensions.createAuthorityKeyIdentifier(issuerKeys.getPublic()))
-        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKeys.getPrivate()))
+        .build(
+            new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM)
+                .build(issuerKeys.getPrivate()))
         .getEncoded();
   }
 

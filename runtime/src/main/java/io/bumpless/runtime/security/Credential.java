@@ -1,75 +1,162 @@
 package io.bumpless.runtime.security;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A private key with its certificate, and the certificate of the cluster's authority. */
-public record Credential(
-    Identity identity, PrivateKey key, X509Certificate certificate, X509Certificate authority) {
+/**
+ * A private key with its certificate, the certificate of the cluster's authority, and the revoked
+ * serial numbers. Every TLS context made from it follows {@link #reloadFiles}. It is thread-safe.
+ */
+public final class Credential {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Credential.class);
 
-  /** Reads {@code key.pem}, {@code certificate.pem} and {@code authority.pem}. */
+  private final Path directory;
+  private final Path revocationFile;
+  private final RotatingKeyManager keyManager;
+
+  /** Only grows, so an older or deleted list reinstates nothing in a running process. */
+  private final Set<BigInteger> revokedSerials = ConcurrentHashMap.newKeySet();
+
+  private final Map<Path, byte[]> contentsByFile = new HashMap<>();
+
+  private Credential(Path directory) throws IOException {
+    this.directory = directory;
+    this.revocationFile = directory.resolveSibling(RevocationList.FILE_NAME);
+    this.keyManager = new RotatingKeyManager(CredentialFiles.readDirectory(directory));
+  }
+
+  /** Reads {@code key.pem}, {@code certificate.pem}, {@code authority.pem} and the revocations. */
   public static Credential readDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      throw new IOException("there is no credential at " + directory);
-    }
-    X509Certificate certificate =
-        PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE));
-    try {
-      return new Credential(
-          Identity.fromCertificate(certificate),
-          PemFiles.readKey(directory.resolve(PemFiles.KEY_FILE)),
-          certificate,
-          PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY_FILE)));
-    } catch (CertificateException e) {
-      throw new IOException(directory + ": " + e.getMessage(), e);
-    }
+    Credential credential = new Credential(directory);
+    credential.reloadRevocations();
+    return credential;
+  }
+
+  public Identity identity() {
+    return keyManager.getFiles().identity();
+  }
+
+  public X509Certificate certificate() {
+    return keyManager.getFiles().certificate();
+  }
+
+  public X509Certificate authority() {
+    return keyManager.getFiles().authority();
+  }
+
+  public KeyManager getKeyManager() {
+    return keyManager;
   }
 
   /** Returns a trust manager for the cluster's peers that {@code isAllowed} accepts. */
   public X509ExtendedTrustManager createTrustManager(Predicate<Identity> isAllowed) {
-    return new IdentityTrustManager(authority, isAllowed);
-  }
-
-  public KeyManagerFactory createKeyManagerFactory() throws IOException {
-    try {
-      KeyStore store = KeyStore.getInstance("JKS");
-      store.load(null, null);
-      store.setKeyEntry("key", key, new char[0], new X509Certificate[] {certificate});
-      KeyManagerFactory factory =
-          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      factory.init(store, new char[0]);
-      return factory;
-    } catch (GeneralSecurityException e) {
-      throw new IOException("the credential of " + identity.name() + " is unusable", e);
-    }
+    return new IdentityTrustManager(this, isAllowed);
   }
 
   /** Returns a context for mutual TLS with the peers that {@code isAllowed} accepts. */
   public SSLContext createSslContext(Predicate<Identity> isAllowed) throws IOException {
     try {
       SSLContext context = SSLContext.getInstance("TLSv1.3");
-      TrustManager[] trustManagers = {createTrustManager(isAllowed)};
-      context.init(createKeyManagerFactory().getKeyManagers(), trustManagers, null);
+      context.init(
+          new KeyManager[] {keyManager}, new TrustManager[] {createTrustManager(isAllowed)}, null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException("TLS 1.3 is unavailable", e);
     }
   }
 
-  /** Leaves out the key. */
-  @Override
-  public String toString() {
-    return "Credential[" + identity + "]";
+  /** Throws unless the authority signed {@code certificate}, and it is valid and not revoked. */
+  public void verifyCertificate(X509Certificate certificate) throws CertificateException {
+    try {
+      certificate.verify(authority().getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException("the certificate is not from this cluster's authority", e);
+    }
+    authority().checkValidity();
+    recheckCertificate(certificate);
+    certificate.checkValidity();
+  }
+
+  /** Throws if a certificate that was verified earlier has expired or is revoked. It is cheap. */
+  public void recheckCertificate(X509Certificate certificate) throws CertificateException {
+    if (revokedSerials.contains(certificate.getSerialNumber())) {
+      throw new CertificateException(
+          "the certificate with serial="
+              + certificate.getSerialNumber().toString(16)
+              + " is revoked");
+    }
+    Instant expiry = certificate.getNotAfter().toInstant();
+    if (expiry.isBefore(Instant.now())) {
+      throw new CertificateExpiredException("the certificate expired at " + expiry);
+    }
+  }
+
+  /**
+   * Adopts changed files, and blocks to read them. An unusable file is logged and has no effect.
+   */
+  public synchronized void reloadFiles() {
+    try {
+      reloadRevocations();
+    } catch (IOException e) {
+      LOGGER.error("Keeping the previous revocation list: {}", e.toString());
+    }
+    try {
+      reloadKey();
+    } catch (IOException | CertificateException e) {
+      LOGGER.warn("Keeping the previous certificate of {}: {}", identity().name(), e.toString());
+    }
+  }
+
+  private void reloadRevocations() throws IOException {
+    if (detectChange(revocationFile)) {
+      revokedSerials.addAll(RevocationList.readFile(revocationFile, authority()).keySet());
+    }
+  }
+
+  private void reloadKey() throws IOException, CertificateException {
+    boolean hasNewKey = detectChange(directory.resolve(PemFiles.KEY_FILE));
+    boolean hasNewCertificate = detectChange(directory.resolve(PemFiles.CERTIFICATE_FILE));
+    if (!hasNewKey && !hasNewCertificate) {
+      return;
+    }
+    if (PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE))
+        .equals(certificate())) {
+      return;
+    }
+    CredentialFiles files = CredentialFiles.readDirectory(directory);
+    if (!files.identity().equals(identity()) || !files.authority().equals(authority())) {
+      throw new CertificateException("the new certificate has another identity or authority");
+    }
+    verifyCertificate(files.certificate());
+    keyManager.replaceFiles(files);
+    LOGGER.info("{} now uses the certificate with serial={}", identity().name(), files.getAlias());
+  }
+
+  /** Compares content, because tools that copy files may preserve modification times. */
+  private boolean detectChange(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      return false;
+    }
+    byte[] content = Files.readAllBytes(file);
+    return !Arrays.equals(contentsByFile.put(file, content), content);
   }
 }

@@ -1,7 +1,6 @@
 package io.bumpless.runtime.security;
 
 import java.net.Socket;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.function.Predicate;
@@ -13,11 +12,11 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * {@link Identity} in its certificate and not by its host name, so a node can change its address.
  */
 final class IdentityTrustManager extends X509ExtendedTrustManager {
-  private final X509Certificate authority;
+  private final Credential credential;
   private final Predicate<Identity> isAllowed;
 
-  IdentityTrustManager(X509Certificate authority, Predicate<Identity> isAllowed) {
-    this.authority = authority;
+  IdentityTrustManager(Credential credential, Predicate<Identity> isAllowed) {
+    this.credential = credential;
     this.isAllowed = isAllowed;
   }
 
@@ -59,20 +58,14 @@ final class IdentityTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return new X509Certificate[] {authority};
+    return new X509Certificate[] {credential.authority()};
   }
 
   private void checkChain(X509Certificate[] chain) throws CertificateException {
     if (chain.length == 0) {
       throw new CertificateException("the peer sent no certificate");
     }
-    try {
-      chain[0].verify(authority.getPublicKey());
-    } catch (GeneralSecurityException e) {
-      throw new CertificateException("the certificate is not from this cluster's authority", e);
-    }
-    authority.checkValidity();
-    chain[0].checkValidity();
+    credential.verifyCertificate(chain[0]);
     Identity identity = Identity.fromCertificate(chain[0]);
     if (!isAllowed.test(identity)) {
       throw new CertificateException(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -17,6 +18,7 @@ import java.util.Base64;
 
 /** Reads and writes keys and certificates with the JDK alone, which keeps node start-up short. */
 final class PemFiles {
+  static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   static final String KEY_FILE = "key.pem";
   static final String CERTIFICATE_FILE = "certificate.pem";
   static final String AUTHORITY_FILE = "authority.pem";
@@ -49,7 +51,9 @@ final class PemFiles {
     Path directory = Files.createDirectories(requireNonNull(file.getParent()));
     Path temporary = Files.createTempFile(directory, ".", ".tmp");
     Files.writeString(
-        temporary, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+        temporary,
+        "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n",
+        StandardOpenOption.SYNC);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -2,7 +2,9 @@ package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.protocol.MalformedDataException;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
@@ -12,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -56,6 +59,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The name under which the role knows the peer; null until the peer's hello. */
   private volatile @Nullable String peerName;
 
+  private final X509Certificate localCertificate;
+  private @Nullable X509Certificate peerCertificate;
   private @Nullable ByteBuf unflushedFrames;
   private boolean owesReceipt;
   private boolean isAwaitingData = true;
@@ -69,6 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.endpoint = endpoint;
     this.channel = channel;
     this.dialedMember = dialedMember;
+    this.localCertificate = endpoint.credential.certificate();
     reserveFrame(HELLO_BYTES).writeInt(PROTOCOL_VERSION).writeLong(endpoint.instanceId);
   }
 
@@ -124,6 +130,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Closes the connection if the peer's certificate has expired or is revoked. */
+  void recheckPeer() {
+    try {
+      if (peerCertificate != null) {
+        endpoint.credential.recheckCertificate(peerCertificate);
+      }
+    } catch (CertificateException e) {
+      closeWithCause(e);
+    }
+  }
+
+  boolean hasOutdatedCertificate() {
+    return !localCertificate.equals(endpoint.credential.certificate());
+  }
+
   void closeWithCause(Throwable cause) {
     if (channel.isOpen()) {
       Object remote = dialedMember != null ? dialedMember.name() : channel.remoteAddress();
@@ -154,7 +175,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object frame) throws ProtocolException {
+  public void channelRead(ChannelHandlerContext context, Object frame) {
     ByteBuf body = (ByteBuf) frame;
     try {
       String sender = peerName;
@@ -162,9 +183,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return;
       } else if (sender == null) {
         handleHello(body);
-      } else if (body.isReadable()) {
-        handleMessage(sender, endpoint.codec.decode(body.nioBuffer()));
+      } else {
+        endpoint.clientLimits.admitFrame(requireNonNull(peer), body.nioBuffer(), System.nanoTime());
+        if (body.isReadable()) {
+          handleMessage(sender, endpoint.codec.decode(body.nioBuffer()));
+        }
       }
+    } catch (ProtocolException | MalformedDataException e) {
+      rejectPeer(e);
     } finally {
       body.release();
     }
@@ -183,14 +209,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      rejectPeer(cause);
+    } else {
+      closeWithCause(cause);
+    }
+  }
+
+  /** Closes the connection. A client is told the cause, because it cannot read this node's log. */
+  private void rejectPeer(Throwable cause) {
+    Identity identity = peer;
+    if (identity != null && !identity.kind().isNode()) {
+      sendMessage(new SubstationReply.Rejected(String.valueOf(cause.getMessage())));
+      flushFrames();
+    }
     closeWithCause(cause);
   }
 
   private void authenticatePeer(ChannelHandlerContext context)
       throws IOException, CertificateException {
     var session = context.pipeline().get(SslHandler.class).engine().getSession();
-    Identity identity =
-        Identity.fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+    X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+    // A resumed TLS session bypasses the trust manager.
+    endpoint.credential.recheckCertificate(certificate);
+    peerCertificate = certificate;
+    Identity identity = Identity.fromCertificate(certificate);
     if (dialedMember != null
         && !(identity.kind().isNode() && identity.name().equals(dialedMember.name()))) {
       throw new CertificateException("the peer's certificate has name=" + identity.name());
@@ -216,6 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               + PROTOCOL_VERSION);
     }
     Identity identity = requireNonNull(peer);
+    endpoint.clientLimits.admitConnection(identity, System.nanoTime());
     // Node names have no slash, so a client cannot be mistaken for a node.
     String name =
         identity.kind().isNode()

@@ -37,6 +37,9 @@ final class ConnectionPool {
   /** The peer's bulk loop has a low priority, so it gets more time. */
   private static final int MAX_SILENT_BULK_SWEEPS = 8;
 
+  /** After a certificate rotation, all connections are replaced within about this many sweeps. */
+  private static final int ROTATION_SWEEP_COUNT = 60;
+
   private static final int MAX_CONNECTION_COUNT = 32_768;
   private static final int MAX_CONNECTIONS_PER_SUBSTATION = 8;
   private static final int MAX_LOGGED_FAILURES_PER_SWEEP = 4;
@@ -185,9 +188,25 @@ final class ConnectionPool {
     }
   }
 
+  /** Closes only a few at a time, so that every message keeps its other paths. */
+  private void closeOutdatedConnections() {
+    int maxCount = 1 + connections.size() / ROTATION_SWEEP_COUNT;
+    List<Connection> outdated = new ArrayList<>();
+    for (Connection connection : connections) {
+      if (outdated.size() < maxCount && connection.hasOutdatedCertificate()) {
+        outdated.add(connection);
+      }
+    }
+    for (Connection connection : outdated) {
+      connection.closeWithCause(new IOException("this process has a new certificate"));
+    }
+  }
+
   private void sweep() {
     loggedFailureCount = 0;
+    closeOutdatedConnections();
     for (Connection connection : List.copyOf(connections)) {
+      connection.recheckPeer();
       connection.sweep(
           trafficClass == TrafficClass.CYCLE ? MAX_SILENT_CYCLE_SWEEPS : MAX_SILENT_BULK_SWEEPS);
     }

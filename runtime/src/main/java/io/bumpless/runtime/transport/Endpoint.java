@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all connections of one process share: who it is, whom it knows, and its TLS contexts. */
 final class Endpoint {
+  final Credential credential;
   final Identity identity;
 
   /** Tells apart the processes that use one client credential. */
@@ -31,6 +32,7 @@ final class Endpoint {
   final BiConsumer<String, Message> receiver;
 
   final Codec<Message> codec = Codec.of(Message.class);
+  final ClientLimits clientLimits = new ClientLimits(codec);
   private final Map<String, Member> membersByName = new HashMap<>();
   private final SslContext clientContext;
   private final SslContext serverContext;
@@ -42,6 +44,7 @@ final class Endpoint {
       TransportThreads threads,
       BiConsumer<String, Message> receiver)
       throws IOException {
+    this.credential = credential;
     this.identity = credential.identity();
     this.instanceId = instanceId;
     this.threads = threads;
@@ -49,7 +52,7 @@ final class Endpoint {
     for (Member member : cluster.members()) {
       membersByName.put(member.name(), member);
     }
-    var keys = credential.createKeyManagerFactory();
+    var keys = credential.getKeyManager();
     this.clientContext = buildContext(SslContextBuilder.forClient().keyManager(keys), credential);
     this.serverContext = buildContext(SslContextBuilder.forServer(keys), credential);
   }

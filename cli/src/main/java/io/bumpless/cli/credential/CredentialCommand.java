@@ -1,0 +1,157 @@
+package io.bumpless.cli.credential;
+
+import io.bumpless.cli.ClusterOptions;
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.OutputOptions;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.security.CertificateAuthority.IssuedCertificate;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands of the certificate authority. They use local files only. */
+@Command(name = "credential", description = "Issues, rotates, revokes and lists certificates.")
+public final class CredentialCommand {
+  private static final int MAX_LIFETIME_DAYS = 3_650;
+  private static final String DAYS_DESCRIPTION = "Lifetime of the certificate. Default: 365.";
+
+  @Command(name = "issue", description = "Issues the credential of a new identity.")
+  void issueCredential(
+      @Mixin ClusterOptions cluster,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "KIND", description = "One of: ${COMPLETION-CANDIDATES}.")
+          Identity.Kind kind,
+      @Parameters(paramLabel = "NAME", description = "The node, substation or person.") String name,
+      @Option(
+              names = "--days",
+              paramLabel = "DAYS",
+              defaultValue = "365",
+              description = DAYS_DESCRIPTION)
+          int lifetimeDays)
+      throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(cluster.getDirectory());
+    if (!findUnrevokedCertificates(directory, name).isEmpty()) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT, name + " already has a certificate; rotate or revoke it");
+    }
+    writeCredential(directory, new Identity(kind, name), lifetimeDays, output);
+  }
+
+  @Command(
+      name = "rotate",
+      description =
+          "Replaces a key and certificate. A running process adopts them, and the previous ones stay valid until they are revoked.")
+  void rotateCredential(
+      @Mixin ClusterOptions cluster,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "NAME", description = "The node, substation or person.") String name,
+      @Option(
+              names = "--days",
+              paramLabel = "DAYS",
+              defaultValue = "365",
+              description = DAYS_DESCRIPTION)
+          int lifetimeDays)
+      throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(cluster.getDirectory());
+    Identity.Kind kind = requireUnrevokedCertificates(directory, name).getLast().kind();
+    writeCredential(directory, new Identity(kind, name), lifetimeDays, output);
+  }
+
+  @Command(name = "revoke", description = "Revokes every certificate of a name, permanently.")
+  void revokeCertificates(
+      @Mixin ClusterOptions cluster,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "NAME", description = "The node, substation or person.") String name,
+      @Option(
+              names = "--keep-current",
+              description = "Revoke only the certificates that a rotation has replaced.")
+          boolean keepsCurrent)
+      throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(cluster.getDirectory());
+    List<String> serials = new ArrayList<>();
+    requireUnrevokedCertificates(directory, name).forEach(each -> serials.add(each.serial()));
+    if (keepsCurrent) {
+      serials.remove(directory.readCredential(name).certificate().getSerialNumber().toString(16));
+    }
+    for (String serial : serials) {
+      directory.revokeCertificate(new BigInteger(serial, 16));
+    }
+    Path file = directory.getRevocationFile();
+    output.printResult(
+        Map.of("revoked_serials", serials, "revocation_file", file.toString()),
+        () ->
+            serials.isEmpty()
+                ? name + " has no replaced certificate."
+                : "Revoked %d certificate(s) of %s. Copy %s to every other machine."
+                    .formatted(serials.size(), name, file));
+  }
+
+  @Command(name = "list", description = "Lists every issued certificate.")
+  void listCertificates(@Mixin ClusterOptions cluster, @Mixin OutputOptions output)
+      throws IOException {
+    List<IssuedCertificate> certificates =
+        new ClusterDirectory(cluster.getDirectory()).readAuthority().listCertificates();
+    output.printResult(
+        certificates,
+        () ->
+            certificates.stream()
+                .map(CredentialCommand::formatCertificate)
+                .collect(Collectors.joining("\n")));
+  }
+
+  private static String formatCertificate(IssuedCertificate certificate) {
+    return "%-24s %-13s %32s  %s"
+        .formatted(
+            certificate.name(),
+            certificate.kind().name().toLowerCase(Locale.ROOT),
+            certificate.serial(),
+            certificate.isRevoked() ? "revoked" : "expires " + certificate.expiry());
+  }
+
+  private static void writeCredential(
+      ClusterDirectory directory, Identity identity, int lifetimeDays, OutputOptions output)
+      throws IOException {
+    if (lifetimeDays < 1 || lifetimeDays > MAX_LIFETIME_DAYS) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          "--days=" + lifetimeDays + " is outside [1, " + MAX_LIFETIME_DAYS + "]");
+    }
+    try {
+      directory.issueCredential(identity, Duration.ofDays(lifetimeDays));
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(ExitCode.INVALID_INPUT, String.valueOf(e.getMessage()));
+    }
+    Path path = directory.getCredentialDirectory(identity.name());
+    output.printResult(
+        Map.of("directory", path.toString()),
+        () -> "Wrote " + path + ". Copy it to the machine that uses it.");
+  }
+
+  private static List<IssuedCertificate> requireUnrevokedCertificates(
+      ClusterDirectory directory, String name) throws IOException {
+    List<IssuedCertificate> certificates = findUnrevokedCertificates(directory, name);
+    if (certificates.isEmpty()) {
+      throw new CommandException(ExitCode.INVALID_INPUT, name + " has no unrevoked certificate");
+    }
+    return certificates;
+  }
+
+  private static List<IssuedCertificate> findUnrevokedCertificates(
+      ClusterDirectory directory, String name) throws IOException {
+    return directory.readAuthority().listCertificates().stream()
+        .filter(each -> each.name().equals(name) && !each.isRevoked())
+        .toList();
+  }
+}
