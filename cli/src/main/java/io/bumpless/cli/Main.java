@@ -1,5 +1,6 @@
 package io.bumpless.cli;
 
+import io.bumpless.cli.credential.CredentialCommand;
 import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       ExplainCommand.class,
+      CredentialCommand.class,
       DoctorCommand.class,
       PmuCommand.class, RigCommand.class,
       CommandLine.HelpCommand.class,

@@ -69,7 +69,8 @@ final class RatisSettings {
             credential.getKeyManager(),
             credential.createTrustManager(peer -> peer.kind() == Identity.Kind.MANAGER),
             true));
-    List<RaftPeer> peers =
+    GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(new CertificateInterceptor(credential)));
+List<RaftPeer> peers =
         cluster.getMembers(NodeRole.MANAGER).stream().map(RatisSettings::createPeer).toList();
     return RaftServer.newBuilder()
         .setServerId(RaftPeerId.valueOf(self.name()))

@@ -1,5 +1,7 @@
 package io.bumpless.runtime.cluster;
 
+import io.bumpless.model.NodeRole;
+import java.util.stream.Stream;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
@@ -101,10 +103,9 @@ public record ClusterDirectory(Path path) {
       CertificateAuthority authority, Cluster cluster, Identity identity, Duration lifetime)
       throws IOException {
     String name = identity.name();
-    List<String> hosts =
-        identity.kind() == Identity.Kind.MANAGER
-            ? List.of(name, cluster.getMember(name).host())
-            : List.of();
+    List<String> hosts = cluster.getMembers(NodeRole.MANAGER).stream()
+ .filter(manager -> identity.equals(new Identity(Identity.Kind.MANAGER, manager.name())))
+ .flatMap(manager -> Stream.of(name, manager.host())).toList();
     return authority.issueCredential(
         identity, getCredentialDirectory(name), Instant.now().plus(lifetime), hosts);
   }

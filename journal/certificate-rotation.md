@@ -1,0 +1,44 @@
+# Certificate rotation, revocation and client limits
+
+## Problem
+
+The first transport read its credential once and checked a peer only during the handshake. Connections last for months, so a
+revoked or expired peer stayed connected, and a new certificate needed a restart. Reading the code also showed that one
+substation could send unlimited 2 MiB frames, each decoded on a gateway's event loop. Nothing here is timed yet: the choices rest on
+reasoning and on functional tests.
+
+## Rotation
+
+| option | verdict |
+| --- | --- |
+| Rebuild each TLS context | There are three stacks: Netty, the JDK's HTTPS server and Ratis's gRPC. Each would need its own reload. |
+| One key manager that returns the newest key | Chosen. All three accept a key manager. The alias is the serial number, so a handshake never mixes two pairs. |
+
+Open connections still carry the old certificate. Left alone, all would close together when it is revoked. So a process closes
+about a sixtieth of its own per sweep after a rotation. Opening the replacement first would lose no message at all, but needs two
+live connections per peer; every message already has a second path. A component with one replica does not, and waits for the
+reconnection and gap repair.
+
+The key and certificate are two files, so a reload can see one new and one old. A trial signature detects that.
+
+## Revocation
+
+| option | verdict |
+| --- | --- |
+| Replicate the list through the manager log | No copying, but it fails with the managers down, does not reach clients, and an empty disk forgets it. |
+| Short-lived certificates | Needs the authority's key online, and its outage would stop the grid. |
+| A signed X.509 list in a file | Chosen. It needs no running service. The operator must copy it to each machine. |
+
+A trust manager alone is not enough: open connections and resumed sessions bypass it. The transport rechecks at each sweep, the
+HTTP server at each request, and a gRPC interceptor at each inbound Raft message. Outbound Raft connections are not rechecked.
+
+## Client limits
+
+| option | verdict |
+| --- | --- |
+| Stop reading the socket | The client gets no cause, only late cycles. |
+| Charge the measured handling time | On a busy machine, a preempted thread would charge an innocent substation. |
+| A token bucket per identity for connections, frames and bytes | Chosen. Reconnecting does not refill it. |
+
+Bytes are a poor measure of decoding cost: a list of empty strings allocates one object per byte. Sensor inputs decode as a single
+array, so only they may exceed 4,096 bytes, and the tag is checked before decoding.

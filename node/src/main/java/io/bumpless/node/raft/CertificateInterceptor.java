@@ -1,0 +1,35 @@
+package io.bumpless.node.raft;
+
+import static java.util.Objects.requireNonNull;
+import io.bumpless.runtime.security.Credential;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/** Rechecks the sender's certificate at each Raft message, because connections outlast revocations. */
+record CertificateInterceptor(Credential credential) implements ServerInterceptor {
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    SSLSession session = requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+      @Override
+      public void onMessage(Q message) {
+        try {
+          credential.recheckCertificate((X509Certificate) session.getPeerCertificates()[0]);
+        } catch (CertificateException | SSLPeerUnverifiedException e) {
+          throw Status.UNAUTHENTICATED.withDescription(e.getMessage()).asRuntimeException();
+        }
+        super.onMessage(message);
+      }
+    };
+  }
+}

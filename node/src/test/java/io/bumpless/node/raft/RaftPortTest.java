@@ -1,0 +1,99 @@
+package io.bumpless.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.bumpless.node.TestClusters;
+import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.security.CertificateAuthority;
+import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import io.bumpless.runtime.security.Identity.Kind;
+import org.apache.ratis.client.RaftClient;
+import org.apache.ratis.client.RaftClientConfigKeys;
+import org.apache.ratis.util.TimeDuration;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.retry.RetryPolicies;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftPortTest {
+  private ClusterDirectory directory;
+  private Credential serverCredential;
+  private RaftServer server;
+
+  @BeforeEach
+  void startServer(@TempDir Path path) throws IOException {
+    directory = TestClusters.createCluster(path, 1);
+    Cluster cluster = directory.readCluster();
+    serverCredential = directory.readCredential(cluster.members().getFirst().name());
+    server = RatisSettings.createBuilder(cluster, serverCredential, path.resolve("raft")).setStateMachine(new BaseStateMachine()).build();
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void servesOnlyValidManagerCertificates(@TempDir Path foreignPath) throws IOException {
+    Identity manager = new Identity(Kind.MANAGER, "peer");
+    Credential valid = directory.issueCredential(manager);
+    List<Credential> refused = new ArrayList<>();
+    refused.add(directory.issueCredential(manager, Duration.ofMinutes(-1)));
+    for (Kind kind : Kind.values()) {
+      if (kind != Kind.MANAGER) {
+        refused.add(directory.issueCredential(new Identity(kind, "peer")));
+      }
+    }
+    // It trusts this cluster's authority, so that the refusal is the server's.
+    Path foreign = foreignPath.resolve("peer");
+    CertificateAuthority.createAuthority(foreignPath.resolve("authority")).issueCredential(manager, foreign);
+    Files.write(foreign.resolve("authority.pem"), Files.readAllBytes(directory.getAuthorityDirectory().resolve("certificate.pem")));
+    refused.add(Credential.readDirectory(foreign));
+
+    for (Credential credential : refused) {
+      try (RaftClient client = createClient(credential)) {
+        assertThatThrownBy(() -> listGroups(client), "%s", credential).isInstanceOf(IOException.class);
+      }
+    }
+    try (RaftClient client = createClient(valid)) {
+      assertThat(listGroups(client)).containsExactly(RatisSettings.GROUP_ID);
+      directory.revokeCertificate(valid.certificate().getSerialNumber());
+      serverCredential.reloadFiles();
+      assertThatThrownBy(() -> listGroups(client)).isInstanceOf(IOException.class);
+    }
+  }
+
+  private List<RaftGroupId> listGroups(RaftClient client) throws IOException {
+    return client.getGroupManagementApi(server.getId()).list().getGroupIds();
+  }
+
+  private RaftClient createClient(Credential credential) throws IOException {
+    Parameters parameters = new Parameters();
+    GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(credential.getKeyManager(), credential.createTrustManager(_ -> true), true));
+    RaftProperties properties = new RaftProperties();
+    RaftClientConfigKeys.Rpc.setRequestTimeout(properties, TimeDuration.ONE_MINUTE);
+    return RaftClient.newBuilder()
+        .setRaftGroup(server.getDivision(RatisSettings.GROUP_ID).getGroup())
+        .setProperties(properties)
+        .setParameters(parameters)
+        .setRetryPolicy(RetryPolicies.noRetry())
+        .build();
+  }
+}
