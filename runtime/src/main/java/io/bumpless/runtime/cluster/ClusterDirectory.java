@@ -89,7 +89,7 @@ public record ClusterDirectory(Path path) {
   }
 
   public Path getCredentialDirectory(String name) {
-    if (name.contains("/") || name.startsWith(".")) {
+    if (name.isBlank() || name.contains("/") || name.startsWith(".") || name.equals(RevocationList.FILE_NAME)) {
       throw new IllegalArgumentException("credential name '" + name + "' is not a file name");
     }
     return path.resolve("credentials").resolve(name);

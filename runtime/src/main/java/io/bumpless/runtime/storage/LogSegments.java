@@ -1,5 +1,7 @@
 package io.bumpless.runtime.storage;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
@@ -14,7 +16,8 @@ import java.util.function.ObjLongConsumer;
 final class LogSegments {
   static final int FIRST_OFFSET = ChecksummedFrame.HEADER_BYTES + Integer.BYTES;
 
-  private static final int ZERO_BLOCK_BYTES = 256 * 1024;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogSegments.class);
+private static final int ZERO_BLOCK_BYTES = 256 * 1024;
 
   private final Storage storage;
   private final String prefix;
@@ -71,6 +74,7 @@ final class LogSegments {
       long fileSize = file.getSize();
       ByteBuffer header = ChecksummedFrame.read(file, 0, fileSize);
       if (header == null) {
+warnIfDamaged(file, segment, 0);
         return;
       }
       ChecksummedFrame.checkVersion(prefix + segment, header.getInt(), formatVersion);
@@ -80,10 +84,20 @@ final class LogSegments {
         offset += ChecksummedFrame.HEADER_BYTES + entry.remaining();
         reader.accept(entry, position);
       }
+warnIfDamaged(file, segment, offset);
     }
   }
 
-  ByteBuffer read(long position) throws IOException {
+  /** An intact segment ends in zeros or at the end of its file. */
+private void warnIfDamaged(StorageFile file, int segment, int endOffset) throws IOException {
+ ByteBuffer header = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES);
+ if (endOffset + header.capacity() <= file.getSize()) { file.read(endOffset, header); }
+ if (header.getLong(0) != 0) {
+  LOGGER.warn("Skipping {}{} from the torn or corrupt frame at offset={}", prefix, segment, endOffset);
+ }
+}
+
+ByteBuffer read(long position) throws IOException {
     try (StorageFile file = open(toSegment(position))) {
       ByteBuffer entry = ChecksummedFrame.read(file, (int) position, file.getSize());
       if (entry == null) {

@@ -1,0 +1,59 @@
+package io.bumpless.runtime.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.ManagerPeerMessage;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.WorkerReport;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import java.lang.reflect.Array;
+import io.bumpless.runtime.security.Identity.Kind;
+
+class MessagePolicyTest {
+  private static final String CLIENT = "(SUBSTATION|CONCENTRATOR|VIEWER|OPERATOR|APPROVER|ADMINISTRATOR)";
+  private static final Map<Class<?>, String> ALLOWED_ROUTES =
+      Map.ofEntries(
+          Map.entry(StreamMessage.class, "(GATEWAY|WORKER)>(GATEWAY|WORKER)"),
+          Map.entry(WorkerPeerMessage.class, "WORKER>WORKER"),
+          Map.entry(WorkerCommand.class, "MANAGER>WORKER"),
+          Map.entry(WorkerReport.class, "WORKER>MANAGER"),
+          Map.entry(GatewayPeerMessage.class, "GATEWAY>GATEWAY"),
+          Map.entry(ResultPeerMessage.class, "GATEWAY>GATEWAY"),
+          Map.entry(GatewayCommand.class, "MANAGER>GATEWAY"),
+          Map.entry(GatewayReport.class, "GATEWAY>MANAGER"),
+          Map.entry(ManagerPeerMessage.class, "MANAGER>MANAGER"),
+          Map.entry(SubstationRequest.class, CLIENT + ">GATEWAY"),
+          Map.entry(SubstationReply.class, "GATEWAY>" + CLIENT));
+
+  @Test
+  void allowsEachFamilyOnlyBetweenItsKinds() throws Exception {
+    for (Class<?> family : Message.class.getPermittedSubclasses()) {
+      Message message = createMessage(family);
+      for (Kind sender : Kind.values()) {
+        for (Kind receiver : Kind.values()) {
+          String route = sender + ">" + receiver;
+          assertThat(MessagePolicy.isAllowed(sender, receiver, message)).as("%s %s", family.getSimpleName(), route).isEqualTo(route.matches(ALLOWED_ROUTES.get(family)));
+        }
+      }
+    }
+  }
+
+  /** Returns a message of {@code type} whose components are zero or null. */
+  private static Message createMessage(Class<?> type) throws ReflectiveOperationException {
+    if (type.isSealed()) {
+      return createMessage(type.getPermittedSubclasses()[0]);
+    }
+    var constructor = type.getConstructors()[0];
+    return (Message) constructor.newInstance(Stream.of(constructor.getParameterTypes()).map(each -> Array.get(Array.newInstance(each, 1), 0)).toArray());
+  }
+}
