@@ -1,5 +1,6 @@
 package io.bumpless.node.raft;
 
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bumpless.node.TestClusters;
@@ -69,14 +70,14 @@ class RaftPortTest {
 
     for (Credential credential : refused) {
       try (RaftClient client = createClient(credential)) {
-        assertThatThrownBy(() -> listGroups(client), "%s", credential).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> listGroups(client), "%s", credential.identity()).isInstanceOf(StatusRuntimeException.class).hasMessageNotContaining("DEADLINE_EXCEEDED");
       }
     }
     try (RaftClient client = createClient(valid)) {
       assertThat(listGroups(client)).containsExactly(RatisSettings.GROUP_ID);
       directory.revokeCertificate(valid.certificate().getSerialNumber());
       serverCredential.reloadFiles();
-      assertThatThrownBy(() -> listGroups(client)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> listGroups(client)).isInstanceOf(StatusRuntimeException.class).hasMessageNotContaining("DEADLINE_EXCEEDED");
     }
   }
 
