@@ -58,6 +58,27 @@ class ProtectionTest {
   }
 
   @Test
+  void passesRehearsalOnSampleInputs() {
+    TestGrid grid = TestGrid.generateGrid(14);
+    List<TestDefinition> definitions =
+        List.of(
+            TestDefinition.ofBuiltIn("phasor-aggregator")
+                .setParameter("columns", List.of(3))
+                .setParameter("bases", List.of(120)),
+            grid.createDefinition("state-estimator"),
+            grid.createDefinition("state-estimator-2"),
+            TestDefinition.ofBuiltIn("under-voltage")
+                .setParameter("phasors", List.of(5))
+                .setParameter("delay_ticks", 2),
+            TestDefinition.ofBuiltIn("breaker-dispatcher"));
+    for (TestDefinition definition : definitions) {
+      try (ComponentHarness harness = new ComponentHarness(definition.setWcetUs(1_000_000))) {
+        harness.assertRehearsalPasses();
+      }
+    }
+  }
+
+  @Test
   void aggregatesPhasorsWithTheirQuality() {
     TestDefinition definition = TestDefinition.ofBuiltIn("phasor-aggregator").setInputs("good", "unsynchronized", "truncated", "absent")
         .setParameter("sources", List.of(0, 1, 2, 3)).setParameter("columns", List.of(2, 2, 2, 2)).setParameter("bases", List.of(120, 120, 120, 120))
