@@ -15,15 +15,17 @@ import javax.net.ssl.SSLContext;
 /** A real {@link ApiServer} in front of a {@link FakeManager}. */
 final class TestApi implements AutoCloseable {
   final FakeManager manager = new FakeManager();
+  final Credential credential;
   private final ApiServer server;
   private final Member member;
 
   TestApi(ClusterDirectory directory, String name) throws IOException {
     member = directory.readCluster().getMember(name);
+    credential = directory.readCredential(name);
     server =
         new ApiServer(
             new InetSocketAddress(member.host(), member.httpPort()),
-            directory.readCredential(name),
+            credential,
             manager.createService());
   }
 
