@@ -1,0 +1,103 @@
+package io.bumpless.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Clock;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
+import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.Recover;
+
+/** Recovers one of five managers from an empty disk. */
+class VoterRecoveryTest implements Transport, Clock {
+  private static final RaftImage PEER_IMAGE =
+      new RaftImage(7, null, List.of(new RaftImage.Entry(6, 0, new byte[1])));
+
+  private final Map<String, Message> lastMessages = new TreeMap<>();
+  private final List<VoterRecovery.Result> results = new ArrayList<>();
+  private VoterRecovery recovery;
+  private long requestId;
+  private long nowNs;
+
+  @BeforeEach
+  void startRecovery() {
+    Environment environment = new Environment("self", this, null, this, null, new Random(1));
+    RaftImage emptyImage = new RaftImage(0, null, List.of());
+    recovery = new VoterRecovery(environment, List.of("a", "b", "c", "d"), emptyImage, results::add);
+    recovery.sendRequests();
+    requestId = ((Recover) lastMessages.get("a")).requestId();
+  }
+
+  @Test
+  void needsThreeFreshAnswersAndAdoptsTheHighestTerm() {
+    recovery.handlePosition("a", new Position(requestId, 3, null, 0, -1));
+    recovery.handlePosition("b", new Position(requestId, 9, null, 0, -1));
+    recovery.handlePosition("c", new Position(requestId + 1, 3, null, 0, -1));
+    assertThat(results).isEmpty();
+
+    recovery.handlePosition("c", new Position(requestId, 3, null, 0, -1));
+    assertThat(results).containsExactly(new VoterRecovery.Result(9, null));
+  }
+
+  @Test
+  void waitsForTheLeaderAndAdoptsItsLog() {
+    for (String peer : List.of("a", "b", "c")) {
+      recovery.handlePosition(peer, new Position(requestId, 6, "d", 0, -1));
+    }
+    recovery.handlePosition("d", new Position(requestId, 6, "d", 6, 0));
+    assertThat(results).isEmpty();
+
+    byte[] image = ImageServer.CODEC.encode(PEER_IMAGE);
+    recovery.handleChunk("d", new ImageChunk(requestId, image.length, 0, image));
+    assertThat(results.getFirst().term()).isEqualTo(7);
+    assertThat(results.getFirst().peerImage().getLogEnd()).isEqualTo(PEER_IMAGE.getLogEnd());
+  }
+
+  @Test
+  void prefersANewerTermToALongerLogAndRestartsIfItsSourceIsSilent() {
+    recovery.handlePosition("a", new Position(requestId, 6, null, 5, 100));
+    recovery.handlePosition("b", new Position(requestId, 6, null, 6, 50));
+    recovery.handlePosition("c", new Position(requestId, 6, null, 5, 40));
+    assertThat(lastMessages.get("b")).isEqualTo(new FetchImage(requestId, 0));
+
+    nowNs += TimeUnit.MINUTES.toNanos(1);
+    recovery.sendRequests();
+    assertThat(lastMessages.get("b")).isInstanceOf(Recover.class).isNotEqualTo(new Recover(requestId));
+    assertThat(results).isEmpty();
+  }
+
+  @Override
+  public void send(String peer, TrafficClass trafficClass, Message message) {
+    lastMessages.put(peer, message);
+  }
+
+  @Override
+  public boolean isWritable(String peer, TrafficClass trafficClass) {
+    return true;
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return nowNs;
+  }
+
+  @Override
+  public long getUnixUs() {
+    return 0;
+  }
+
+  @Override
+  public long getThreadCpuNs() {
+    return 0;
+  }
+}
