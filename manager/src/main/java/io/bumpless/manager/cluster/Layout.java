@@ -2,6 +2,7 @@ package io.bumpless.manager.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
@@ -34,7 +35,7 @@ import org.agrona.collections.IntArrayList;
 public final class Layout {
   private static final Codec<WorkerAssignment> WORKER_CODEC = Codec.of(WorkerAssignment.class);
   private static final Codec<GatewayAssignment> GATEWAY_CODEC = Codec.of(GatewayAssignment.class);
-  private static final int MIN_VOTING_REPLICAS = 3;
+  
 
   private record Publishers(List<String> nodes, boolean isVoted) {}
 
@@ -106,7 +107,7 @@ public final class Layout {
   public boolean isVoted(DeployedComponent component) {
     DeployedComponent applied =
         desired.deployment().components().getOrDefault(component.streamId(), component);
-    return overlap.isVotingAllowed() && applied.hosting().targets().size() >= MIN_VOTING_REPLICAS;
+    return overlap.isVotingAllowed() && applied.hosting().targets().size() >= CostModel.MIN_VOTING_REPLICAS;
   }
 
   private WorkerAssignment createWorkerAssignment(

@@ -2,6 +2,7 @@ package io.bumpless.model.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
@@ -11,7 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** The time that the runtime and the declared links add to the components' execution times. */
+/** The time and memory that the runtime and the declared links add to what components declare. */
 public final class CostModel {
   /** Stepping time after which a worker sends its outputs and reads new inputs. */
   public static final long SLICE_US = 1_000;
@@ -20,7 +21,7 @@ public final class CostModel {
   public static final int MIN_VOTING_REPLICAS = 3;
 
   /** Dispatching one step and publishing its output. */
-  public static final long STEP_OVERHEAD_US = 1;
+  private static final long STEP_OVERHEAD_US = 1;
 
   /** Sending a batch from one process to another, beyond the declared link delay. */
   private static final long HOP_US = 200;
@@ -31,7 +32,10 @@ public final class CostModel {
   /** A tick with a missing input needs a report, a proposal and an acceptance. */
   private static final int SEALING_HOP_COUNT = 3;
 
-  private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
+  /** What an open snapshot, transfer or rehearsal fork may add to a state. */
+  private static final int SNAPSHOT_OVERHEAD_PERCENT = 25;
+
+private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
   private final long[][] zoneDelaysUs;
   private final long[] gatewayDelaysUs;
   private final long sealingUs;
@@ -60,7 +64,13 @@ public final class CostModel {
     sealingUs = SEALING_US + SEALING_HOP_COUNT * findMax(gatewayDelaysUs, gatewayZones);
   }
 
-  /** Returns the time after the start of a tick by which it is sealed. */
+  /** Returns the time for which one step holds a worker's thread. */
+public static long getStepUs(ComponentSpec component) { return component.definition().wcetUs() + STEP_OVERHEAD_US; }
+
+/** Returns the memory that a worker needs for {@code stateBytes} of state. */
+public static long getPeakBytes(long stateBytes) { return stateBytes + stateBytes * SNAPSHOT_OVERHEAD_PERCENT / 100; }
+
+/** Returns the time after the start of a tick by which it is sealed. */
   long getSealedUs(Timing timing) {
     return timing.inputWaitUs() + sealingUs;
   }

@@ -37,7 +37,7 @@ final class JobGraph {
     for (Mode.Task task : mode.tasks()) {
       Replicas replicas = new Replicas(task, isVotingAllowed);
       components.put(task.name(), replicas);
-      long costUs = task.spec().definition().wcetUs() + CostModel.STEP_OVERHEAD_US;
+      long costUs = CostModel.getStepUs(task.spec());
       long preparationUs = Math.ceilDiv(costUs * PREPARATION_LOAD_PERCENT, 100);
       for (String host : task.hosts()) {
         long hostCostUs = costUs + (preparingWorkers.contains(host) ? preparationUs : 0);
@@ -82,7 +82,8 @@ final class JobGraph {
     for (Replicas replicas : components.values()) {
       replicas.unfinishedCount = replicas.jobs.size();
       for (Job job : replicas.jobs) {
-        job.releaseUs = 0;
+        job.releaseUs = job.worker.getPreviousReleaseUs(job);
+job.criticalInput = null;
         job.pendingInputCount = replicas.spec.definition().inputs().size();
         for (int index = 0; index < replicas.substationInputCount; index++) {
           addInput(job, sealedUs + costs.getGatewayHopUs(job.worker.zoneIndex), null);
@@ -131,7 +132,7 @@ final class JobGraph {
   }
 
   /**
-   * A consumer beside an unvoted producer inherits its release: their worker stays busy until both
+   * A local copy needs no vote, so a consumer beside its producer inherits that one's release: their worker stays busy until both
    * have run, so its other work delays the pair once.
    */
   private void propagateOutput(Job job) {
@@ -154,7 +155,7 @@ final class JobGraph {
   private static boolean readsLocally(Job receiver, Replicas producer) {
     for (Job copy : producer.jobs) {
       if (copy.worker == receiver.worker) {
-        return !producer.isVoted;
+        return true;
       }
     }
     return false;

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks each worker's peak state memory, which occurs while the old and new modes overlap. */
 final class MemoryAnalysis {
-  /** What an open snapshot, transfer or rehearsal fork may add to a state. */
-  private static final int SNAPSHOT_OVERHEAD_PERCENT = 25;
+  
 
   private MemoryAnalysis() {}
 
@@ -31,7 +30,7 @@ final class MemoryAnalysis {
     for (Topology.Node node : topology.nodes()) {
       long growthBytes = addedBytes.getOrDefault(node.name(), 0L);
       long stateBytes = currentBytes.getOrDefault(node.name(), 0L) + growthBytes;
-      long peakBytes = stateBytes + stateBytes * SNAPSHOT_OVERHEAD_PERCENT / 100;
+      long peakBytes = CostModel.getPeakBytes(stateBytes);
       if (growthBytes > 0 && peakBytes > node.memoryBytes()) {
         refusals.add(
             "worker %s needs %d MiB for state and snapshots during the change, but has %d MiB"

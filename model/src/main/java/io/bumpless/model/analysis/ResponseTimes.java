@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -12,13 +13,12 @@ import java.util.Map;
  *
  * @param isBounded false if a backlog may grow from tick to tick; {@code cycles} then covers only
  *     the first ticks
- * @param maxLoadUs the stepping time per tick of {@code busiestWorker}
+ * @param loadsUs the stepping time per tick of each worker
  */
 record ResponseTimes(
     List<CycleBound> cycles,
     boolean isBounded,
-    String busiestWorker,
-    long maxLoadUs,
+    Map<String, Long> loadsUs,
     long periodUs) {
 
   private static final int MAX_PASS_COUNT = 64;
@@ -34,17 +34,18 @@ record ResponseTimes(
     long periodUs = workload.periodUs();
     List<JobGraph> graphs = workload.graphs();
     if (workload.workers().isEmpty()) {
-      return new ResponseTimes(List.of(), true, "", 0, periodUs);
+      return new ResponseTimes(List.of(), true, Map.of(), periodUs);
     }
-    WorkerDemand busiest =
-        Collections.max(workload.workers(), Comparator.comparingLong(WorkerDemand::getLoadUs));
+    Map<String, Long> loadsUs = new LinkedHashMap<>();
+workload.workers().forEach(worker -> loadsUs.put(worker.name, worker.getLoadUs()));
+boolean isOverloaded = Collections.max(loadsUs.values()) > periodUs;
     long nextSealedUs =
         periodUs + graphs.stream().mapToLong(JobGraph::getSealedUs).min().orElseThrow();
     long limitUs = MAX_DEADLINE_MULTIPLE * graphs.getLast().getMode().timing().deadlineUs();
     boolean isBounded = false;
     for (int passCount = 0; passCount < MAX_PASS_COUNT && !isBounded; passCount++) {
       long finishUs = graphs.stream().mapToLong(JobGraph::computeBounds).max().orElseThrow();
-      if (busiest.getLoadUs() > periodUs || finishUs > Math.max(limitUs, nextSealedUs)) {
+      if (isOverloaded || finishUs > Math.max(limitUs, nextSealedUs)) {
         break;
       }
       // A tick that ends before the next one's latest release adds nothing to that one's bounds.
@@ -52,7 +53,7 @@ record ResponseTimes(
     }
     List<CycleBound> cycles =
         graphs.stream().flatMap(graph -> graph.getCycleBounds().stream()).toList();
-    return new ResponseTimes(cycles, isBounded, busiest.name, busiest.getLoadUs(), periodUs);
+    return new ResponseTimes(cycles, isBounded, loadsUs, periodUs);
   }
 
   private static boolean widenAssumptions(List<JobGraph> graphs) {
@@ -66,7 +67,7 @@ record ResponseTimes(
   /** Returns the least margin of any cycle, or an overloaded worker's deficit if that is less. */
   long getMarginUs() {
     long marginUs = cycles.isEmpty() ? 0 : findWorstCycle().getMarginUs();
-    return isOverloaded() ? Math.min(marginUs, periodUs - maxLoadUs) : marginUs;
+    return isOverloaded() ? Math.min(marginUs, periodUs - Collections.max(loadsUs.values())) : marginUs;
   }
 
   boolean isSchedulable() {
@@ -81,16 +82,13 @@ record ResponseTimes(
     if (other.isSchedulable()) {
       return !other.cycles.isEmpty() && isBounded && getMarginUs() > other.getMarginUs();
     }
-    if (!other.isBounded) {
-      return maxLoadUs <= other.maxLoadUs
-          && (other.isOverloaded() || getMarginUs() >= other.getMarginUs());
-    }
+    for (Map.Entry<String, Long> load : loadsUs.entrySet()) {
+ if (load.getValue() > Math.max(periodUs, other.loadsUs.getOrDefault(load.getKey(), 0L))) { return false; } }
     Map<String, Long> requiredMarginsUs = new HashMap<>();
     for (CycleBound cycle : other.cycles) {
       requiredMarginsUs.put(cycle.substation(), Math.min(0, cycle.getMarginUs()));
     }
-    return isBounded
-        && cycles.stream()
+    return (isBounded || !other.isBounded) && cycles.stream()
             .allMatch(
                 cycle ->
                     cycle.getMarginUs() >= requiredMarginsUs.getOrDefault(cycle.substation(), 0L));
@@ -103,18 +101,18 @@ record ResponseTimes(
       causes.add(findWorstCycle().describeMiss());
     }
     if (!isBounded) {
-      causes.add(
+Map.Entry<String, Long> busiest = Collections.max(loadsUs.entrySet(), Map.Entry.comparingByValue());
+ causes.add(
           "worker %s needs %s in each period of %s, and its backlog has no bound"
               .formatted(
-                  busiestWorker,
-                  CycleBound.formatDuration(maxLoadUs),
+                  busiest.getKey(), CycleBound.formatDuration(busiest.getValue()),
                   CycleBound.formatDuration(periodUs)));
     }
     return String.join("; ", causes);
   }
 
   boolean isOverloaded() {
-    return maxLoadUs > periodUs;
+    return loadsUs.values().stream().anyMatch(loadUs -> loadUs > periodUs);
   }
 
   private CycleBound findWorstCycle() {

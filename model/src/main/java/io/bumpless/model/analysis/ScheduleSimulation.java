@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class ScheduleSimulation {
   private static final class Input {
     final Step step;
     int missingCount;
+boolean isComplete;
 
     Input(Step step, int missingCount) {
       this.step = step;
@@ -79,21 +82,24 @@ final class ScheduleSimulation {
   private final Scenario scenario;
   private final Map<String, Processor> processors = new HashMap<>();
   private final Queue<Event> events = new PriorityQueue<>();
-  private long nowUs;
+  private final Set<String> soleHosts;
+private long nowUs;
   private long nextSequence;
 
-  private ScheduleSimulation(CostModel costs, Scenario scenario) {
+  private ScheduleSimulation(CostModel costs, List<JobGraph> graphs, Scenario scenario) {
+soleHosts = graphs.stream().flatMap(graph -> graph.getComponents().stream())
+  .filter(replicas -> replicas.jobs.size() == 1).map(replicas -> replicas.jobs.getFirst().worker.name).collect(Collectors.toSet());
     this.costs = costs;
     this.scenario = scenario;
   }
 
   /**
    * Runs one tick for each of {@code graphs}, and returns each substation's least margin to its
-   * deadline. The only replica of a component is never lost.
+   * deadline. A worker that has the only replica of a component is never lost.
    */
   static Map<String, Long> computeMarginsUs(
       CostModel costs, List<JobGraph> graphs, Scenario scenario) {
-    ScheduleSimulation simulation = new ScheduleSimulation(costs, scenario);
+    ScheduleSimulation simulation = new ScheduleSimulation(costs, graphs, scenario);
     List<Map<String, Output>> ticks = new ArrayList<>();
     for (JobGraph graph : graphs) {
       ticks.add(
@@ -146,7 +152,7 @@ final class ScheduleSimulation {
   private Output createOutput(Replicas replicas, int tick, @Nullable Output previous) {
     Output output = new Output(new ArrayList<>(), replicas.isVoted ? 2 : 1, new ArrayList<>());
     for (Job job : replicas.jobs) {
-      if (replicas.jobs.size() > 1 && scenario.isLost(job.worker.name)) {
+      if (!soleHosts.contains(job.worker.name) && scenario.isLost(job.worker.name)) {
         continue;
       }
       Processor processor =
@@ -213,11 +219,11 @@ final class ScheduleSimulation {
   private void finishStep(Step step) {
     for (Input reader : step.output.readers()) {
       if (reader.step.processor == step.processor) {
-        receiveCopy(reader);
+        completeInput(reader);
       }
     }
     if (step.nextTickState != null) {
-      receiveCopy(step.nextTickState);
+      completeInput(step.nextTickState);
     }
   }
 
@@ -233,7 +239,12 @@ final class ScheduleSimulation {
   }
 
   private void receiveCopy(Input input) {
-    if (--input.missingCount == 0 && --input.step.pendingCount == 0) {
+    if (--input.missingCount == 0) { completeInput(input); } }
+
+private void completeInput(Input input) {
+if (input.isComplete) { return; }
+input.isComplete = true;
+if (--input.step.pendingCount == 0) {
       input.step.sequence = nextSequence++;
       input.step.processor.readySteps.add(input.step);
     }

@@ -60,7 +60,13 @@ final class WorkerDemand {
     window = new BusyWindow(totalUs);
   }
 
-  /** Returns the bound on the finish of {@code job}. Jobs must come in order of release. */
+  /** Returns the release of the step whose state {@code job} needs. In another mode, that can be later than its own inputs. */
+long getPreviousReleaseUs(Job job) {
+ Work assumed = assumptions.get(job.replicas.spec.name());
+ return assumed == null ? 0 : assumed.releaseUs() - periodUs;
+}
+
+/** Returns the bound on the finish of {@code job}. Jobs must come in order of release. */
   long computeFinishUs(Job job) {
     while (!earlierWork.isEmpty() && earlierWork.element().releaseUs() < job.releaseUs) {
       Work work = earlierWork.remove();
@@ -86,7 +92,7 @@ final class WorkerDemand {
   }
 
   private long addRelease(long releaseUs, long costUs) {
-    boolean hasNextTickStarted = releaseUs > periodUs;
+    boolean hasNextTickStarted = releaseUs >= periodUs;
     long blockingUs = hasNextTickStarted ? Math.min(CostModel.SLICE_US + maxCostUs, maxLoadUs) : 0;
     return window.addRelease(releaseUs, costUs, blockingUs);
   }

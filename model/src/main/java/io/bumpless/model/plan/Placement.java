@@ -6,6 +6,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.CostModel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,8 +24,7 @@ import java.util.Set;
  * is one.
  */
 public final class Placement {
-  /** The runtime's cost of a step, which dominates for very short ones. */
-  private static final long STEP_OVERHEAD_US = 2;
+  
 
   /** A region stays together until its workers have this multiple of the mean load. */
   private static final double MAX_IMBALANCE = 1.25;
@@ -113,7 +113,7 @@ public final class Placement {
       for (WorkerLoad worker : eligibleWorkers.values()) {
         int penalty =
             (hosts.contains(worker.node.name()) ? 8 : 0)
-                + (worker.stateBytes + request.stateBytes() > worker.node.memoryBytes() ? 4 : 0)
+                + (CostModel.getPeakBytes(worker.stateBytes + request.stateBytes()) > worker.node.memoryBytes() ? 4 : 0)
                 + (usedZones.contains(worker.node.zone()) ? 2 : 0)
                 + (regionHosts.contains(worker.node.name())
                         && worker.stepUs + getStepUs(request) <= maxAffinityLoadUs
@@ -149,6 +149,6 @@ public final class Placement {
   }
 
   private static long getStepUs(Request request) {
-    return request.spec().definition().wcetUs() + STEP_OVERHEAD_US;
+    return CostModel.getStepUs(request.spec());
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.worker.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.Timing;
 import io.bumpless.runtime.Clock;
 import java.util.ArrayDeque;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * no live step is ready, so that recovery makes no other cycle late.
  */
 public final class StepScheduler {
-  /** Stepping time after which outputs are sent and new inputs are read. */
-  private static final long SLICE_NS = 1_000_000;
+  private static final long SLICE_NS = CostModel.SLICE_US * 1_000;
 
   /** Bounds a slice where the clock is virtual. */
   private static final int MAX_STEPS_PER_SLICE = 4096;

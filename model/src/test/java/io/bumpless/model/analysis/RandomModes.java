@@ -1,0 +1,76 @@
+package io.bumpless.model.analysis;
+
+import io.bumpless.model.Networks;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import static io.bumpless.model.Networks.createComponent;
+
+/** Generates placed networks. */
+final class RandomModes {
+  private static final int[] GRID_STAGE_WIDTHS = {8, 8, 1, 3, 4, 8, 8, 8};
+
+  private final RandomGenerator random;
+  private final int workerCount;
+
+  RandomModes(RandomGenerator random, int workerCount) {
+    this.random = random;
+    this.workerCount = workerCount;
+  }
+
+  /** Returns any acyclic graph, with short and long steps, in which every output is a command. */
+  Mode createGraph(Timing timing) {
+    List<SubstationSpec> substations = new ArrayList<>();
+    List<Mode.Task> tasks = new ArrayList<>();
+    int componentCount = random.nextInt(1, 14);
+    for (int index = 0; index < componentCount; index++) {
+      substations.add(new SubstationSpec("s" + index, "c" + index, null));
+      String[] inputs = new String[random.nextInt(1, 4)];
+      for (int inputIndex = 0; inputIndex < inputs.length; inputIndex++) {
+        inputs[inputIndex] = index == 0 || random.nextInt(4) == 0 ? "s" + index : "c" + random.nextInt(index);
+      }
+      long wcetUs = random.nextLong(1, random.nextInt(3) == 0 ? 300_000 / timing.rateHz() : 600);
+      tasks.add(createTask("c" + index, wcetUs, random.nextInt(Math.min(4, workerCount)) + 1, inputs));
+    }
+    return new Mode(timing, substations, tasks);
+  }
+
+  /** Returns regions of eight stages around an estimator, on random workers. */
+  Mode createGrid(int regionCount, int replicaCount) {
+    List<SubstationSpec> substations = new ArrayList<>();
+    List<Mode.Task> tasks = new ArrayList<>();
+    for (int region = 0; region < regionCount; region++) {
+      String prefix = "r" + region;
+      String[] sensors = createNames(prefix + "s", GRID_STAGE_WIDTHS[0]);
+      String[] producers = sensors;
+      for (int stage = 0; stage < GRID_STAGE_WIDTHS.length; stage++) {
+        String[] names = createNames(prefix + "c" + stage + "-", GRID_STAGE_WIDTHS[stage]);
+        for (int index = 0; index < names.length; index++) {
+          tasks.add(names.length == 1
+              ? createTask(names[index], random.nextLong(20, 500), replicaCount, producers)
+              : createTask(names[index], random.nextLong(5, 40), replicaCount, producers[index % producers.length]));
+        }
+        producers = names;
+      }
+      for (int index = 0; index < sensors.length; index++) {
+        substations.add(new SubstationSpec(sensors[index], producers[index], prefix));
+      }
+    }
+    return new Mode(Networks.TIMING, substations, tasks);
+  }
+
+  private Mode.Task createTask(String name, long wcetUs, int replicaCount, String... inputs) {
+    List<String> workers = Arrays.asList(createNames("w", workerCount));
+    Collections.shuffle(workers, random);
+    return new Mode.Task(createComponent(name, wcetUs, replicaCount, inputs), workers.subList(0, replicaCount), 0, "");
+  }
+
+  private static String[] createNames(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> prefix + index).toArray(String[]::new);
+  }
+}
