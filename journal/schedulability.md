@@ -1,0 +1,58 @@
+# Schedulability analysis
+
+## Problem
+
+A plan must refuse a change that can miss a deadline and admit valid ones. The hard case is a grid of 2,400 components, pinned so
+that each of its 8 stages is on other workers than the one before. Each of 6 workers has about 5 ms of steps per tick, and 55 ms
+remain after sealing. The next tick may start 5 ms after this one is sealed, so it can block every stage.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A full busy window per stage | Not built. By hand: 45 + 8 x (5 + 1.2) = 95 ms, so one long step refuses the grid, and chains on one worker gain nothing |
+| A path bound that charges each worker's load once | Not built. By hand: 6 x 5 ms on 6 workers, but 8 x 7.4 ms on the tenfold grid, which is over the deadline |
+| A busy window over the steps whose latest release has not passed; local edges inherit the release | Chosen. 78.4 ms on the grid, 89.3 ms on the tenfold grid, 54.4 ms with automatic placement |
+
+## Where the bound is not enough
+
+With one 4 ms estimator on the pinned grid, the bound is 111.2 ms, and 127.9 ms while that estimator moves. It is charged at every
+visit of a path to its workers, as interference and again as blocking by the next tick. The same grid without it, at 60 Hz with a
+50 ms deadline and 12 ms of input wait, gets 62.4 ms. Both must be admitted.
+
+Three refinements were estimated by hand and not built, because none reached 100 ms during the move, when four of six workers run the estimator:
+charging each long step once per tick and path; analyzing each lost worker separately; and using the fact that the replicas of a
+component are released almost together. Keeping a worker idle instead of starting a long step of the next tick would remove the
+blocking, but would let a stalled region delay healthy ones.
+
+So admission has two levels. A bound within the deadline is a proof. Otherwise `MissSearch` simulates the scheduler on declared
+costs, and refuses if a cycle comes within 10% of its deadline; if none does, the plan warns that the deadlines are not proven and
+shows the negative margin. **The second level is not sound**: it samples schedules. It admits the estimator case for five placement
+seeds and with two of six workers down, admits the 60 Hz case, and costs 0.7 to 1.5 s of CPU there. A tighter sound bound would make it unnecessary.
+
+## What the property test found
+
+It compares the bound with ten random schedules for each random pair of graphs: 1 to 7 workers, 1 to 4 replicas, three rates, link
+delays, voting and a lost worker. 10,000 seeds pass; 8,946 of them have a bound, 3,644 of those over three periods.
+
+- The first version was unsound across a change. A step of the new mode needs its own state from the previous tick, whose old
+  wiring may be released more than a period later.
+- The first failure was in the simulation: it kept a single replica running on a lost worker, without its local producers.
+
+Each of these removals makes the test fail:
+
+| Removed | First failing seed |
+| --- | --- |
+| Waiting for one more copy in case a worker is lost | 0 |
+| Blocking by a later tick | 4 |
+| The scheduler ending a slice before a later tick | 10 |
+| Work carried over from earlier ticks | 40 |
+| The dependence on the previous tick's state | 293 |
+
+## Wrong guesses
+
+- The worker's slice used to continue into the next tick, so a long step there held back finished outputs at every stage. The
+  scheduler was changed, instead of charging a second blocking term.
+- The first model made a voted input wait for a remote copy even beside its producer. Workers trust a local copy. Correcting that
+  took the automatically placed tenfold grid from 91.0 to 57.4 ms.
+- Every analysis first ran at least two passes. A tick that ends before the next is sealed cannot raise a bound, so one pass usually suffices.
