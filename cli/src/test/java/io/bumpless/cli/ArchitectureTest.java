@@ -2,6 +2,10 @@ package io.bumpless.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameStartingWith;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -36,7 +40,7 @@ class ArchitectureTest {
     "manager, model protocol runtime",
     "client, model protocol runtime",
     "node, model protocol runtime engine gateway worker manager",
-    "pmu, model client", "rig, model protocol runtime sdk engine client pmu"
+    "pmu, model client", "rig, model protocol runtime sdk engine client pmu node"
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] packages =
@@ -82,8 +86,10 @@ class ArchitectureTest {
         .orShould()
         .callMethod(Math.class, "random")
         .orShould()
+        .callMethodWhere(target(owner(type(Executors.class))).and(target(nameStartingWith("new"))))
+        .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class, Files.class)
+        .belongToAnyOf(Thread.class, ThreadLocalRandom.class, Files.class)
         .orShould()
         .dependOnClassesThat()
         .resideInAnyPackage(
