@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 
 /** Reads the first column of a recording: numbers in any unit from s to ns, or times of day. */
 final class Timestamps {
+  static final String FORMAT_HINT = "use plain numbers, or times such as 2024-01-31T12:00:00.050";
+
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?\\d{1,30}([.,]\\d{0,30})?([eE][+-]?\\d{1,2})?");
   private static final Pattern UNIT =
@@ -44,7 +46,7 @@ final class Timestamps {
               "d.M.uuuu ",
               "d/M/uuuu ",
               "M/d/uuuu ",
-              "d-MMM-uuuu ",
+              "d-MMM-uuuu ", "d MMM uuuu ",
               "")
           .flatMap(
               date ->
@@ -175,7 +177,6 @@ final class Timestamps {
   private static RecordingException createFormatFailure(CsvTable.Row row) {
     return new RecordingException(
         row,
-        "\"%s\" is not a timestamp; use numbers, or times such as 2024-01-31T12:00:00.050, in every row"
-            .formatted(row.getCell(0)));
+        "\"%s\" is not a timestamp; %s".formatted(row.getCell(0), FORMAT_HINT));
   }
 }

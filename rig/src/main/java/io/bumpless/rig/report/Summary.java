@@ -92,13 +92,13 @@ public record Summary(String outcome, List<String> problems, List<Figure> figure
             .max(Comparator.comparingLong(Verdict.ChangeWindow::durationMs));
     return List.of(
         new Figure(
-            "Missed in the worst change window",
+            "Missed in the worst change",
             formatCount(worstMissCount),
             "longest run at one substation: " + verdict.insideChanges().maxConsecutiveMissed()),
         new Figure(
             "p99.9 inside change windows",
-            formatLatency(verdict.insideChanges().p999Ms()) + " ms",
-            "outside: " + formatLatency(verdict.outsideChanges().p999Ms()) + " ms"),
+            formatTailLatency(verdict.insideChanges()),
+            "outside: " + formatTailLatency(verdict.outsideChanges())),
         new Figure(
             "Longest submit to applied",
             slowest.map(change -> formatCount(change.durationMs()) + " ms").orElse("-"),
@@ -118,6 +118,13 @@ public record Summary(String outcome, List<String> problems, List<Figure> figure
         formatLatency(window.p50Ms()),
         formatLatency(window.p999Ms()),
         formatLatency(window.maxMs()));
+  }
+
+  private static String formatTailLatency(Verdict.Window window) {
+    if (window.cycles() == 0) {
+      return "no cycles";
+    }
+    return window.p999Ms() == null ? "no command" : formatLatency(window.p999Ms()) + " ms";
   }
 
   private static String formatCount(@Nullable Long count) {

@@ -57,7 +57,8 @@ private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMa
         "events");
     ClusterSize cluster = readCluster(root.get("cluster"));
     ChangeFileReader files = new ChangeFileReader(document);
-    long durationUs = Durations.readSeconds(root.get("duration_s"), 0.001);
+    Entry duration = root.get("duration_s");
+    long durationUs = Durations.readSeconds(duration, 0.001);
     int payloadBytes = readPayloadBytes(root, DEFAULT_PAYLOAD_BYTES);
     Entry warmup = root.get("warmup_s");
     Scenario scenario =
@@ -73,7 +74,7 @@ private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMa
             root.get("max_missed_percent").getDouble(0, 100, DEFAULT_MAX_MISSED_PERCENT),
             Feed.createRandom(payloadBytes),
             readFeeds(payloadBytes),
-            new EventReader(cluster, durationUs, files).readEvents(root.get("events")));
+            new EventReader(cluster, duration.isPresent() ? durationUs : Long.MAX_VALUE, files).readEvents(root.get("events")));
     if (scenario.initial().findSubstations().isPresent()) {
       checkFeedSubstations(scenario);
     }
