@@ -1,5 +1,6 @@
 package io.bumpless.stream;
 
+import java.util.function.Supplier;
 import io.bumpless.protocol.StreamMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class CopyVote {
 
   private final int streamId;
   private final StreamBuffer buffer;
-  private final List<Upstream> upstreams;
+  private final Supplier<List<Upstream>> upstreams;
   private boolean isEnabled;
 
   /**
@@ -30,7 +31,7 @@ final class CopyVote {
   private long endTickAtLastSweep;
   private @Nullable Dispute dispute;
 
-  CopyVote(int streamId, StreamBuffer buffer, List<Upstream> upstreams) {
+  CopyVote(int streamId, StreamBuffer buffer, Supplier<List<Upstream>> upstreams) {
     this.streamId = streamId;
     this.buffer = buffer;
     this.upstreams = upstreams;
@@ -49,7 +50,7 @@ final class CopyVote {
     confirmedEndTick = tick;
     endTickAtLastSweep = tick;
     dispute = null;
-    for (Upstream upstream : upstreams) {
+    for (Upstream upstream : upstreams.get()) {
       upstream.endTick = tick;
     }
   }
@@ -81,11 +82,11 @@ final class CopyVote {
   boolean addDifferentCopy(Upstream upstream, Entry entry) {
     long tick = entry.tick();
     List<Upstream> earlier =
-        upstreams.stream().filter(other -> other != upstream && other.endTick > tick).toList();
-    if (upstreams.size() < 3) {
+        upstreams.get().stream().filter(other -> other != upstream && other.endTick > tick).toList();
+    if (upstreams.get().size() < 3) {
       // Two copies have no majority. Every subscriber picks the same one, so that one replica
       // survives.
-      reportOutvoted(upstreams.getLast(), tick);
+      reportOutvoted(upstreams.get().getLast(), tick);
     } else if (dispute == null && earlier.size() >= 2) {
       reportOutvoted(upstream, tick);
     } else if (dispute == null) {

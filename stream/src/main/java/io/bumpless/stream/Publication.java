@@ -1,5 +1,6 @@
 package io.bumpless.stream;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ public final class Publication {
 
   private final int streamId;
   private final StreamHub hub;
-  private final List<Cursor> cursors = new ArrayList<>(2);
+  private Cursor[] cursors = {};
   private @Nullable StreamSource source;
   private int unattachedSweepCount;
 
@@ -30,8 +31,7 @@ public final class Publication {
 
   /** Sends {@code entry}, which the source has just gained, to every subscriber. */
   public void publish(Entry entry) {
-    for (int index = 0; index < cursors.size(); index++) {
-      Cursor cursor = cursors.get(index);
+    for (Cursor cursor : cursors) {
       if (cursor.nextTick == entry.tick() && cursor.peer.isWritable()) {
         cursor.sendEntry(entry);
       } else {
@@ -44,8 +44,8 @@ public final class Publication {
    * Continues sending after the source gained or loaded entries that were not published one by one.
    */
   public void resume() {
-    for (int index = 0; index < cursors.size(); index++) {
-      cursors.get(index).enqueueBacklog();
+    for (Cursor cursor : cursors) {
+      cursor.enqueueBacklog();
     }
   }
 
@@ -64,19 +64,29 @@ public final class Publication {
     Cursor cursor = findCursor(peer);
     if (cursor == null) {
       cursor = new Cursor(peer);
-      cursors.add(cursor);
+      cursors = Arrays.copyOf(cursors, cursors.length + 1);
+      cursors[cursors.length - 1] = cursor;
     }
     cursor.nextTick = tick;
     cursor.enqueueBacklog();
   }
 
   void removeSubscriber(PeerOutbox peer) {
-    cursors.remove(findCursor(peer));
+    cursors = Arrays.stream(cursors).filter(cursor -> cursor.peer != peer).toArray(Cursor[]::new);
   }
 
   /** Counts one sweep. Returns true if neither a source nor a subscriber needs this any more. */
   boolean sweep() {
     return source == null && ++unattachedSweepCount > MAX_UNATTACHED_SWEEPS;
+  }
+
+  /** Reads the memory that {@link #publish} will use into the cache. The result has no meaning. */
+  public long prefetch() {
+    long sum = 0;
+    for (Cursor cursor : cursors) {
+      sum += cursor.nextTick;
+    }
+    return sum;
   }
 
   private @Nullable Cursor findCursor(PeerOutbox peer) {
@@ -100,7 +110,7 @@ public final class Publication {
 
     void sendBacklog() {
       isEnqueued = false;
-      if (source == null || source.getEndTick() == 0 || !cursors.contains(this)) {
+      if (source == null || source.getEndTick() == 0 || findCursor(peer) != this) {
         return;
       }
       boolean isExpired = nextTick < source.getFirstTick();

@@ -14,10 +14,12 @@ public final class StreamBuffer implements StreamSource {
   private static final int POSITION = 3;
   private static final int KIND_AND_LENGTH = 4;
   private static final int FIELD_COUNT = 5;
-  private static final int INITIAL_ENTRY_CAPACITY = 4;
-  private static final int INITIAL_PAYLOAD_CAPACITY = 64;
+  private static final int INITIAL_ENTRY_CAPACITY = 1;
+  private static final int MAX_ANTICIPATED_BYTES = 64 * 1024;
+  private static final int INITIAL_PAYLOAD_CAPACITY = 32;
   private static final ValueKind[] KINDS = ValueKind.values();
 
+  private final int usualEntryCapacity;
   private int entryCapacity = INITIAL_ENTRY_CAPACITY;
   private long[] headers = new long[INITIAL_ENTRY_CAPACITY * FIELD_COUNT];
   private byte[] payloads = new byte[INITIAL_PAYLOAD_CAPACITY];
@@ -26,6 +28,17 @@ public final class StreamBuffer implements StreamSource {
 
   /** Position after the newest payload. Positions only grow; the ring offset is their remainder. */
   private long endPosition;
+
+  private long firstPosition;
+
+  public StreamBuffer() {
+    this(INITIAL_ENTRY_CAPACITY);
+  }
+
+  /** Creates a buffer that grows straight to {@code usualEntryCapacity}, a power of two. */
+  public StreamBuffer(int usualEntryCapacity) {
+    this.usualEntryCapacity = usualEntryCapacity;
+  }
 
   @Override
   public long getFirstTick() {
@@ -39,7 +52,7 @@ public final class StreamBuffer implements StreamSource {
 
   /** Returns the bytes that the retained entries occupy. */
   public long getSizeBytes() {
-    return endPosition - getFirstPosition() + (endTick - firstTick) * FIELD_COUNT * Long.BYTES;
+    return endPosition - firstPosition + (endTick - firstTick) * FIELD_COUNT * Long.BYTES;
   }
 
   @Override
@@ -71,9 +84,11 @@ public final class StreamBuffer implements StreamSource {
     }
     Value value = entry.value();
     if (endTick - firstTick == entryCapacity) {
-      resize(entryCapacity * 2, payloads.length);
+      // Growing in few steps keeps a cluster's first seconds free of long collections.
+      int growth = Math.max(2, usualEntryCapacity / entryCapacity);
+      resize(entryCapacity * growth, Math.max(payloads.length, Math.min(payloads.length, MAX_ANTICIPATED_BYTES / growth) * growth));
     }
-    while (findPosition(value.length()) + value.length() - getFirstPosition() > payloads.length) {
+    while (findPosition(value.length()) + value.length() - firstPosition > payloads.length) {
       resize(entryCapacity, Math.max(payloads.length, Integer.highestOneBit(value.length())) * 2);
     }
     long position = findPosition(value.length());
@@ -91,11 +106,13 @@ public final class StreamBuffer implements StreamSource {
   public void reset(long tick) {
     firstTick = tick;
     endTick = tick;
+    firstPosition = endPosition;
   }
 
   /** Drops the entries before {@code tick}. */
   public void discardBefore(long tick) {
     firstTick = Math.clamp(tick, firstTick, endTick);
+    firstPosition = firstTick == endTick ? endPosition : headers[getHeaderIndex(firstTick) + POSITION];
   }
 
   /** Drops the entries from {@code tick} on. */
@@ -108,6 +125,11 @@ public final class StreamBuffer implements StreamSource {
     if (entryCapacity > 256 && (endTick - firstTick) * 8 < entryCapacity) {
       resize(INITIAL_ENTRY_CAPACITY, INITIAL_PAYLOAD_CAPACITY);
     }
+  }
+
+  /** Reads the memory of the next append into the cache. The result has no meaning. */
+  public long prefetch() {
+    return headers[getHeaderIndex(endTick) + KIND_AND_LENGTH] + payloads[getOffset(endPosition)];
   }
 
   /** Returns the next position at which {@code length} bytes do not wrap around the ring. */
@@ -131,11 +153,8 @@ public final class StreamBuffer implements StreamSource {
     entryCapacity = resized.entryCapacity;
     headers = resized.headers;
     payloads = resized.payloads;
+    firstPosition = resized.firstPosition;
     endPosition = resized.endPosition;
-  }
-
-  private long getFirstPosition() {
-    return firstTick == endTick ? endPosition : headers[getHeaderIndex(firstTick) + POSITION];
   }
 
   private int getHeaderIndex(long tick) {

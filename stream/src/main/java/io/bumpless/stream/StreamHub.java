@@ -1,5 +1,6 @@
 package io.bumpless.stream;
 
+import org.agrona.collections.IntArrayList;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
@@ -33,6 +34,7 @@ public final class StreamHub {
   private final Entry receivedEntry = new Entry();
   private final Entry comparisonEntry = new Entry();
   private final Entry backlogEntry = new Entry();
+  private final IntArrayList batchStreamIds = new IntArrayList();
   private long newestTick;
   private long divergenceCount;
 
@@ -182,6 +184,7 @@ public final class StreamHub {
   }
 
   private void handleEntries(PeerOutbox peer, ByteBuffer batch) {
+    prefetchSubscriptions(batch);
     long epoch = -1;
     while (batch.hasRemaining()) {
       int streamId = EntryBatch.readEntry(batch, receivedEntry);
@@ -191,6 +194,22 @@ public final class StreamHub {
         listener.handleEpoch(epoch, receivedEntry.activationTick());
       }
       deliverEntry(peer, streamId, receivedEntry);
+    }
+  }
+
+  /**
+   * Subscriptions leave the cache between ticks. In a loop that only reads them, the misses of several overlap; in the loop that delivers, each would wait for the one before.
+   */
+  private void prefetchSubscriptions(ByteBuffer batch) {
+    batchStreamIds.clear();
+    while (batch.hasRemaining()) {
+      batchStreamIds.addInt(EntryBatch.readEntry(batch, receivedEntry));
+    }
+    batch.rewind();
+    for (int index = 0; index < batchStreamIds.size(); index++) {
+      Subscription subscription = subscriptions.get(batchStreamIds.getInt(index));
+      // Storing the result keeps the compiler from removing the reads.
+      batchStreamIds.setInt(index, subscription == null ? 0 : (int) subscription.prefetch());
     }
   }
 

@@ -17,4 +17,9 @@ public interface StreamReader {
    * unsubscribe.
    */
   void handleEntries(Subscription subscription);
+
+  /** Reads the memory that {@link #handleEntries} will use into the cache. The result has no meaning. */
+  default long prefetch() {
+    return 0;
+  }
 }

@@ -1,5 +1,6 @@
 package io.bumpless.stream;
 
+import java.util.Arrays;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import java.util.ArrayList;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription implements StreamSource {
   /** Entries kept after every reader has passed them, to compare late copies and to rehearse on. */
-  public static final int RECENT_TICKS = 15;
+  public static final int RECENT_TICKS = 8;
+
+  /** Old entries are discarded when this many are buffered, because each discard misses the cache. */
+  private static final int BUFFER_TICKS = 2 * RECENT_TICKS;
 
   /**
    * Beyond this backlog, entries are dropped, and requested again when the readers have caught up.
@@ -26,16 +30,17 @@ public final class Subscription implements StreamSource {
 
   private final int streamId;
   private final StreamHub hub;
-  private final StreamBuffer buffer = new StreamBuffer();
-  private final List<StreamReader> readers = new ArrayList<>(1);
-  private final List<Upstream> upstreams = new ArrayList<>(3);
+  private final StreamBuffer buffer = new StreamBuffer(BUFFER_TICKS);
+  // Arrays, because a list costs each entry another cache miss.
+  private StreamReader[] readers = {};
+  private Upstream[] upstreams = {};
   private final CopyVote vote;
   private List<String> publishers = List.of();
 
   Subscription(int streamId, StreamHub hub) {
     this.streamId = streamId;
     this.hub = hub;
-    this.vote = new CopyVote(streamId, buffer, upstreams);
+    this.vote = new CopyVote(streamId, buffer, () -> Arrays.asList(upstreams));
   }
 
   public int getStreamId() {
@@ -100,14 +105,17 @@ public final class Subscription implements StreamSource {
 
   /** Removes {@code reader}. The subscription ends with its last reader. */
   public void unsubscribe(StreamReader reader) {
-    readers.remove(reader);
-    if (readers.isEmpty()) {
+    List<StreamReader> remaining = new ArrayList<>(Arrays.asList(readers));
+    remaining.remove(reader);
+    readers = remaining.toArray(new StreamReader[0]);
+    if (remaining.isEmpty()) {
       hub.removeSubscription(streamId);
     }
   }
 
   void addReader(StreamReader reader) {
-    readers.add(reader);
+    readers = Arrays.copyOf(readers, readers.length + 1);
+    readers[readers.length - 1] = reader;
     refresh();
   }
 
@@ -116,13 +124,14 @@ public final class Subscription implements StreamSource {
     if (publishers.equals(route.publishers())) {
       return;
     }
-    List<Upstream> previous = List.copyOf(upstreams);
-    upstreams.clear();
-    for (String publisher : route.publishers()) {
-      int index = publishers.indexOf(publisher);
-      upstreams.add(index >= 0 ? previous.get(index) : new Upstream(hub.getOutbox(publisher)));
-      if (index < 0) {
-        requestFrom(upstreams.getLast());
+    Upstream[] previous = upstreams;
+    upstreams = new Upstream[route.publishers().size()];
+    for (int index = 0; index < upstreams.length; index++) {
+      String publisher = route.publishers().get(index);
+      int previousIndex = publishers.indexOf(publisher);
+      upstreams[index] = previousIndex >= 0 ? previous[previousIndex] : new Upstream(hub.getOutbox(publisher));
+      if (previousIndex < 0) {
+        requestFrom(upstreams[index]);
       }
     }
     publishers = route.publishers();
@@ -158,8 +167,7 @@ public final class Subscription implements StreamSource {
     vote.sweep();
     notifyReadersIfAdvanced(previousEndTick);
     buffer.trimCapacity();
-    for (int index = 0; index < upstreams.size(); index++) {
-      Upstream upstream = upstreams.get(index);
+    for (Upstream upstream : upstreams) {
       if (upstream.retainedTick != 0 && ++upstream.retainedTickAge > MAX_RETAINED_TICK_AGE) {
         upstream.retainedTick = 0;
       }
@@ -170,16 +178,26 @@ public final class Subscription implements StreamSource {
     }
   }
 
+  /** Reads the memory that the next entry will use into the cache. */
+  long prefetch() {
+    long sum = buffer.prefetch() + getEndTick();
+    for (Upstream upstream : upstreams) {
+      sum += upstream.endTick;
+    }
+    return sum + readers[0].prefetch();
+  }
+
   private void appendCopy(Upstream upstream, Entry entry) {
-    long requiredTick = getRequiredTick();
     if (entry.tick() > buffer.getEndTick()) {
-      if (entry.tick() > requiredTick) {
+      if (entry.tick() > getRequiredTick()) {
         repairGap(upstream);
         return;
       }
       restartAt(entry.tick());
     }
-    buffer.discardBefore(Math.min(requiredTick, getEndTick()) - RECENT_TICKS);
+    if (buffer.getEndTick() - buffer.getFirstTick() >= BUFFER_TICKS) {
+ buffer.discardBefore(Math.min(getRequiredTick(), getEndTick()) - RECENT_TICKS);
+}
     if (buffer.getSizeBytes() < MAX_BUFFER_BYTES) {
       buffer.append(entry);
       upstream.endTick = buffer.getEndTick();
@@ -218,8 +236,8 @@ public final class Subscription implements StreamSource {
 
   private void notifyReadersIfAdvanced(long previousEndTick) {
     if (getEndTick() > previousEndTick) {
-      for (int index = 0; index < readers.size(); index++) {
-        readers.get(index).handleEntries(this);
+      for (StreamReader reader : readers) {
+        reader.handleEntries(this);
       }
     }
   }
@@ -245,16 +263,16 @@ public final class Subscription implements StreamSource {
 
   private long getRequiredTick() {
     long requiredTick = StreamReader.LATEST;
-    for (int index = 0; index < readers.size(); index++) {
-      requiredTick = Math.min(requiredTick, readers.get(index).getRequiredTick(this));
+    for (StreamReader reader : readers) {
+      requiredTick = Math.min(requiredTick, reader.getRequiredTick(this));
     }
     return requiredTick;
   }
 
   private @Nullable Upstream findUpstream(PeerOutbox peer) {
-    for (int index = 0; index < upstreams.size(); index++) {
-      if (upstreams.get(index).peer == peer) {
-        return upstreams.get(index);
+    for (Upstream upstream : upstreams) {
+      if (upstream.peer == peer) {
+        return upstream;
       }
     }
     return null;

@@ -36,4 +36,9 @@ final class OutputBuffer implements Output {
   void exposeAs(Value value) {
     value.wrap(ValueKind.PRESENT, array, 0, view.getSizeBytes());
   }
+
+  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
+  long prefetch() {
+ return (long) view.getSizeBytes() + array.length;
+  }
 }

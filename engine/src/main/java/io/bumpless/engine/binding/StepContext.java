@@ -83,4 +83,9 @@ final class StepContext implements Step {
       LOGGER.info("{} at tick {}: {}", componentName, tick, line.replaceAll("\\p{Cntrl}", " "));
     }
   }
+
+  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
+  long prefetch() {
+ return output.prefetch() + (inputs.length > 0 && inputs[0].isPresent() ? 1 : 0);
+  }
 }

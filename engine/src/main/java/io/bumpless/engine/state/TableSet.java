@@ -118,6 +118,15 @@ public final class TableSet extends ReferenceCounted {
     dropReference();
   }
 
+  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
+  public long prefetch() {
+    long sum = undoLog.prefetch() + snapshots.size() + observers.size() + recordCountsBeforeStep.length;
+    for (StoredTable table : tables) {
+      sum += table.getSizeBytes() == 0 ? 0 : table.getWords().get(0);
+    }
+    return sum;
+  }
+
   private void copyRecordCounts(long[] target) {
     for (int i = 0; i < tables.length; i++) {
       target[i] = tables[i].getRecordCount();

@@ -71,6 +71,11 @@ public final class UndoLog {
     return (int) (log[entry] & MAX_ENTRY_WORDS);
   }
 
+  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
+  long prefetch() {
+ return log[0];
+  }
+
   private void grow(int minLength) {
     int maxLength = MAX_LOG_BYTES / Long.BYTES;
     if (minLength > maxLength) {

@@ -24,7 +24,13 @@ public final class NodeJvm {
           "-XX:-UsePerfData",
           // Component state is off the heap, so a small young generation is collected in
           // milliseconds.
-          "-XX:+UseSerialGC",
+          "-XX:+UseParallelGC",
+"-XX:ParallelGCThreads=1",
+"-XX:-UseAdaptiveSizePolicy",
+// What survives twice is a replica or a buffer, and copying it again only lengthens pauses.
+"-XX:InitialTenuringThreshold=1",
+"-XX:MaxTenuringThreshold=1",
+"-XX:+UseTransparentHugePages",
           "-Xmn24m",
           // Growing the old generation or the metaspace would each take a full collection.
           "-Xms256m",

@@ -87,6 +87,12 @@ final class Replica implements Steppable {
   }
 
   @Override
+  public long prefetch() {
+    long sum = output.prefetch() + checkpoints.getCutTick();
+    return state == null || current == null ? sum : sum + current.prefetchStep(state);
+  }
+
+  @Override
   public long getNextTick() {
     return nextTick;
   }
@@ -94,15 +100,13 @@ final class Replica implements Steppable {
   void enqueueIfReady() {
     if (current != null
         && nextTick != UNKNOWN_TICK
-        && (nextTick >= current.getEndTick() || canStep(current))) {
+        && (nextTick >= current.getEndTick() || current.hasInputs(nextTick))) {
       services.stepScheduler().enqueue(job);
     }
   }
 
   private boolean canStep(ReplicaRevision revision) {
-    RevisionInputs inputs = revision.getInputs();
-    return inputs != null
-        && inputs.isComplete(nextTick)
+return revision.hasInputs(nextTick)
         && nextTick < revision.getEndTick()
         && revision.getInstance() != null
         && !output.isFull();

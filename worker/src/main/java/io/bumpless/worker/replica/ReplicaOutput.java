@@ -12,9 +12,10 @@ import java.util.Arrays;
  */
 final class ReplicaOutput {
   private static final int RETENTION_SWEEPS = 30;
+  private static final int USUAL_RETAINED_TICKS = 128;
   private static final long MAX_RETAINED_BYTES = 512L << 20;
 
-  private final StreamBuffer buffer = new StreamBuffer();
+  private final StreamBuffer buffer = new StreamBuffer(USUAL_RETAINED_TICKS);
   private final Publication publication;
 
   /** The end tick at each of the last sweeps at which it had advanced. */
@@ -60,5 +61,9 @@ final class ReplicaOutput {
 
   void close() {
     publication.close();
+  }
+
+  long prefetch() {
+ return buffer.prefetch() + publication.prefetch();
   }
 }

@@ -1,5 +1,6 @@
 package io.bumpless.worker.replica;
 
+import io.bumpless.engine.State;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
@@ -53,6 +54,19 @@ final class ReplicaRevision implements StreamReader {
   @Override
   public void handleEntries(Subscription subscription) {
     replica.enqueueIfReady();
+  }
+
+  @Override
+  public long prefetch() {
+    return replica.getNextTick() + (inputs == null ? 0 : inputs.prefetch());
+  }
+
+  long prefetchStep(State state) {
+    return prefetch() + (loaded == null ? 0 : loaded.instance().prefetch(state));
+  }
+
+  boolean hasInputs(long tick) {
+    return inputs != null && inputs.isComplete(tick);
   }
 
   long getEpoch() {

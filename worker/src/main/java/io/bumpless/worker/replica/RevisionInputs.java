@@ -83,4 +83,8 @@ final class RevisionInputs {
       subscription.unsubscribe(reader);
     }
   }
+
+  long prefetch() {
+ return subscriptions.length + entries[0].tick() + values[0].length();
+  }
 }

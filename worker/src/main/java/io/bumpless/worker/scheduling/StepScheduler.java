@@ -1,5 +1,7 @@
 package io.bumpless.worker.scheduling;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.analysis.CostModel;
@@ -31,6 +33,9 @@ public final class StepScheduler {
     private long sequence;
     private boolean isQueued;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
+    private long prefetchResult;
+
     public Job(Steppable target) {
       this.target = target;
     }
@@ -48,6 +53,7 @@ public final class StepScheduler {
   private final Pacer pacer;
   private final Queue<Job> liveJobs = new PriorityQueue<>();
   private final Queue<Job> overdueJobs = new ArrayDeque<>();
+  private final List<Job> unfetchedJobs = new ArrayList<>();
   private @Nullable Timing timing;
   private long deadlineTicks;
   private long nextSequence;
@@ -75,6 +81,7 @@ public final class StepScheduler {
       job.tick = job.target.getNextTick();
       job.sequence = nextSequence++;
       (isOverdue(job.tick) ? overdueJobs : liveJobs).add(job);
+      unfetchedJobs.add(job);
     }
   }
 
@@ -94,12 +101,24 @@ public final class StepScheduler {
   }
 
   /**
+   * A short step is mostly cache misses, each waiting for the one before. In a loop that only reads the replicas, the misses of several overlap.
+   */
+  private void prefetchJobs() {
+    for (int index = 0; index < unfetchedJobs.size(); index++) {
+      Job job = unfetchedJobs.get(index);
+      job.prefetchResult = job.target.prefetch();
+    }
+    unfetchedJobs.clear();
+  }
+
+  /**
    * Stops before a step after {@code lastTick}, which would hold back the outputs of this slice.
    */
   private void runJobs(Queue<Job> jobs, long lastTick) {
     long endNs = clock.getMonotonicNs() + SLICE_NS;
     int stepCount = 0;
     do {
+      prefetchJobs();
       Job job = jobs.remove();
       job.isQueued = false;
       job.target.step();

@@ -5,6 +5,9 @@ public interface Steppable {
 
   long getNextTick();
 
+  /** Reads the memory that {@link #step} will use into the cache. The result has no meaning. */
+  long prefetch();
+
   /** Runs the next tick if its inputs, state and code are still there. */
   void step();
 }
