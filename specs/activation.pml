@@ -1,0 +1,210 @@
+/*
+ * Activation of consecutive epochs across input groups. Each group is one log, as sealing.pml
+ * justifies, and advances at its own pace. Every group must release a tick with the same epoch, and
+ * a group in doubt must be able to learn the outcome once the deciding group has sealed it.
+ *
+ * Every scope has all groups.
+ *
+ * A sent message stays deliverable, which covers loss, delay, duplication and reordering. A set of
+ * messages is a bit mask over activation ticks. Each BUG_ macro plants a bug that the check must find.
+ */
+#ifndef GROUPS
+#define GROUPS 2
+#endif
+#ifndef TICKS
+#define TICKS 9
+#endif
+#define EPOCHS 2
+#define DECISION_LEAD 2
+
+#define DECIDER(e) ((e) % GROUPS)
+#define CONTAINS(mask, tick) (((mask) >> (tick)) & 1)
+#define this groups[g]
+
+typedef Group {
+  byte end_tick;                /* the next tick to seal */
+  byte released_end_tick;
+  byte newest;                  /* the last epoch with a go */
+  byte activations[EPOCHS + 1]; /* the activation tick of each epoch up to newest */
+  byte open_epoch;              /* the open attempt, or 0 */
+  byte open_tick
+};
+
+typedef Messages {
+  short requests;
+  short votes[GROUPS];
+  short go;
+  short no_go
+};
+
+Group groups[GROUPS];
+Messages sent[EPOCHS + 1];
+byte committed = 1;
+byte released_epochs[TICKS]; /* 1 + the epoch with which a group has released the tick, or 0 */
+hidden byte group_id, epoch, tick, vote_count;
+
+inline apply_outcome(is_go) {
+  if
+  :: is_go -> this.newest = this.open_epoch; this.activations[this.newest] = this.open_tick
+  :: else
+  fi;
+  this.open_epoch = 0;
+  this.open_tick = 0
+}
+
+inline seal_go_if_all_voted() {
+  vote_count = 0;
+  for (group_id : 0 .. GROUPS - 1) {
+    vote_count = vote_count + CONTAINS(sent[this.open_epoch].votes[group_id], this.open_tick)
+  }
+#ifdef BUG_GO_WITH_A_MISSING_VOTE
+  vote_count++;
+#endif
+  if
+  :: vote_count >= GROUPS - 1 -> apply_outcome(true)
+  :: else
+  fi
+}
+
+#ifdef BUG_OUTCOME_OF_ANOTHER_ATTEMPT
+#define RESOLVES(mask) (mask != 0)
+#else
+#define RESOLVES(mask) CONTAINS(mask, this.open_tick)
+#endif
+#define IS_DECIDING (this.open_epoch > 0 && DECIDER(this.open_epoch) == g)
+#define HAS_VOTED (this.open_epoch > 0 && DECIDER(this.open_epoch) != g)
+
+/* ActivationParticipant.proposeOutcome. A record may always go without one. */
+inline seal_outcome() {
+  if
+  :: d_step { IS_DECIDING -> seal_go_if_all_voted() }
+  :: d_step { HAS_VOTED && RESOLVES(sent[this.open_epoch].go) -> apply_outcome(true) }
+  :: d_step { HAS_VOTED && RESOLVES(sent[this.open_epoch].no_go) -> apply_outcome(false) }
+  :: skip
+  fi
+}
+
+#ifdef BUG_VOTE_AFTER_ACTIVATION_TICK
+#define FIRST_JOINABLE_TICK 0
+#else
+#define FIRST_JOINABLE_TICK (this.end_tick + 1)
+#endif
+#define MAY_JOIN(e) \
+  (this.open_epoch == 0 && e > this.newest && this.end_tick >= this.activations[this.newest])
+
+/* ActivationParticipant.proposeAttempt and ActivationRules.canJoin. */
+inline seal_attempt() {
+  if
+  :: MAY_JOIN(committed) && DECIDER(committed) == g ->
+     if
+     :: this.open_tick = this.end_tick + 3
+     :: this.open_tick = this.end_tick + 4
+     fi;
+     this.open_epoch = committed;
+     sent[committed].requests = sent[committed].requests | (1 << this.open_tick)
+  :: MAY_JOIN(committed) && DECIDER(committed) != g ->
+     this.open_tick = FIRST_JOINABLE_TICK;
+     do
+     :: (sent[committed].requests >> this.open_tick) != 0 -> this.open_tick++
+     :: CONTAINS(sent[committed].requests, this.open_tick) ->
+        this.open_epoch = committed;
+        sent[committed].votes[g] = sent[committed].votes[g] | (1 << this.open_tick);
+        break
+     :: else -> this.open_tick = 0; break
+     od
+  :: skip
+  fi
+}
+
+#ifdef BUG_NO_GO_ANSWERED_A_TICK_EARLY
+#define HAS_ENDED(t) (this.end_tick + DECISION_LEAD >= t)
+#else
+#define HAS_ENDED(t) (this.end_tick + DECISION_LEAD > t)
+#endif
+
+/* ActivationParticipant.handleVote. A member that lags can answer from this state at any later time. */
+inline send_outcomes() {
+  for (epoch : 1 .. EPOCHS) {
+    for (tick : 0 .. TICKS + 3) {
+      if
+      :: DECIDER(epoch) == g && CONTAINS(sent[epoch].requests, tick) &&
+         (this.newest == epoch || (this.newest < epoch && HAS_ENDED(tick))) ->
+         if
+         :: this.activations[epoch] == tick -> sent[epoch].go = sent[epoch].go | (1 << tick)
+         :: else -> sent[epoch].no_go = sent[epoch].no_go | (1 << tick)
+         fi
+      :: else
+      fi
+    }
+  }
+}
+
+#ifdef BUG_RELEASE_WHILE_IN_DOUBT
+#define IS_CERTAIN(t) true
+#else
+#define IS_CERTAIN(t) (this.open_epoch == 0 || t < this.open_tick)
+#endif
+
+/* GroupTimeline.getReleasedEndTick and DecidedLog.getEpochAt. */
+inline release_ticks() {
+  do
+  :: this.released_end_tick < this.end_tick && IS_CERTAIN(this.released_end_tick) ->
+     tick = this.released_end_tick;
+     epoch = this.newest;
+     do
+     :: this.activations[epoch] > tick -> epoch--
+     :: else -> break
+     od;
+     assert(released_epochs[tick] == 0 || released_epochs[tick] == 1 + epoch);
+     released_epochs[tick] = 1 + epoch;
+     this.released_end_tick++
+  :: else -> break
+  od
+}
+
+inline check_outcomes_are_available() {
+  for (group_id : 0 .. GROUPS - 1) {
+    epoch = groups[group_id].open_epoch;
+    tick = groups[group_id].open_tick;
+    assert(epoch == 0 || groups[DECIDER(epoch)].end_tick + DECISION_LEAD <= tick ||
+           CONTAINS(sent[epoch].go | sent[epoch].no_go, tick))
+  }
+}
+
+/* Each iteration seals one record: ActivationRules.applyRecord. */
+active [GROUPS] proctype group() {
+  byte g = _pid;
+end:
+  do
+  :: atomic {
+       this.end_tick < TICKS ->
+       seal_outcome();
+       seal_attempt();
+       skip; /* Spin allows no jump from the loop above into a d_step. */
+       d_step {
+         if
+         :: IS_DECIDING && this.end_tick + DECISION_LEAD >= this.open_tick -> apply_outcome(false)
+         :: else
+         fi;
+         this.end_tick++;
+         send_outcomes();
+         release_ticks();
+         check_outcomes_are_available();
+         skip
+       }
+     }
+  od
+}
+
+/* Commits the next epoch once every group has sealed the go of the previous one. */
+active proctype manager() {
+  byte g;
+  do
+  :: committed < EPOCHS ->
+     for (g : 0 .. GROUPS - 1) {
+end:   this.newest == committed
+     }
+     committed++
+  :: else -> break
+  od
+}
