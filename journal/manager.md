@@ -52,3 +52,18 @@ Three errors in the first version, each now a case of `RepairTest`:
 The fake workers of `CutTest` report snapshots at ticks that are not multiples of the interval, as real ones do after the
 interval has doubled. The search stopped at its first candidate, the last multiple, and missed newer snapshots. The same tests
 showed a cut being recorded before the first activation tick. Both are fixed.
+
+## CPU time
+
+`scripts/test ManagerBenchmark` runs the leader and fake nodes on one thread, without Raft, and prints that thread's CPU time.
+These are the ranges of five repeats in one JVM, on a 2-core VM that was running other builds, so they are noisy. The change
+swaps 50 components.
+
+| components | workers | plan, ms | submit to applied, ms | idle before, ms/s | idle after, ms/s |
+| --- | --- | --- | --- | --- | --- |
+| 2,400 | 6 | 87 to 208 | 147 to 241 | 26 to 47 | 15 to 29 |
+| 24,000 | 60 | 717 to 1,546 | 1,117 to 1,424 | 193 to 252 | 144 to 175 |
+| 24,000 | 1,000 | 879 to 1,128 | 870 to 1,440 | 195 to 349 | 172 to 212 |
+
+"Before" ran the repair and cut round twice a second. "After" runs it every 1.5 s while no replica lags and the desired state
+is unchanged. Each was run once. A third of the rounds did not give a third of the cost; the rest has not been profiled.

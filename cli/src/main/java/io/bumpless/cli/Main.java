@@ -1,6 +1,7 @@
 package io.bumpless.cli;
 
 import io.bumpless.cli.credential.CredentialCommand;
+import io.bumpless.cli.operator.SafeguardCommand;
 import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       RevertCommand.class,
       StatusCommand.class,
       HistoryCommand.class,
+      SafeguardCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       ExplainCommand.class,

@@ -1,5 +1,7 @@
 package io.bumpless.client.operator;
 
+import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.client.operator.ManagerConnections.Call;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
@@ -138,6 +140,14 @@ public final class OperatorClient implements AutoCloseable {
     String path = "/nodes/" + encodeSegment(node) + "/drain";
     connections.sendCall(
         new Call(isDrained ? "PUT" : "DELETE", path, JSON_TYPE, new byte[0], Duration.ZERO));
+  }
+
+  public Administration setSafeguard(SafeguardRequest request) throws IOException {
+    return postJson("/safeguards", request, Duration.ZERO, Administration.class);
+  }
+
+  public Administration getAdministration() throws IOException {
+    return getJson("/administration", Duration.ZERO, Administration.class);
   }
 
   public StopVerdict checkSafeToStop(String node) throws IOException {

@@ -21,23 +21,35 @@ import org.slf4j.LoggerFactory;
 public final class Maintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Maintainer.class);
 
+  /** Between rounds while no replica lags and the desired state is unchanged. */
+  private static final long IDLE_INTERVAL_NS = 1_400_000_000;
+
   private record Round(
       LogEntry.Maintain entry, Map<String, List<WorkerCommand.Cut>> instructions) {}
 
   private final LeaderContext context;
   private boolean isRunning;
+  private long lastVersion;
+  private long lastRoundNs;
 
   public Maintainer(LeaderContext context) {
     this.context = context;
   }
 
-  /** Starts one round off the event loop, unless one is running. */
+  /** Starts one round off the event loop, unless one is running or none is due. */
   public void startRound(Layout layout) {
-    if (isRunning) {
+    Observation observation = context.monitor().observe();
+    long nowNs = context.environment().clock().getMonotonicNs();
+    boolean isIdle =
+        layout.getDesired().version() == lastVersion
+            && observation.workers().values().stream()
+                .allMatch(status -> status.laggingStreamIds().length == 0);
+    if (isRunning || (isIdle && nowNs - lastRoundNs < IDLE_INTERVAL_NS)) {
       return;
     }
     isRunning = true;
-    Observation observation = context.monitor().observe();
+    lastVersion = layout.getDesired().version();
+    lastRoundNs = nowNs;
     // A committed change may have started components whose activation tick is not in the log yet.
     Change head = context.getState().getChanges().getHead();
     boolean allowsCuts = head == null || !head.isCommitted();

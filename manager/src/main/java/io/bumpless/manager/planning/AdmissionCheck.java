@@ -77,7 +77,7 @@ final class AdmissionCheck {
     String name = edit.spec().name();
     Mode.Task old = oldTasks.get(name);
     if (edit.revision() != null && edit.revision().definition() == null) {
-      newTasks.remove(name);
+      newTasks.remove(name, old); // A state reset has already added the name again.
     } else {
       newTasks.put(
           name,

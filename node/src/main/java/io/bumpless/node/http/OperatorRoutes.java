@@ -1,5 +1,6 @@
 package io.bumpless.node.http;
 
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
@@ -68,6 +69,7 @@ final class OperatorRoutes {
     addQuery(
         "/nodes/{name}/safe-to-stop",
         request -> service.checkSafeToStop(request.getPathParameter()));
+    addQuery("/administration", _ -> service.getAdministration());
     addQuery("/changes", this::listChanges);
     addQuery("/changes/{id}", this::awaitChange);
   }
@@ -107,6 +109,11 @@ final class OperatorRoutes {
         "/nodes/{name}/drain",
         Permission.ADMINISTER,
         request -> setDrained(request, false));
+    addRoute(
+        "POST",
+        "/safeguards",
+        Permission.ADMINISTER,
+        request -> service.setSafeguard(request.user(), request.readJson(SafeguardRequest.class)));
   }
 
   private void addQuery(String path, Operation operation) {

@@ -1,5 +1,7 @@
 package io.bumpless.node.http;
 
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
 import static io.bumpless.node.http.TestApi.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,7 +52,9 @@ class ApiServerTest {
           "/v1/changes",
           new ChangeRequest("id", NETWORK, null, false, ""),
           "/v1/reverts",
-          new RevertRequest("id", "swap", false, ""));
+          new RevertRequest("id", "swap", false, ""),
+          "/v1/safeguards",
+          new SafeguardRequest(Safeguard.FREEZE, true, ""));
 
   @TempDir private Path temporaryDirectory;
   private ClusterDirectory directory;
@@ -79,6 +83,7 @@ class ApiServerTest {
             "/v1/status",
             "/v1/changes",
             "/v1/changes/id",
+            "/v1/administration",
             "/v1/regions/north/components",
             "/v1/nodes/worker-0/safe-to-stop")
         .forEach(path -> allowedKinds.put("GET " + path, READERS));
@@ -90,7 +95,7 @@ class ApiServerTest {
         .forEach(operation -> allowedKinds.put(operation, "operator administrator"));
     Stream.of("POST /v1/changes/id/commit", "POST /v1/changes/id/cancel")
         .forEach(operation -> allowedKinds.put(operation, "operator approver administrator"));
-    Stream.of("PUT /v1/nodes/worker-0/drain", "DELETE /v1/nodes/worker-0/drain")
+    Stream.of("PUT /v1/nodes/worker-0/drain", "DELETE /v1/nodes/worker-0/drain", "POST /v1/safeguards")
         .forEach(operation -> allowedKinds.put(operation, "administrator"));
 
     for (Route route : OperatorRoutes.createRoutes(api.manager.createService())) {
