@@ -21,9 +21,9 @@ public sealed interface WorkerCommand extends Message {
    * Checkpoint instructions for the components of one region.
    *
    * @param tick the last complete cut, or 0; older snapshots are no longer needed
-   * @param intervalTicks snapshots are taken after the ticks that are a multiple of this
+   * @param intervalTicks snapshots are taken after the ticks whose remainder by this is {@code phaseTicks}
    */
-  record Cut(long tick, long intervalTicks, int[] streamIds) {}
+  record Cut(long tick, long intervalTicks, long phaseTicks, int[] streamIds) {}
 
   /** Asks for a {@link WorkerReport.Inspection} of definitions that a change proposes. */
   record Inspect(long requestId, List<Candidate> candidates) implements WorkerCommand {}

@@ -85,7 +85,7 @@ final class CutPlanner {
                           .computeIfAbsent(worker, _ -> new ArrayList<>())
                           .add(
                               new WorkerCommand.Cut(
-                                  cutTick, intervalTicks, streamIds.toIntArray()))));
+                                  cutTick, intervalTicks, getPhaseTicks(region), streamIds.toIntArray()))));
     }
     return instructions;
   }
@@ -123,7 +123,7 @@ final class CutPlanner {
             .min().orElse(0);
     NavigableSet<Long> candidates = new TreeSet<>(snapshotTicks.headSet(resultTick, true));
     // A region whose components are all removed has no snapshots, but is retired by a cut too.
-    candidates.add(resultTick / intervalTicks * intervalTicks);
+    candidates.add(resultTick - Math.floorMod(resultTick - getPhaseTicks(region), intervalTicks));
     return candidates.descendingSet().stream()
         .takeWhile(tick -> tick > region.getCutTick() && tick >= firstActivationTick)
         .filter(
@@ -198,6 +198,6 @@ final class CutPlanner {
     while (multiple * baseInterval.toMillis() * SNAPSHOT_BYTES_PER_SECOND / 1000 < stateBytes) {
       multiple *= 2;
     }
-    return multiple * layout.getDesired().getTiming().countTicks(baseInterval.toMillis() * 1000);
+    return multiple * getBaseIntervalTicks();
   }
 }

@@ -29,6 +29,9 @@ public final class Maintainer {
 
   private final LeaderContext context;
   private boolean isRunning;
+
+  /** Cuts are recorded together, because each entry sends every gateway a new assignment. */
+  private long nextCutNs;
   private long lastVersion;
   private long lastRoundNs;
 
@@ -52,7 +55,7 @@ public final class Maintainer {
     lastRoundNs = nowNs;
     // A committed change may have started components whose activation tick is not in the log yet.
     Change head = context.getState().getChanges().getHead();
-    boolean allowsCuts = head == null || !head.isCommitted();
+    boolean allowsCuts = (head == null || !head.isCommitted()) && getMonotonicNs() >= nextCutNs;
     context
         .environment()
         .scheduler()
@@ -79,6 +82,9 @@ public final class Maintainer {
 
   private void finishRound(Round round) {
     isRunning = false;
+    if (!round.entry().cuts().isEmpty()) {
+ nextCutNs = getMonotonicNs() + context.settings().checkpointInterval().toNanos() / 2;
+}
     context.monitor().pollWorkers(round.instructions());
     if (!round.entry().hostings().isEmpty()) {
       LOGGER.info(
@@ -88,4 +94,8 @@ public final class Maintainer {
       context.propose(round.entry());
     }
   }
+
+  private long getMonotonicNs() {
+ return context.environment().clock().getMonotonicNs();
+}
 }

@@ -33,7 +33,9 @@ public final class NodeJvm {
 "-XX:+UseTransparentHugePages",
           "-Xmn24m",
           // Growing the old generation or the metaspace would each take a full collection.
-          "-Xms256m",
+          "-Xms192m",
+// The first touch of a page would otherwise happen during a collection.
+"-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=192m");
 
   /**
@@ -59,6 +61,10 @@ public final class NodeJvm {
   public static List<String> createCommand(
       ClusterDirectory directory, Member node, List<String> extraOptions) {
     List<String> command = new ArrayList<>();
+    if (node.role() == NodeRole.MANAGER) {
+      // A manager that plans or restarts must not take a shared machine's cores from cycles.
+      command.addAll(List.of("nice", "-n", "7"));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getOptions(node.role()));
     command.addAll(extraOptions);

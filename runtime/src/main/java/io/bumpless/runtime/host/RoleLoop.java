@@ -1,5 +1,7 @@
 package io.bumpless.runtime.host;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.Message;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a role's messages, timers and completions on one event loop, in turns, beside its lanes. */
 final class RoleLoop implements Scheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleLoop.class);
+  private static final long SLOW_ACTION_MS = 5;
 
   private final EventLoop eventLoop;
   private final CompletableFuture<Void> termination;
@@ -58,7 +62,9 @@ case CONTROL -> ThreadPriority.NORMAL;
 
   /** Passes a message to the role. Call it on the event loop. */
   void deliverMessage(String sender, Message message) {
+    long startNs = System.nanoTime();
     runInTurn(() -> requireNonNull(role).handleMessage(sender, message));
+    logIfSlow(message, startNs);
   }
 
   /**
@@ -98,7 +104,11 @@ case CONTROL -> ThreadPriority.NORMAL;
     }
     try {
       T result = task.call();
-      enqueueAction(() -> onCompletion.accept(result));
+      enqueueAction(() -> {
+ long startNs = System.nanoTime();
+ onCompletion.accept(result);
+ logIfSlow(onCompletion, startNs);
+});
     } catch (Throwable e) {
       termination.completeExceptionally(e);
     }
@@ -109,7 +119,9 @@ case CONTROL -> ThreadPriority.NORMAL;
       return;
     }
     try {
+      long startNs = System.nanoTime();
       action.run();
+      logIfSlow(action, startNs);
       openTurn();
     } catch (Throwable e) {
       termination.completeExceptionally(e);
@@ -130,14 +142,23 @@ case CONTROL -> ThreadPriority.NORMAL;
       return;
     }
     try {
+      long startNs = System.nanoTime();
       boolean hasWork = role.finishTurn();
       flusher.run();
+      logIfSlow(role, startNs);
       if (hasWork) {
         // Unlike a queued task, a timer runs only after the sockets were polled again.
         schedule(0, () -> {});
       }
     } catch (Throwable e) {
       termination.completeExceptionally(e);
+    }
+  }
+
+  private static void logIfSlow(Object cause, long startNs) {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+    if (elapsedMs >= SLOW_ACTION_MS) {
+      LOGGER.debug("{} held the event loop for {} ms", cause.getClass().getName(), elapsedMs);
     }
   }
 }

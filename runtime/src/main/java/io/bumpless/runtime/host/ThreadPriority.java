@@ -20,13 +20,16 @@ import java.lang.invoke.MethodHandle;
  */
 enum ThreadPriority {
   /** From Linux 6.12 on, a thread with a short time slice preempts others as soon as it wakes. */
-  CYCLE(0, 300_000),
+  CYCLE(0, Long.getLong("slice", 300_000)),
   NORMAL(0, 0),
   LOW(5, 0),
   LOWEST(12, 0);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
   private static final int CALLING_THREAD = 0;
+
+  /** Counted from the command name; see proc_pid_stat(5). */
+  private static final int NICE_FIELD_INDEX = 17;
 
   /** sched_setattr(2) on x86-64, and the layout of its struct sched_attr. */
   private static final long SYS_SCHED_SETATTR = 314;
@@ -77,11 +80,16 @@ enum ThreadPriority {
     };
   }
 
+  private static int readProcessNiceness() throws IOException {
+    String status = Files.readString(Path.of("/proc/self/stat"));
+    return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_INDEX]);
+  }
+
   private void applyTo(long threadId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(ValueLayout.JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, niceness);
+      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, readProcessNiceness() + niceness);
       attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNs);
       if ((long) SYSCALL.invokeExact(SYS_SCHED_SETATTR, threadId, attributes, 0L) != 0) {
         LOGGER.debug("The kernel refused priority={} for threadId={}", this, threadId);

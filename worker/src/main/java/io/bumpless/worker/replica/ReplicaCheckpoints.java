@@ -20,6 +20,7 @@ final class ReplicaCheckpoints {
   private final SnapshotService snapshots;
   private long cutTick;
   private long intervalTicks;
+  private long phaseTicks;
 
   ReplicaCheckpoints(int streamId, SnapshotService snapshots) {
     this.streamId = streamId;
@@ -29,6 +30,7 @@ final class ReplicaCheckpoints {
   void setCut(WorkerCommand.Cut cut) {
     cutTick = Math.max(cutTick, cut.tick());
     intervalTicks = cut.intervalTicks();
+    phaseTicks = cut.phaseTicks();
   }
 
   /** Returns true once a manager has named the last complete cut. */
@@ -44,7 +46,7 @@ final class ReplicaCheckpoints {
   }
 
   void writeIfDue(long tick, State state) {
-    if (intervalTicks > 0 && tick % intervalTicks == 0 && tick > cutTick) {
+    if (intervalTicks > 0 && tick % intervalTicks == phaseTicks && tick > cutTick) {
       write(tick, state);
     }
   }
