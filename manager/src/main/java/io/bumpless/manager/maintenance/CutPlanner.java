@@ -188,9 +188,16 @@ final class CutPlanner {
     return index < 0 ? 0 : ticks[index];
   }
 
-  /**
-   * Intervals differ by powers of two, so that regions that merge have snapshot ticks in common.
-   */
+  /** Regions take turns, so that no tick pays for the snapshots of all. The golden ratio spreads any identifiers. */
+  private long getPhaseTicks(Region region) {
+    return (long) (((region.groups().getFirst().groupId() * 0.618034) % 1) * getBaseIntervalTicks());
+  }
+
+  private long getBaseIntervalTicks() {
+    return layout.getDesired().getTiming().countTicks(baseInterval.toMillis() * 1000);
+  }
+
+  /** Intervals differ by powers of two, so that a region that grows keeps some of its snapshot ticks. */
   private long getIntervalTicks(Region region) {
     long stateBytes =
         region.components().stream().mapToLong(observation::getStateBytes).max().orElse(0);
