@@ -54,7 +54,7 @@ final class HostBundles {
           directory.getCredentialDirectory(node.name()),
           bundle.getCredentialDirectory(node.name()));
       cluster.writeFile(bundle.getClusterFile());
-      String options = String.join(" \\\n  ", NodeJvm.getOptions(node.role()));
+      String options = String.join(" \\\n  ", NodeJvm.getOptions());
       Files.writeString(
           bundle.path().resolve("bumpless-" + node.name() + ".service"),
           UNIT.formatted(node.name(), options, NodeJvm.MAIN_CLASS));

@@ -19,6 +19,10 @@ public final class NodeJvm {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
+          // The optimizing compiler saves a third of the CPU time once warm. It is off because the
+          // first change deoptimizes the cycle path, which made cycles late. For heavy numeric
+          // components on dedicated cores, add -XX:TieredStopAtLevel=4 to the extra options.
+          "-XX:TieredStopAtLevel=1",
           "-Dio.netty.leakDetection.level=disabled",
           // The performance counters are a mapped file, and writing one can wait for the disk.
           "-XX:-UsePerfData",
@@ -33,26 +37,18 @@ public final class NodeJvm {
 "-XX:+UseTransparentHugePages",
           "-Xmn24m",
           // Growing the old generation or the metaspace would each take a full collection.
-          "-Xms192m",
+          "-Xms144m",
 // The first touch of a page would otherwise happen during a collection.
 "-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=192m");
 
-  /**
-   * Managers are not on the path of a cycle, so their code does not repay the optimizing compiler.
-   */
-  private static final List<String> MANAGER_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
-
   private NodeJvm() {}
 
-  public static List<String> getOptions(NodeRole role) {
+  public static List<String> getOptions() {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     String aotCache = System.getProperty("bumpless.aotCache");
     if (aotCache != null) {
       options.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));
-    }
-    if (role == NodeRole.MANAGER) {
-      options.addAll(MANAGER_OPTIONS);
     }
     return options;
   }
@@ -63,10 +59,10 @@ public final class NodeJvm {
     List<String> command = new ArrayList<>();
     if (node.role() == NodeRole.MANAGER) {
       // A manager that plans or restarts must not take a shared machine's cores from cycles.
-      command.addAll(List.of("nice", "-n", "7"));
+      command.addAll(List.of("nice", "-n", "5"));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(getOptions(node.role()));
+    command.addAll(getOptions());
     command.addAll(extraOptions);
     Stream.of(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, "").split("\\s+"))
         .filter(option -> !option.isEmpty())

@@ -19,11 +19,13 @@ import java.lang.invoke.MethodHandle;
  * How Linux schedules a thread; the JVM ignores its own thread priorities there. None of these needs a privilege.
  */
 enum ThreadPriority {
-  /** From Linux 6.12 on, a thread with a short time slice preempts others as soon as it wakes. */
-  CYCLE(0, Long.getLong("slice", 300_000)),
-  NORMAL(0, 0),
-  LOW(5, 0),
-  LOWEST(12, 0);
+  /**
+   * From Linux 6.12 on, a waking thread preempts one with a longer time slice. So these preempt background work but not each other, which would split their batches.
+   */
+  CYCLE(0, 4_000_000),
+  NORMAL(4, 6_000_000),
+  LOW(8, 6_000_000),
+  LOWEST(14, 6_000_000);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
   private static final int CALLING_THREAD = 0;
@@ -44,7 +46,6 @@ enum ThreadPriority {
 
   private final int niceness;
 
-  /** 0 is the kernel's default. */
   private final long sliceNs;
 
   ThreadPriority(int niceness, long sliceNs) {
@@ -52,14 +53,14 @@ enum ThreadPriority {
     this.sliceNs = sliceNs;
   }
 
-  /** Makes the optimizing compiler yield to cycles. Compiler threads that start later inherit it. */
+  /** Makes the JIT compilers yield to cycles. Compiler threads that start later inherit it. */
   static void lowerCompilerThreads() throws IOException {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         try {
           String name = Files.readString(thread.resolve("comm"));
-          if (name.startsWith("C2 Compiler")) {
-            LOWEST.applyTo(Long.parseLong(thread.getFileName().toString()));
+          if (name.contains("Compiler")) {
+            (name.startsWith("C1") ? LOW : LOWEST).applyTo(Long.parseLong(thread.getFileName().toString()));
           }
         } catch (IOException e) {
           LOGGER.debug("The thread {} has ended", thread, e);
