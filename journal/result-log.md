@@ -31,3 +31,6 @@ change and could move to the block.
   for both ranges, so ordinary reads and repair cover them.
 - A deferred acceptance would hide a longer deadline from the client. The first tick with a new deadline is answered at once.
 - The window of ticks that wait for commands is bounded at 1,024. Answers continue past it, and the tick is read again later.
+- In the simulator, a read of absent links never finished after a group had left the assignment. Gateways repaired hosted groups
+  only, so replacing disks in turn lost a retired group's results, and a rolled-back group's log never ended. A gateway that was
+  down cannot tell a rollback from a retirement, so assignments now list ended groups with their last tick.

@@ -9,14 +9,23 @@ import java.util.stream.Stream;
  *
  * @param latestEpoch the assignment describes every epoch up to this one that can still activate
  * @param groups the input groups that this gateway hosts
+ * @param endedGroups the latest groups that this gateway hosted until their retirement or rollback
  * @param directory every input group of the cluster
  * @param routes the publishers of every command and delayed input of the hosted groups
  */
 public record GatewayAssignment(
     long latestEpoch,
     List<GroupPlan> groups,
+    List<EndedGroup> endedGroups,
     List<GroupLocation> directory,
     List<StreamRoute> routes) {
+
+  /**
+   * A group that seals no more, but whose results clients may still read.
+   *
+   * @param endTick the activation tick of its removal, or 0 if it was rolled back
+   */
+  public record EndedGroup(int groupId, List<String> gateways, long endTick) {}
 
   /** Where clients and other groups find a group. It lists prepared substations too. */
   public record GroupLocation(int groupId, List<String> gateways, List<String> substations) {}

@@ -3,7 +3,7 @@ package io.bumpless.gateway.delivery;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.delivery.log.ResultLog;
-import io.bumpless.gateway.delivery.log.ResultRepair;
+import io.bumpless.gateway.delivery.log.ResultRepairs;
 import io.bumpless.gateway.delivery.log.ResultRetention;
 import io.bumpless.gateway.delivery.session.HostedGroups;
 import io.bumpless.gateway.delivery.session.SessionTable;
@@ -15,11 +15,11 @@ import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Transport;
 import io.bumpless.stream.StreamHub;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,16 +33,10 @@ public final class Delivery {
   static final int SWEEPS_PER_SECOND = 4;
   private static final long SECOND_NS = 1_000_000_000;
 
-  /** One page per interval paces the repair of past results at about 5 MiB/s. */
-  private static final long HISTORY_REPAIR_INTERVAL_NS = 50_000_000;
-
   private final DeliveryContext context;
   private final SubstationServer server;
   private final Int2ObjectHashMap<GroupDelivery> groupsById = new Int2ObjectHashMap<>();
-
-  /** The hosted groups; the first is the next to repair its history. */
-  private final Deque<GroupDelivery> groups = new ArrayDeque<>();
-
+  private final List<GroupDelivery> groups = new ArrayList<>();
   private boolean isSyncDue;
   private long sweepCount;
 
@@ -50,7 +44,7 @@ public final class Delivery {
       Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
     SessionTable sessions = new SessionTable(environment.transport());
     ResultLog log = new ResultLog(environment, retention);
-    this.context = new DeliveryContext(environment, hub, sealer, sessions, log, new ArrayDeque<>());
+    this.context = new DeliveryContext(environment, hub, sealer, sessions, log, new ResultRepairs(environment, log), new ArrayDeque<>());
     this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
   }
 
@@ -58,13 +52,14 @@ public final class Delivery {
   public void start() throws IOException {
     context.log().recoverFiles();
     context.environment().scheduler().scheduleRepeating(SECOND_NS / SWEEPS_PER_SECOND, this::sweep);
-    repairHistory();
+    context.repairs().repairNextGap();
   }
 
   /**
    * Takes a new assignment, whose routes the stream hub and whose groups the sealer already have.
    */
   public void applyAssignment(GatewayAssignment assignment, long assignmentVersion) {
+    context.repairs().applyAssignment(assignment);
     Set<Integer> retiredGroupIds = new TreeSet<>(groupsById.keySet());
     for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
       GroupDelivery group = groupsById.get(plan.groupId());
@@ -97,14 +92,14 @@ public final class Delivery {
   }
 
   public void handlePeerMessage(String peer, ResultPeerMessage message) {
-    Transport transport = context.environment().transport();
     switch (message) {
       case ResultPeerMessage.FetchResults request ->
-          ResultRepair.serveRequest(transport, context.log(), peer, request);
+          context.repairs().serveRequest(peer, request);
       case ResultPeerMessage.FetchedResults results -> {
+        context.repairs().handleReply(peer, results);
         GroupDelivery group = groupsById.get(results.groupId());
         if (group != null) {
-          group.handleFetchedResults(peer, results);
+          group.skipLoggedTicks();
         }
       }
     }
@@ -164,16 +159,6 @@ public final class Delivery {
       server.startNextSecond();
       groups.forEach(group -> group.counters.finishInterval());
     }
-  }
-
-  private void repairHistory() {
-    boolean isRepairing = false;
-    for (int count = groups.size(); count > 0 && !isRepairing; count--) {
-      groups.addLast(groups.removeFirst());
-      isRepairing = groups.getLast().repairHistory();
-    }
-    long delayNs = isRepairing ? HISTORY_REPAIR_INTERVAL_NS : SECOND_NS;
-    context.environment().scheduler().schedule(delayNs, this::repairHistory);
   }
 
   private final class GroupAccess implements HostedGroups {

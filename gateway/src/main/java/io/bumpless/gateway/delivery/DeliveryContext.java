@@ -1,6 +1,7 @@
 package io.bumpless.gateway.delivery;
 
 import io.bumpless.gateway.delivery.log.ResultLog;
+import io.bumpless.gateway.delivery.log.ResultRepairs;
 import io.bumpless.gateway.delivery.session.SessionTable;
 import io.bumpless.runtime.Environment;
 import io.bumpless.stream.StreamHub;
@@ -17,4 +18,5 @@ record DeliveryContext(
     Sealer sealer,
     SessionTable sessions,
     ResultLog log,
+    ResultRepairs repairs,
     Queue<GroupDelivery> readyGroups) {}

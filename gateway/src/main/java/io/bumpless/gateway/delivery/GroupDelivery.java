@@ -1,6 +1,5 @@
 package io.bumpless.gateway.delivery;
 
-import io.bumpless.gateway.delivery.log.ResultRepair;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -26,7 +25,6 @@ final class GroupDelivery {
   final PendingWindow window;
   private final DeliveryContext context;
   private final int groupId;
-  private final ResultRepair repair;
   private final Value input = new Value();
   private final CRC32 crc = new CRC32();
   private long cutTick;
@@ -45,7 +43,6 @@ final class GroupDelivery {
     this.context = context;
     this.groupId = plan.groupId();
     this.window = new PendingWindow(context, groupId, counters, this::requestTurn);
-    this.repair = new ResultRepair(context.environment(), context.log(), groupId, plan.gateways());
     context.log().addVacantRange(groupId, 0, plan.firstTick());
   }
 
@@ -84,8 +81,9 @@ final class GroupDelivery {
   void sweep() {
     window.acknowledgeInputs();
     long firstTick = window.getFirstPendingTick();
+    context.repairs().setHistoryEndTick(groupId, firstTick);
     if (!hasLoggedSinceSweep && firstTick != Long.MAX_VALUE) {
-      repair.requestNewest(firstTick);
+      context.repairs().requestNewest(groupId, firstTick);
       requestTurn();
     }
     stalledSweepCount = firstTick == firstTickAtSweep ? stalledSweepCount + 1 : 0;
@@ -97,23 +95,13 @@ final class GroupDelivery {
     firstTickAtSweep = firstTick;
   }
 
-  /** Asks a peer for past results that the log lacks. Returns false if it lacks none. */
-  boolean repairHistory() {
-    return repair.requestHistory(window.getFirstPendingTick());
-  }
-
-  void handleFetchedResults(String peer, ResultPeerMessage.FetchedResults results) {
-    repair.handleReply(peer, results);
-    skipLoggedTicks();
-  }
-
   void close() {
     isClosed = true;
     window.closeFeedsBefore(Long.MAX_VALUE);
   }
 
   /** Results up to the cut are on a majority of gateways, so they are fetched in the background. */
-  private void skipLoggedTicks() {
+  void skipLoggedTicks() {
     long tick = Math.max(window.getFirstPendingTick(), cutTick + 1);
     window.skipTo(context.log().findMissingTick(groupId, tick));
     requestTurn();

@@ -54,6 +54,7 @@ final class DeliveryFixture implements SubstationListener {
   final List<ScriptedWorker> workers = new ArrayList<>();
   private final List<SubstationRole> clients = new ArrayList<>();
   private final List<CycleResult> results = new ArrayList<>();
+  private final List<GatewayAssignment.EndedGroup> endedGroups = new ArrayList<>();
   private long version = 1;
   private int sentCount;
   long cutTick;
@@ -83,9 +84,13 @@ final class DeliveryFixture implements SubstationListener {
   long addRevision(Timing timing, Map<String, Integer> commandStreamIds) {
     long activationTick = sealer.endTick + 10;
     sealer.revisions.add(createRevision(activationTick, timing, commandStreamIds));
-    version++;
-    deliveries.forEach((name, delivery) -> simulation.getNode(name).execute(() -> delivery.applyAssignment(createAssignment(), version)));
+    sendAssignments();
     return activationTick;
+  }
+
+  void endGroup(long endTick) {
+    endedGroups.add(new GatewayAssignment.EndedGroup(GROUP_ID, GATEWAYS, endTick));
+    sendAssignments();
   }
 
   /** Stops the feed, waits for every sent cycle, and checks each against what was sealed. */
@@ -126,6 +131,11 @@ final class DeliveryFixture implements SubstationListener {
     events.add("leave " + substation);
   }
 
+  private void sendAssignments() {
+    version++;
+    deliveries.forEach((name, delivery) -> simulation.getNode(name).execute(() -> delivery.applyAssignment(createAssignment(), version)));
+  }
+
   private void checkResult(CycleResult result) {
     GroupRevision revision = requireNonNull(sealer.findRevision(result.tick()));
     Optional<SubstationPlan> plan = revision.substations().stream().filter(each -> each.name().equals(result.substation())).findAny();
@@ -163,10 +173,14 @@ final class DeliveryFixture implements SubstationListener {
   }
 
   private GatewayAssignment createAssignment() {
+    if (!endedGroups.isEmpty()) {
+      return new GatewayAssignment(0, List.of(), endedGroups, List.of(), List.of());
+    }
     List<String> names = sealer.revisions.stream().flatMap(each -> each.substations().stream()).map(SubstationPlan::name).distinct().toList();
     return new GatewayAssignment(
         sealer.revisions.size(),
         List.of(new GroupPlan(GROUP_ID, "group", GATEWAYS, FIRST_TICK, cutTick, List.copyOf(sealer.revisions))),
+        List.of(),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
         List.of(ScriptedWorker.createRoute("worker")));
   }

@@ -115,6 +115,23 @@ class DeliveryTest {
     assertThat(fixture.readAbsentLinkTicks(0, removalTick + 1_000_000)).isEqualTo(getAbsentLinkTicks(removalTick));
   }
 
+  @Test
+  void keepsResultsOfRetiredGroupWhileEveryDiskIsReplacedInTurn() {
+    fixture.runForSeconds(1);
+    long removalTick = fixture.addRevision(TIMING, Map.of());
+    fixture.runForSeconds(3);
+    fixture.endGroup(removalTick);
+
+    for (String gateway : GATEWAYS) {
+      getNode(gateway).crash();
+      getNode(gateway).setStorage(new MemoryStorage());
+      getNode(gateway).start();
+      fixture.runForSeconds(3);
+    }
+
+    assertThat(fixture.readAbsentLinkTicks(0, fixture.sealer.endTick)).isEqualTo(getAbsentLinkTicks(removalTick));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void resolvesEveryCycleAfterRandomCrashesAndMessageLoss(long seed) {

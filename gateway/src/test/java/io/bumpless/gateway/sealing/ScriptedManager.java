@@ -147,6 +147,7 @@ final class ScriptedManager implements Role {
     return new GatewayAssignment(
         preparedEpoch,
         groups.stream().filter(group -> group.gateways().contains(gateway)).map(this::createPlan).toList(),
+        List.of(),
         groups.stream().map(group -> new GroupLocation(group.id(), group.gateways(), List.of())).toList(),
         List.of());
   }

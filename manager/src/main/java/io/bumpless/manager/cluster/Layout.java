@@ -155,7 +155,10 @@ public final class Layout {
         revision.delayedLinks().forEach(link -> inputIds.add(link.producerStreamId()));
       }
     }
-    return new GatewayAssignment(desired.lastEpoch(), groups, directory, createRoutes(inputIds));
+    List<GatewayAssignment.EndedGroup> endedGroups =
+        desired.endedGroups().stream().filter(group -> group.gateways().contains(gateway)).toList();
+    return new GatewayAssignment(
+        desired.lastEpoch(), groups, endedGroups, directory, createRoutes(inputIds));
   }
 
   /** Lists the substations of the running revision and of the prepared one. */

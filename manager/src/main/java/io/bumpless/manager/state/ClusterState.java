@@ -139,7 +139,7 @@ case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) -> administr
         && !transition.changeId().equals(requireNonNull(changes.getHead()).getId())) {
       Change overtaken = requireNonNull(changes.find(transition.changeId()));
       changes.update(Change.createQueued(overtaken.submission(), overtaken.request()));
-      desired = desired.withoutTransition(index);
+      desired = desired.withRollback(index);
     }
   }
 
@@ -161,7 +161,7 @@ case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) -> administr
     }
     boolean isUntouched = change.state() == ChangeState.QUEUED;
     if (!isUntouched) {
-      desired = desired.withoutTransition(index);
+      desired = desired.withRollback(index);
     }
     finish(
         change.withState(

@@ -3,6 +3,8 @@ package io.bumpless.manager.state;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
 import java.util.ArrayList;
+import io.bumpless.protocol.GatewayAssignment.EndedGroup;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version index of the log entry that last changed it
  * @param lastEpoch the highest epoch number used, also by a change that was rolled back
  * @param nextId the lowest unused stream or group identifier
+ * @param endedGroups the latest retired or rolled-back groups, oldest first
  */
 public record DesiredState(
     long version,
@@ -19,9 +22,12 @@ public record DesiredState(
     @Nullable Transition transition,
     long lastEpoch,
     int nextId,
+    List<EndedGroup> endedGroups,
     List<String> drainedNodes) {
 
-  static final DesiredState EMPTY = new DesiredState(0, Deployment.EMPTY, null, 0, 1, List.of());
+  private static final int MAX_ENDED_GROUP_COUNT = 1_024;
+
+  static final DesiredState EMPTY = new DesiredState(0, Deployment.EMPTY, null, 0, 1, List.of(), List.of());
 
   /** Returns the deployment with the transition's revisions and hosts, not yet activated. */
   public Deployment createOverlap() {
@@ -37,7 +43,14 @@ public record DesiredState(
   }
 
   DesiredState withDeployment(long index, Deployment newDeployment) {
-    return new DesiredState(index, newDeployment, transition, lastEpoch, nextId, drainedNodes);
+    List<EndedGroup> ended = new ArrayList<>(endedGroups);
+    for (GroupPlan group : deployment.groups().values()) {
+      if (!newDeployment.groups().containsKey(group.groupId())) {
+        long removalTick = group.revisions().getLast().epoch().activationTick();
+        ended.add(new EndedGroup(group.groupId(), group.gateways(), removalTick));
+      }
+    }
+    return new DesiredState(index, newDeployment, transition, lastEpoch, nextId, keepLatest(ended), drainedNodes);
   }
 
   DesiredState withTransition(long index, Transition newTransition) {
@@ -47,11 +60,23 @@ public record DesiredState(
         newTransition,
         newTransition.epoch(),
         newTransition.nextId(),
+        endedGroups,
         drainedNodes);
   }
 
   DesiredState withoutTransition(long index) {
-    return new DesiredState(index, deployment, null, lastEpoch, nextId, drainedNodes);
+    return new DesiredState(index, deployment, null, lastEpoch, nextId, endedGroups, drainedNodes);
+  }
+
+  /** Drops a transition that will never activate, which ends the groups that it added. */
+  DesiredState withRollback(long index) {
+    List<EndedGroup> ended = new ArrayList<>(endedGroups);
+    for (GroupPlan group : transition == null ? List.<GroupPlan>of() : transition.groups()) {
+      if (!deployment.groups().containsKey(group.groupId())) {
+        ended.add(new EndedGroup(group.groupId(), group.gateways(), 0));
+      }
+    }
+    return new DesiredState(index, deployment, null, lastEpoch, nextId, keepLatest(ended), drainedNodes);
   }
 
   DesiredState withDrained(long index, String node, boolean isDrained) {
@@ -60,6 +85,10 @@ public record DesiredState(
     if (isDrained) {
       nodes.add(node);
     }
-    return new DesiredState(index, deployment, transition, lastEpoch, nextId, List.copyOf(nodes));
+    return new DesiredState(index, deployment, transition, lastEpoch, nextId, endedGroups, List.copyOf(nodes));
+  }
+
+  private static List<EndedGroup> keepLatest(List<EndedGroup> groups) {
+    return groups.stream().skip(Math.max(0, groups.size() - MAX_ENDED_GROUP_COUNT)).toList();
   }
 }

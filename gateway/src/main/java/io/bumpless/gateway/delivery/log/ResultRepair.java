@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Fills the gaps of one group's results from the logs of the group's other gateways. */
-public final class ResultRepair {
-  private static final int MAX_PAGE_BYTES = 256 * 1024;
+final class ResultRepair {
+  static final int MAX_PAGE_BYTES = 256 * 1024;
 
   private final Transport transport;
   private final ResultLog log;
@@ -25,12 +25,15 @@ public final class ResultRepair {
   /** The peers that have no tick of the gap that starts at {@link #gapTick}. */
   private final Set<String> peersWithoutGap = new TreeSet<>();
 
+  /** Results before this tick come only from peers; later ones are still being delivered. */
+  long historyEndTick;
+
   private long gapTick = -1;
   private long gapEndTick;
   private int historyRequestCount;
   private int newestRequestCount;
 
-  public ResultRepair(Environment environment, ResultLog log, int groupId, List<String> gateways) {
+  ResultRepair(Environment environment, ResultLog log, int groupId, List<String> gateways) {
     this.transport = environment.transport();
     this.log = log;
     this.groupId = groupId;
@@ -38,33 +41,23 @@ public final class ResultRepair {
     peers.remove(environment.nodeName());
   }
 
-  /** Answers a peer, whether or not this gateway still hosts the group. */
-  public static void serveRequest(
-      Transport transport, ResultLog log, String peer, FetchResults request) {
-    log.readBlocks(
-        new ResultRange(request.groupId(), request.firstTick(), request.endTick(), MAX_PAGE_BYTES),
-        blocks ->
-            new FetchedResults(request.groupId(), request.firstTick(), request.endTick(), blocks),
-        reply -> transport.send(peer, Transport.TrafficClass.BULK, reply));
-  }
-
   /** Asks the next peer for the results from {@code tick} on, which this gateway is waiting for. */
-  public void requestNewest(long tick) {
+  void requestNewest(long tick) {
     sendRequest(newestRequestCount++, tick, Long.MAX_VALUE);
   }
 
   /**
-   * Asks the next peer for the oldest gap before {@code endTick}. Returns false if there is none.
+   * Asks the next peer for the oldest gap in the history. Returns false if there is none.
    */
-  public boolean requestHistory(long endTick) {
+  boolean requestHistory() {
     long tick = log.findMissingTick(groupId, 0);
     while (unavailableTicks.findMissingTick(tick) > tick) {
       tick = log.findMissingTick(groupId, unavailableTicks.findMissingTick(tick));
     }
-    if (tick >= endTick) {
+    if (tick >= historyEndTick) {
       return false;
     }
-    long missingEndTick = Math.min(endTick, log.findPresentTick(groupId, tick));
+    long missingEndTick = Math.min(historyEndTick, log.findPresentTick(groupId, tick));
     if (tick != gapTick || missingEndTick != gapEndTick) {
       gapTick = tick;
       gapEndTick = missingEndTick;
@@ -75,7 +68,7 @@ public final class ResultRepair {
   }
 
   /** Adds a peer's blocks to the log, and asks for more if this gateway is far behind that peer. */
-  public void handleReply(String peer, FetchedResults reply) {
+  void handleReply(String peer, FetchedResults reply) {
     if (reply.blocks().isEmpty()) {
       if (reply.firstTick() == gapTick && reply.endTick() == gapEndTick) {
         peersWithoutGap.add(peer);
