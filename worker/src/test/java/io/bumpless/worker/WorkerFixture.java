@@ -1,0 +1,134 @@
+package io.bumpless.worker;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.bumpless.engine.Interpreter;
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.StreamRoute;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import static io.bumpless.worker.ScriptedEdge.DOWNSTREAM;
+import static io.bumpless.worker.ScriptedEdge.FIRST_TICK;
+import static io.bumpless.worker.ScriptedEdge.INPUT;
+import static io.bumpless.worker.ScriptedEdge.UPSTREAM;
+
+import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
+import io.bumpless.protocol.WorkerAssignment.Revision;
+
+/** Simulates real workers that run the chain: substation, upstream, downstream. */
+final class WorkerFixture {
+  private static final Timing TIMING = new Timing(20, 100_000, 40_000);
+  private static final List<String> WORKERS = List.of("a", "b", "c", "d");
+
+  private record Configuration(Epoch epoch, ComponentDefinition upstream, ComponentDefinition downstream) {}
+
+  final Simulation simulation = new Simulation(1);
+  final List<String> upstreamHosts = new ArrayList<>(List.of("a"));
+  final List<String> downstreamHosts = List.of("d");
+  private final List<Configuration> configurations = new ArrayList<>();
+  private @Nullable ScriptedEdge edge;
+  private long nextTick = FIRST_TICK;
+
+  WorkerFixture() {
+    List<Topology.Node> nodes = new ArrayList<>();
+    nodes.add(new Topology.Node(ScriptedEdge.NAME, NodeRole.MANAGER, "zone", 0));
+    WORKERS.forEach(worker -> nodes.add(new Topology.Node(worker, NodeRole.WORKER, worker, 1 << 30)));
+    simulation.addNode(ScriptedEdge.NAME, this::createEdge).start();
+    for (String worker : WORKERS) {
+      simulation.addNode(worker, environment -> new Worker(environment, new Topology(nodes, List.of()))).start();
+    }
+    simulation.runFor(Duration.ofMillis(1));
+  }
+
+  static ComponentDefinition createDefinition(String name, String type, @Nullable String sha256, int version, Map<String, String> params) {
+    List<String> inputs = List.of(name.equals("upstream") ? "substation" : "upstream");
+    return new ComponentDefinition(name, type, sha256, Integer.toString(version), inputs, List.of(), 1_000,
+        new TreeMap<>(params), ComponentDefinition.FailedInputPolicy.FAIL, false);
+  }
+
+  ScriptedEdge getEdge() {
+    return requireNonNull(edge);
+  }
+
+  /** Prepares an epoch that activates at the next tick. Workers learn that tick from the entries. */
+  void prepareEpoch(ComponentDefinition upstream, ComponentDefinition downstream) {
+    configurations.add(new Configuration(new Epoch(configurations.size() + 1L, nextTick), upstream, downstream));
+    sendAssignments();
+    simulation.runFor(Duration.ofMillis(250));
+  }
+
+  /** Sends the latest two revisions; the older ones count as retired. */
+  void sendAssignments() {
+    List<Configuration> retained = configurations.subList(Math.max(0, configurations.size() - 2), configurations.size());
+    List<Epoch> epochs = retained.stream().map(Configuration::epoch)
+        .map(epoch -> epoch.activationTick() < nextTick ? epoch : new Epoch(epoch.number(), Epoch.NOT_ACTIVATED)).toList();
+    List<ComponentPlan> plans =
+        List.of(
+            new ComponentPlan(UPSTREAM, List.copyOf(upstreamHosts), List.of(), 1, createRevisions(retained, Configuration::upstream, INPUT)),
+            new ComponentPlan(DOWNSTREAM, downstreamHosts, List.of(), 1, createRevisions(retained, Configuration::downstream, UPSTREAM)));
+    List<StreamRoute> routes = new ArrayList<>();
+    routes.add(new StreamRoute(List.of(ScriptedEdge.NAME), false, new int[] {INPUT}));
+    plans.forEach(plan -> routes.add(new StreamRoute(plan.hosts(), plan.hosts().size() >= 3, new int[] {plan.streamId()})));
+    var assignment = new WorkerAssignment(TIMING, configurations.size(), epochs, plans, routes, null);
+    simulation.getNode(ScriptedEdge.NAME).execute(() -> getEdge().sendAssignment(WORKERS, assignment));
+  }
+
+  void runTicks(int count) {
+    Epoch epoch = configurations.getLast().epoch();
+    for (int index = 0; index < count; index++) {
+      long tick = nextTick++;
+      simulation.getNode(ScriptedEdge.NAME).execute(() -> getEdge().publishInput(tick, epoch));
+      simulation.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  /** Checks that downstream has an output for every tick, equal to the sequential interpreter's. */
+  void assertSequentialOutputs() {
+    List<String> expected = new ArrayList<>();
+    Deque<Configuration> pending = new ArrayDeque<>(configurations);
+    try (Interpreter interpreter = new Interpreter(_ -> ComponentCode.getBuiltIn())) {
+      for (long tick = FIRST_TICK; tick < nextTick; tick++) {
+        if (!pending.isEmpty() && pending.getFirst().epoch().activationTick() == tick) {
+          interpreter.switchNetwork(createNetwork(pending.removeFirst()));
+        }
+        byte[] input = ScriptedEdge.createInput(tick);
+        interpreter.runTick(tick, _ -> input, (_, _) -> false);
+        expected.add(HexFormat.of().formatHex(interpreter.getOutput("downstream").copyPayload()));
+      }
+    }
+    assertThat(getEdge().getOutputs(DOWNSTREAM)).hasSameSizeAs(expected).extracting(ScriptedEdge.Output::payloadHex).isEqualTo(expected);
+  }
+
+  private ScriptedEdge createEdge(Environment environment) {
+    edge = new ScriptedEdge(environment);
+    return edge;
+  }
+
+  private static List<Revision> createRevisions(List<Configuration> retained, Function<Configuration, ComponentDefinition> definitions, int inputStreamId) {
+    return retained.stream().map(each -> new Revision(each.epoch().number(), definitions.apply(each), List.of(inputStreamId))).toList();
+  }
+
+  private static Network createNetwork(Configuration configuration) {
+    return new Network(TIMING, List.of(new SubstationSpec("substation", "downstream", null)),
+        List.of(new ComponentSpec(configuration.upstream(), 1, List.of()), new ComponentSpec(configuration.downstream(), 1, List.of())));
+  }
+}
