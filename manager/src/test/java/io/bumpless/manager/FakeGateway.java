@@ -19,7 +19,7 @@ final class FakeGateway implements Role {
 
   boolean activates = true;
   long maxResultTick = Long.MAX_VALUE;
-  GatewayAssignment assignment = new GatewayAssignment(0, List.of(), List.of(), List.of());
+  GatewayAssignment assignment = new GatewayAssignment(0, List.of(), List.of(), List.of(), List.of());
 
   private final Map<Long, Epoch> decisions;
   private Environment environment;
