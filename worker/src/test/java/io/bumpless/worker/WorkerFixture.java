@@ -115,7 +115,11 @@ final class WorkerFixture {
         expected.add(HexFormat.of().formatHex(interpreter.getOutput("downstream").copyPayload()));
       }
     }
-    assertThat(getEdge().getOutputs(DOWNSTREAM)).hasSameSizeAs(expected).extracting(ScriptedEdge.Output::payloadHex).isEqualTo(expected);
+    List<ScriptedEdge.Output> actual = getEdge().getOutputs(DOWNSTREAM);
+    assertThat(actual.size()).as("output count").isEqualTo(expected.size());
+    for (int index = 0; index < expected.size(); index++) {
+      assertThat(actual.get(index).payloadHex()).as("output %d", index).isEqualTo(expected.get(index));
+    }
   }
 
   private ScriptedEdge createEdge(Environment environment) {
