@@ -65,7 +65,7 @@ final class ScriptedEdge implements Role, StreamReader {
   void sendAssignment(List<String> workers, WorkerAssignment assignment) {
     hub.setRoutes(assignment.routes());
     version++;
-    var cut = new WorkerCommand.Cut(0, SNAPSHOT_INTERVAL_TICKS, new int[] {UPSTREAM, DOWNSTREAM});
+    var cut = new WorkerCommand.Cut(0, SNAPSHOT_INTERVAL_TICKS, 0, new int[] {UPSTREAM, DOWNSTREAM});
     for (String worker : workers) {
       var hosted = assignment.components().stream().filter(plan -> plan.hosts().contains(worker)).toList();
       var part = new WorkerAssignment(assignment.timing(), assignment.latestEpoch(), assignment.epochs(), hosted, assignment.routes(), null);

@@ -167,7 +167,8 @@ final class StateRecovery {
     isBusy = false;
     load = null;
     if (state != null && nextTick >= replica.getFirstTick()) {
-      startTick = nextTick;
+      // An initial state that is built before its activation steps every tick of the component.
+      startTick = nextTick == Replica.UNKNOWN_TICK ? 0 : nextTick;
       replica.installState(state, nextTick);
     } else if (state != null) {
       state.close();
