@@ -46,10 +46,6 @@ public final class NodeJvm {
 
   public static List<String> getOptions() {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    String aotCache = System.getProperty("bumpless.aotCache");
-    if (aotCache != null) {
-      options.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));
-    }
     return options;
   }
 
@@ -63,6 +59,10 @@ public final class NodeJvm {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getOptions());
+    String aotCache = System.getProperty("bumpless.aotCache");
+    if (aotCache != null) {
+      command.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));
+    }
     command.addAll(extraOptions);
     Stream.of(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, "").split("\\s+"))
         .filter(option -> !option.isEmpty())
