@@ -32,6 +32,9 @@ The first version had no safety violation in 400 seeds of `SealingFaultTest`. It
 | After a restart, log entries of a rolled-back group stopped truncation, which would end in refused inputs. | Review | Drop stored groups that the first assignment lacks |
 | The token handshake dropped the first batch between two gateways, so the first activation across disjoint groups ended in no-go. | Review | Resend that batch with the token |
 
+With the fixes, seeds 0 to 599 pass. Summed over all members, they reached 44,304 takeovers, 9,886 no-go outcomes, 56,725
+ticks in doubt, 19,477 recovered promises and 766 skips past a peer's cut.
+
 ## Bugs planted in the Java code
 
 | planted bug | caught by |
@@ -52,10 +55,12 @@ The first version had no safety violation in 400 seeds of `SealingFaultTest`. It
 
 `scripts/check-models` finds all 12 bugs that are planted in the models as `BUG_` macros.
 
-- Sealing with two ballots has 123,860 states. It had 1,920,890 while promises were kept after phase 2.
+- Sealing with two ballots has 123,860 states, and with three 2,971,559. Two ballots had 1,920,890 while
+  promises were kept after phase 2.
 - A phase 1 quorum must contain the proposer, which plain Paxos does not require. Otherwise a restarted member can ask both
   peers and still miss a ballot that it promised (`BUG_QUORUM_WITHOUT_PROPOSER`).
-- Activation with two groups, two epochs and nine ticks has 200,848 states.
+- Activation with two groups, two epochs and nine ticks has 200,848 states. With three groups and seven ticks, it has
+  1,670,881.
 - A wrong guess: committing the next epoch as soon as the deciding group alone has sealed the go was expected to fail, and
   passed. With every group in every scope, a group in doubt blocks the next attempt by itself. The variant was removed.
 
