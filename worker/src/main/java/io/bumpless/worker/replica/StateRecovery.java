@@ -61,10 +61,11 @@ final class StateRecovery {
     long nextTick = replica.getNextTick();
     stalledSweepCount = nextTick == tickAtLastSweep ? stalledSweepCount + 1 : 0;
     tickAtLastSweep = nextTick;
-    if (isBusy || stalledSweepCount < STALL_SWEEPS || findExpiredInputs().isEmpty()) {
+    boolean isReplaying = nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick();
+    if (isBusy || (!isReplaying && stalledSweepCount < STALL_SWEEPS) || findExpiredInputs().isEmpty()) {
       return;
     }
-    if (nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick()) {
+    if (isReplaying) {
       requestReplay();
     } else if (!skipToRemoval()) {
       findSnapshot(
