@@ -68,7 +68,7 @@ public final class ApplyCommand extends OperatorCommand {
         "components whose state this change deletes: "
             + Text.formatNames(plan.deletedState().keySet());
     Console console = System.console();
-    if (console == null || !console.isTerminal()) {
+    if (console == null || !console.isTerminal() || !console.isTerminal()) {
       throw new CommandException(ExitCode.FAILURE, warning + "; confirm with --yes");
     }
     String answer = console.readLine("%s. Continue? [y/N] ", warning);

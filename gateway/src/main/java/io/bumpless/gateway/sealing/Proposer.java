@@ -159,7 +159,7 @@ final class Proposer {
     int distance =
         Math.floorMod(members.getOwnIndex() - highestBallot.memberIndex() - 1, members.getCount())
             + 1;
-    return (phase == Phase.FOLLOWING ? distance : 1) * staggerNs
+    return ((phase == Phase.FOLLOWING ? distance : 1) * staggerNs)
         << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLINGS);
   }
 

@@ -287,7 +287,6 @@ public final class ManagerOperatorService implements OperatorService {
   }
 
   private <T> CompletableFuture<T> compose(Function<LeaderContext, CompletableFuture<T>> request) {
-    return CompletableFuture.supplyAsync(() -> request.apply(leaders.get().getContext()), eventLoop)
-        .thenCompose(Function.identity());
+    return CompletableFuture.completedFuture(leaders).thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
   }
 }

@@ -99,10 +99,11 @@ private void warnIfDamaged(StorageFile file, int segment, int endOffset) throws 
 
 ByteBuffer read(long position) throws IOException {
     try (StorageFile file = open(toSegment(position))) {
-      ByteBuffer entry = ChecksummedFrame.read(file, (int) position, file.getSize());
+      int offset = (int) position;
+      ByteBuffer entry = ChecksummedFrame.read(file, offset, file.getSize());
       if (entry == null) {
         throw new IOException(
-            prefix + toSegment(position) + " is corrupt at offset " + (int) position);
+            prefix + toSegment(position) + " is corrupt at offset " + offset);
       }
       return entry;
     }
