@@ -14,7 +14,8 @@ public final class CommandException extends RuntimeException {
   /** Refuses a {@code value} of {@code option} that is outside [min, max]. */
   public static void checkRange(String option, long value, long min, long max) {
     if (value < min || value > max) {
-      throw new CommandException(ExitCode.INVALID_INPUT, "%s=%d is outside [%d, %d]".formatted(option, value, min, max));
+      throw new CommandException(
+          ExitCode.INVALID_INPUT, "%s=%d is outside [%d, %d]".formatted(option, value, min, max));
     }
   }
 

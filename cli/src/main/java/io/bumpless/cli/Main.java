@@ -1,10 +1,8 @@
 package io.bumpless.cli;
 
-import io.bumpless.cli.credential.CredentialCommand;
-import io.bumpless.cli.operator.SafeguardCommand;
-import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
+import io.bumpless.cli.credential.CredentialCommand;
 import io.bumpless.cli.doctor.DoctorCommand;
 import io.bumpless.cli.operator.ApplyCommand;
 import io.bumpless.cli.operator.CancelCommand;
@@ -13,7 +11,9 @@ import io.bumpless.cli.operator.ExplainCommand;
 import io.bumpless.cli.operator.HistoryCommand;
 import io.bumpless.cli.operator.PlanCommand;
 import io.bumpless.cli.operator.RevertCommand;
+import io.bumpless.cli.operator.SafeguardCommand;
 import io.bumpless.cli.operator.StatusCommand;
+import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
 import picocli.CommandLine;
@@ -44,7 +44,8 @@ import picocli.CommandLine.ScopeType;
       ExplainCommand.class,
       CredentialCommand.class,
       DoctorCommand.class,
-      PmuCommand.class, RigCommand.class,
+      PmuCommand.class,
+      RigCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

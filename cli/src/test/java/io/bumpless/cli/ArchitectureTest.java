@@ -1,8 +1,8 @@
 package io.bumpless.cli;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
-import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameStartingWith;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
@@ -40,7 +40,8 @@ class ArchitectureTest {
     "manager, model protocol runtime",
     "client, model protocol runtime",
     "node, model protocol runtime engine gateway worker manager",
-    "pmu, model client", "rig, model protocol runtime sdk engine client pmu node"
+    "pmu, model client",
+    "rig, model protocol runtime sdk engine client pmu node"
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] packages =

@@ -44,7 +44,10 @@ public final class Instance {
     this(() -> code.getType(definition.type()), definition);
   }
 
-  /** Reads the objects that a step on {@code state} will use into the cache. The result has no meaning. */
+  /**
+   * Reads the objects that a step on {@code state} will use into the cache. The result has no
+   * meaning.
+   */
   public long prefetch(State state) {
     return component.prefetch() + state.getTables().prefetch();
   }

@@ -153,8 +153,7 @@ class InstanceTest {
 
       // The attempts are at ticks 0, 1, 3, 7, ..., 511.
       assertThat(state.getTables().getStepCount()).isEqualTo(10);
-      assertThat(hanging.getLastFailure())
-          .contains("execution budget exhausted", "Probe.step");
+      assertThat(hanging.getLastFailure()).contains("execution budget exhausted", "Probe.step");
       assertThat(copyRecords(state)).isEqualTo(initialRecords);
       assertThat(runStep(loadProbe(), state, 600, createValue(1)).kind()).isEqualTo(PRESENT);
     }

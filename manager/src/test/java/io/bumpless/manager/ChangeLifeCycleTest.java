@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
@@ -28,7 +29,9 @@ class ChangeLifeCycleTest {
     ChangeStatus status = cluster.applyChange("swap");
 
     assertThat(status.substations()).containsExactly("sub-0");
-    assertThat(status.activationTick()).isEqualTo(cluster.decisions.get(status.epoch()).activationTick()).isLessThanOrEqualTo(cluster.getTick());
+    assertThat(status.activationTick())
+        .isEqualTo(cluster.decisions.get(status.epoch()).activationTick())
+        .isLessThanOrEqualTo(cluster.getTick());
     assertThat(cluster.getComponent("filter-0").streamId()).isEqualTo(streamId);
   }
 
@@ -54,7 +57,8 @@ class ChangeLifeCycleTest {
   void rollsBackWithoutResidueAndAcceptsTheSameNetworkAgain() {
     cluster.runSeconds(1);
     Deployment deployment = cluster.getDeployment();
-    var workerPlans = cluster.workers.stream().map(worker -> worker.assignment.components()).toList();
+    var workerPlans =
+        cluster.workers.stream().map(worker -> worker.assignment.components()).toList();
     var groupPlans = cluster.gateways.getFirst().assignment.groups();
     filter.version = "2";
     filter.nodes = List.of("worker-2", "worker-3");
@@ -63,10 +67,12 @@ class ChangeLifeCycleTest {
 
     cluster.submitChange("bad");
 
-    assertThat(cluster.awaitState("bad", ChangeState.ROLLED_BACK).reason()).isEqualTo("filter-0 on worker-2: step threw");
+    assertThat(cluster.awaitState("bad", ChangeState.ROLLED_BACK).reason())
+        .isEqualTo("filter-0 on worker-2: step threw");
     cluster.runSeconds(1);
     assertThat(cluster.getDeployment()).isEqualTo(deployment);
-    assertThat(cluster.workers.stream().map(worker -> worker.assignment.components())).isEqualTo(workerPlans);
+    assertThat(cluster.workers.stream().map(worker -> worker.assignment.components()))
+        .isEqualTo(workerPlans);
     assertThat(cluster.gateways.getFirst().assignment.groups()).isEqualTo(groupPlans);
     cluster.workers.get(2).failing.clear();
     assertThat(cluster.applyChange("good").epoch()).isEqualTo(3);
@@ -80,7 +86,8 @@ class ChangeLifeCycleTest {
 
     cluster.submitChange("stuck");
 
-    assertThat(cluster.awaitState("stuck", ChangeState.ROLLED_BACK).reason()).contains("timed out", "filter-0");
+    assertThat(cluster.awaitState("stuck", ChangeState.ROLLED_BACK).reason())
+        .contains("timed out", "filter-0");
     assertThat(cluster.decisions).containsOnlyKeys(1L);
   }
 
@@ -94,7 +101,8 @@ class ChangeLifeCycleTest {
     cluster.workers.forEach(worker -> worker.failing.add("filter-0"));
     cluster.runSeconds(70);
 
-    assertThatThrownBy(() -> cluster.awaitResult(cluster.service.cancelChange("operator", "swap"))).hasMessageContaining("can only be reverted");
+    assertThatThrownBy(() -> cluster.awaitResult(cluster.service.cancelChange("operator", "swap")))
+        .hasMessageContaining("can only be reverted");
     cluster.gateways.forEach(gateway -> gateway.activates = true);
     cluster.awaitState("swap", ChangeState.APPLIED);
   }
@@ -153,7 +161,8 @@ class ChangeLifeCycleTest {
 
     ChangeStatus status = cluster.applyChange("add");
 
-    assertThat(cluster.getDeployment().groups().lastEntry().getValue().firstTick()).isBetween(tick - 20, status.activationTick());
+    assertThat(cluster.getDeployment().groups().lastEntry().getValue().firstTick())
+        .isBetween(tick - 20, status.activationTick());
   }
 
   @Test
@@ -166,7 +175,9 @@ class ChangeLifeCycleTest {
 
     cluster.submitChange("bad");
 
-    assertThat(cluster.awaitState("bad", ChangeState.REFUSED).reason()).contains("rate_hz=10", "takes two changes", "worker-9 is not a worker", "not been uploaded");
+    assertThat(cluster.awaitState("bad", ChangeState.REFUSED).reason())
+        .contains(
+            "rate_hz=10", "takes two changes", "worker-9 is not a worker", "not been uploaded");
     assertThat(cluster.log.readState().desired()).isEqualTo(before);
   }
 
@@ -177,6 +188,7 @@ class ChangeLifeCycleTest {
 
     cluster.submitChange("bad");
 
-    assertThat(cluster.awaitState("bad", ChangeState.REFUSED).reason()).isEqualTo("component filter-0: the class cannot be loaded");
+    assertThat(cluster.awaitState("bad", ChangeState.REFUSED).reason())
+        .isEqualTo("component filter-0: the class cannot be loaded");
   }
 }

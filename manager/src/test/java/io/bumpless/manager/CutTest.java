@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.List;
@@ -19,9 +20,13 @@ class CutTest {
 
     long tick = cluster.takeCheckpoint();
 
-    assertThat(cluster.getComponent("filter-0").revisions()).extracting(WorkerAssignment.Revision::epoch).containsExactly(2L);
+    assertThat(cluster.getComponent("filter-0").revisions())
+        .extracting(WorkerAssignment.Revision::epoch)
+        .containsExactly(2L);
     assertThat(cluster.getDeployment().components()).hasSize(2);
-    assertThat(cluster.gateways.getFirst().assignment.groups()).extracting(GatewayAssignment.GroupPlan::cutTick).containsExactly(tick);
+    assertThat(cluster.gateways.getFirst().assignment.groups())
+        .extracting(GatewayAssignment.GroupPlan::cutTick)
+        .containsExactly(tick);
   }
 
   @Test
@@ -55,10 +60,12 @@ class CutTest {
     cluster.network.getComponent("filter-0").nodes = List.of("worker-2", "worker-3");
     cluster.applyChange("move");
     cluster.runSeconds(2);
-    assertThat(cluster.getComponent("filter-0").hosting().archives()).containsOnly("worker-0", "worker-1");
+    assertThat(cluster.getComponent("filter-0").hosting().archives())
+        .containsOnly("worker-0", "worker-1");
 
     cluster.takeCheckpoint();
 
-    assertThat(cluster.getComponent("filter-0").hosting().getHolders()).containsOnly("worker-2", "worker-3");
+    assertThat(cluster.getComponent("filter-0").hosting().getHolders())
+        .containsOnly("worker-2", "worker-3");
   }
 }

@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -26,8 +27,10 @@ class DegradedNodesTest {
     cluster.startNodes("worker-0", "gateway-0");
     cluster.runSeconds(1);
 
-    assertThat(cluster.workers.getFirst().assignment.epochs()).contains(new Epoch(status.epoch(), status.activationTick()));
-    assertThat(cluster.gateways.getFirst().assignment.groups()).isEqualTo(cluster.gateways.getLast().assignment.groups());
+    assertThat(cluster.workers.getFirst().assignment.epochs())
+        .contains(new Epoch(status.epoch(), status.activationTick()));
+    assertThat(cluster.gateways.getFirst().assignment.groups())
+        .isEqualTo(cluster.gateways.getLast().assignment.groups());
   }
 
   @Test
@@ -57,7 +60,8 @@ class DegradedNodesTest {
     cluster.submitChange("swap");
     cluster.runSeconds(1);
 
-    assertThat(cluster.getChange("swap").reason()).isEqualTo("filter-0 on worker-0 is loading or rehearsing");
+    assertThat(cluster.getChange("swap").reason())
+        .isEqualTo("filter-0 on worker-0 is loading or rehearsing");
     cluster.awaitState("swap", ChangeState.APPLIED);
   }
 
@@ -69,7 +73,8 @@ class DegradedNodesTest {
     cluster.submitChange("move");
     cluster.runSeconds(20);
 
-    assertThat(cluster.getChange("move").transfers()).containsExactly(new ChangeStatus.Transfer("filter-0", "worker-3", false, 4, 8));
+    assertThat(cluster.getChange("move").transfers())
+        .containsExactly(new ChangeStatus.Transfer("filter-0", "worker-3", false, 4, 8));
     cluster.workers.get(3).transferring.clear();
     cluster.awaitState("move", ChangeState.APPLIED);
   }
@@ -125,6 +130,7 @@ class DegradedNodesTest {
     starting.startNodes("worker-0", "worker-1");
     starting.awaitState("initial", ChangeState.APPLIED);
 
-    assertThat(starting.getComponent("filter-0").hosting().getHolders()).containsExactly("worker-0", "worker-1");
+    assertThat(starting.getComponent("filter-0").hosting().getHolders())
+        .containsExactly("worker-0", "worker-1");
   }
 }

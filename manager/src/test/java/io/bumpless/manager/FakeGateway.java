@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
@@ -10,7 +11,6 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.List;
 import java.util.Map;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 
 /** A gateway that seals every tick on time. All gateways share the activation decisions. */
 final class FakeGateway implements Role {
@@ -19,7 +19,8 @@ final class FakeGateway implements Role {
 
   boolean activates = true;
   long maxResultTick = Long.MAX_VALUE;
-  GatewayAssignment assignment = new GatewayAssignment(0, List.of(), List.of(), List.of(), List.of());
+  GatewayAssignment assignment =
+      new GatewayAssignment(0, List.of(), List.of(), List.of(), List.of());
 
   private final Map<Long, Epoch> decisions;
   private Environment environment;
@@ -56,7 +57,11 @@ final class FakeGateway implements Role {
       case GatewayCommand.Poll poll -> {
         var groups = assignment.groups().stream().map(this::createStatus).toList();
         long unixUs = environment.clock().getUnixUs();
-        environment.transport().send(sender, new GatewayReport.Status(poll.sequence(), unixUs, version, groups, 0, 1, 0));
+        environment
+            .transport()
+            .send(
+                sender,
+                new GatewayReport.Status(poll.sequence(), unixUs, version, groups, 0, 1, 0));
       }
       default -> {}
     }
@@ -68,7 +73,11 @@ final class FakeGateway implements Role {
       epoch = decisions.getOrDefault(revision.epoch().number(), epoch);
     }
     return new GatewayReport.GroupStatus(
-        group.groupId(), true, getTick(), epoch, Math.min(maxResultTick, getTick() - 1),
+        group.groupId(),
+        true,
+        getTick(),
+        epoch,
+        Math.min(maxResultTick, getTick() - 1),
         new GatewayReport.CycleStatistics(0, 0, 0, 0, 0, 0));
   }
 

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** A log that outlives its managers. Each new manager starts from a snapshot of the previous one. */
+/**
+ * A log that outlives its managers. Each new manager starts from a snapshot of the previous one.
+ */
 final class FakeLog implements ReplicatedLog {
   private static final long COMMIT_DELAY_NS = 2_000_000;
 
@@ -36,10 +38,14 @@ final class FakeLog implements ReplicatedLog {
   @Override
   public void propose(byte[] entry) {
     if (!isLost.test(VersionedCodec.ENTRY.decode(entry))) {
-      environment.scheduler().schedule(COMMIT_DELAY_NS, () -> {
-        entries.add(entry);
-        stateMachine.applyEntry(entries.size(), entry);
-      });
+      environment
+          .scheduler()
+          .schedule(
+              COMMIT_DELAY_NS,
+              () -> {
+                entries.add(entry);
+                stateMachine.applyEntry(entries.size(), entry);
+              });
     }
   }
 

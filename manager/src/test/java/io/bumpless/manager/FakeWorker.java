@@ -5,6 +5,7 @@ import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 
 /** A worker that runs nothing, and reports what the test sets. Sets hold component names. */
 final class FakeWorker implements Role {
@@ -56,10 +56,13 @@ final class FakeWorker implements Role {
         version = assign.version();
         assignment = CODEC.decode(assign.assignment());
       }
-      case WorkerCommand.Poll poll -> environment.transport().send(sender, createStatus(poll.sequence()));
+      case WorkerCommand.Poll poll ->
+          environment.transport().send(sender, createStatus(poll.sequence()));
       case WorkerCommand.Inspect inspect when answersInspections -> {
         var verdicts = inspect.candidates().stream().map(FakeWorker::inspectCandidate).toList();
-        environment.transport().send(sender, new WorkerReport.Inspection(inspect.requestId(), verdicts));
+        environment
+            .transport()
+            .send(sender, new WorkerReport.Inspection(inspect.requestId(), verdicts));
       }
       default -> {}
     }
@@ -81,23 +84,36 @@ final class FakeWorker implements Role {
         version,
         laggingIds,
         findStreamIds(plan -> isPending(plan) && unprepared.contains(getName(plan))),
-        IntStream.of(failingIds).mapToObj(id -> new WorkerReport.Failure(assignment.latestEpoch(), id, "step threw")).toList(),
-        IntStream.of(findStreamIds(this::isPending)).mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000)).toList(),
-        IntStream.of(laggingIds).mapToObj(id -> new WorkerReport.Transfer(id, false, 4, 8)).toList(),
-        checkpointTick == 0 ? List.of() : List.of(new WorkerReport.Checkpoint(checkpointTick, findStreamIds(_ -> true))),
+        IntStream.of(failingIds)
+            .mapToObj(id -> new WorkerReport.Failure(assignment.latestEpoch(), id, "step threw"))
+            .toList(),
+        IntStream.of(findStreamIds(this::isPending))
+            .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000))
+            .toList(),
+        IntStream.of(laggingIds)
+            .mapToObj(id -> new WorkerReport.Transfer(id, false, 4, 8))
+            .toList(),
+        checkpointTick == 0
+            ? List.of()
+            : List.of(new WorkerReport.Checkpoint(checkpointTick, findStreamIds(_ -> true))),
         List.of(),
         0,
         0);
   }
 
   private boolean isPending(ComponentPlan plan) {
-    return assignment.epochs().contains(new Epoch(plan.revisions().getLast().epoch(), Epoch.NOT_ACTIVATED));
+    return assignment
+        .epochs()
+        .contains(new Epoch(plan.revisions().getLast().epoch(), Epoch.NOT_ACTIVATED));
   }
 
   private int[] findStreamIds(Predicate<ComponentPlan> filter) {
     return assignment == null
         ? new int[0]
-        : assignment.components().stream().filter(filter).mapToInt(ComponentPlan::streamId).toArray();
+        : assignment.components().stream()
+            .filter(filter)
+            .mapToInt(ComponentPlan::streamId)
+            .toArray();
   }
 
   private static String getName(ComponentPlan plan) {

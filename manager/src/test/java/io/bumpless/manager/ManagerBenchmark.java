@@ -1,12 +1,13 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.lang.management.ManagementFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,11 +35,19 @@ class ManagerBenchmark {
         cluster.network.getComponent(getName(1, 4 * index)).version = version;
       }
       Network network = cluster.network.build();
-      planMs.add(measureCpuMs(() -> assertThat(cluster.awaitResult(cluster.service.planChange(network)).changedComponents()).hasSize(50)));
+      planMs.add(
+          measureCpuMs(
+              () ->
+                  assertThat(
+                          cluster
+                              .awaitResult(cluster.service.planChange(network))
+                              .changedComponents())
+                      .hasSize(50)));
       applyMs.add(measureCpuMs(() -> cluster.applyChange(version)));
       idleMs.add(measureCpuMs(() -> cluster.runSeconds(4)) / 4);
     }
-    System.out.printf("components=%d workers=%d plan_ms=%s apply_ms=%s idle_ms_per_s=%s%n",
+    System.out.printf(
+        "components=%d workers=%d plan_ms=%s apply_ms=%s idle_ms_per_s=%s%n",
         cluster.network.components.size(), workerCount, planMs, applyMs, idleMs);
   }
 
@@ -49,10 +58,12 @@ class ManagerBenchmark {
     for (int index = 0; index < substationCount; index++) {
       String substation = "sub-" + index;
       int firstIndex = index - index % REGION_SUBSTATION_COUNT;
-      network.substations.put(substation, new SubstationSpec(substation, getName(STAGE_COUNT - 1, index), null));
+      network.substations.put(
+          substation, new SubstationSpec(substation, getName(STAGE_COUNT - 1, index), null));
       network.addComponent(getName(0, index), substation);
       for (int stage = 1; stage < STAGE_COUNT; stage++) {
-        network.addComponent(getName(stage, index), getName(stage - 1, stage == 3 ? firstIndex : index));
+        network.addComponent(
+            getName(stage, index), getName(stage - 1, stage == 3 ? firstIndex : index));
       }
       network.getComponent(getName(2, firstIndex)).inputs =
           IntStream.rangeClosed(firstIndex, index).mapToObj(member -> getName(1, member)).toList();

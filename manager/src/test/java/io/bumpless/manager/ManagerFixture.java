@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.NodeRole;
@@ -19,9 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** One production manager with fake gateways and workers, in simulated time. */
 final class ManagerFixture {
@@ -49,7 +50,8 @@ final class ManagerFixture {
     }
     for (int index = 0; index < workerCount; index++) {
       workers.add(new FakeWorker());
-      nodes.add(new Topology.Node("worker-" + index, NodeRole.WORKER, "zone-" + index % 2, 1L << 30));
+      nodes.add(
+          new Topology.Node("worker-" + index, NodeRole.WORKER, "zone-" + index % 2, 1L << 30));
       simulation.addNode("worker-" + index, workers.getLast()::attachTo).start();
     }
     Topology topology = new Topology(nodes, List.of());
@@ -63,7 +65,8 @@ final class ManagerFixture {
   }
 
   ChangeStatus submitChange(String id) {
-    return awaitResult(service.submitChange(USER, new ChangeRequest(id, network.build(), null, false, "")));
+    return awaitResult(
+        service.submitChange(USER, new ChangeRequest(id, network.build(), null, false, "")));
   }
 
   ChangeStatus holdChange(String id) {
@@ -86,7 +89,8 @@ final class ManagerFixture {
 
   ChangeStatus awaitState(String id, ChangeState expected) {
     ChangeStatus status = getChange(id);
-    for (ChangeState known = null; status.state() != known && status.state() != expected && !status.state().isFinal(); ) {
+    for (ChangeState known = null;
+        status.state() != known && status.state() != expected && !status.state().isFinal(); ) {
       known = status.state();
       status = awaitResult(service.awaitChange(id, known, TIMEOUT.toMillis() - 1000));
     }
@@ -149,7 +153,8 @@ final class ManagerFixture {
   }
 
   private Manager createManager(Environment environment, Topology topology) {
-    Manager manager = new Manager(environment, topology, log.attachTo(environment), ManagerSettings.DEFAULT);
+    Manager manager =
+        new Manager(environment, topology, log.attachTo(environment), ManagerSettings.DEFAULT);
     service = manager.createOperatorService(action -> environment.scheduler().schedule(0, action));
     return manager;
   }

@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.manager.state.Artifacts;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.VersionedCodec;
@@ -46,9 +47,12 @@ class OperatorControlTest {
   void refusesAnOutdatedBaseEpoch() {
     cluster.applyChange("swap");
 
-    cluster.awaitResult(cluster.service.submitChange("operator", new ChangeRequest("stale", cluster.network.build(), 1L, false, "")));
+    cluster.awaitResult(
+        cluster.service.submitChange(
+            "operator", new ChangeRequest("stale", cluster.network.build(), 1L, false, "")));
 
-    assertThat(cluster.awaitState("stale", ChangeState.REFUSED).reason()).contains("epoch 1", "epoch 2");
+    assertThat(cluster.awaitState("stale", ChangeState.REFUSED).reason())
+        .contains("epoch 1", "epoch 2");
   }
 
   @Test
@@ -56,7 +60,8 @@ class OperatorControlTest {
     cluster.holdChange("swap");
     cluster.replaceLeader();
     cluster.runSeconds(70);
-    assertThat(cluster.getChange("swap").rehearsals()).containsExactly(new ChangeStatus.Rehearsal("filter-0", 8, 3, 1000));
+    assertThat(cluster.getChange("swap").rehearsals())
+        .containsExactly(new ChangeStatus.Rehearsal("filter-0", 8, 3, 1000));
 
     ChangeStatus status = cluster.awaitResult(cluster.service.cancelChange("approver", "swap"));
 
@@ -71,7 +76,8 @@ class OperatorControlTest {
     cluster.crashNodes("worker-0", "worker-1");
     cluster.runSeconds(2);
 
-    assertThatThrownBy(() -> commitChange("operator", "swap")).hasMessageContaining("not ready: filter-0");
+    assertThatThrownBy(() -> commitChange("operator", "swap"))
+        .hasMessageContaining("not ready: filter-0");
   }
 
   @Test
@@ -80,7 +86,8 @@ class OperatorControlTest {
     cluster.submitChange("swap");
     cluster.awaitState("swap", ChangeState.HELD);
 
-    assertThatThrownBy(() -> commitChange(ManagerFixture.USER, "swap")).hasMessageContaining("second approver");
+    assertThatThrownBy(() -> commitChange(ManagerFixture.USER, "swap"))
+        .hasMessageContaining("second approver");
     commitChange("approver", "swap");
 
     assertThat(cluster.awaitState("swap", ChangeState.APPLIED).decidedBy()).isEqualTo("approver");
@@ -117,7 +124,8 @@ class OperatorControlTest {
     assertThat(cluster.awaitResult(cluster.service.listChanges(0, 10))).isEqualTo(history);
     assertThat(history.getLast().artifactSha256s()).containsExactly(filter.artifactSha256);
     assertThat(cluster.awaitResult(cluster.service.getAdministration()).actions())
-        .extracting(Administration.Action::description).containsExactly("enabled freeze", "drained worker-3");
+        .extracting(Administration.Action::description)
+        .containsExactly("enabled freeze", "drained worker-3");
     assertThat(hasArtifact(filter.artifactSha256)).isTrue();
   }
 
@@ -141,7 +149,8 @@ class OperatorControlTest {
     byte[] entry = cluster.log.entries.getFirst().clone();
     entry[0] = 9;
 
-    assertThatThrownBy(() -> VersionedCodec.ENTRY.decode(entry)).hasMessageContainingAll("version 9", "version 1");
+    assertThatThrownBy(() -> VersionedCodec.ENTRY.decode(entry))
+        .hasMessageContainingAll("version 9", "version 1");
   }
 
   private boolean hasArtifact(String sha256) {
@@ -153,6 +162,8 @@ class OperatorControlTest {
   }
 
   private void setSafeguard(Safeguard safeguard, boolean isEnabled) {
-    cluster.awaitResult(cluster.service.setSafeguard("administrator", new SafeguardRequest(safeguard, isEnabled, "")));
+    cluster.awaitResult(
+        cluster.service.setSafeguard(
+            "administrator", new SafeguardRequest(safeguard, isEnabled, "")));
   }
 }

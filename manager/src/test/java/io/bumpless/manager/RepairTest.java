@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.StopVerdict;
@@ -75,7 +76,9 @@ class RepairTest {
 
     cluster.startNodes("worker-2");
     cluster.runSeconds(3);
-    assertThat(cluster.getDeployment()).as("workers of one outage return one by one").isEqualTo(before);
+    assertThat(cluster.getDeployment())
+        .as("workers of one outage return one by one")
+        .isEqualTo(before);
 
     cluster.runSeconds(REPAIR_SECONDS);
     assertThat(cluster.getHosts("filter-0")).containsOnly("worker-2", "worker-3");
@@ -88,12 +91,16 @@ class RepairTest {
     filter.nodes = List.of("worker-0");
     cluster.applyChange("single");
     cluster.runSeconds(2);
-    assertThat(checkSafeToStop("worker-0").reasons()).singleElement().asString().contains("filter-0");
+    assertThat(checkSafeToStop("worker-0").reasons())
+        .singleElement()
+        .asString()
+        .contains("filter-0");
 
     cluster.awaitResult(cluster.service.setDrained("administrator", "worker-0", true));
     cluster.runSeconds(3);
 
-    assertThat(cluster.getDeployment().components().values()).noneMatch(component -> component.hosting().hosts().contains("worker-0"));
+    assertThat(cluster.getDeployment().components().values())
+        .noneMatch(component -> component.hosting().hosts().contains("worker-0"));
     assertThat(checkSafeToStop("worker-0").isSafe()).isTrue();
   }
 
@@ -104,7 +111,8 @@ class RepairTest {
     cluster.crashNodes("gateway-1");
     cluster.runSeconds(2);
 
-    assertThat(checkSafeToStop("gateway-0").reasons()).contains("group group-sub-0 would lose its majority");
+    assertThat(checkSafeToStop("gateway-0").reasons())
+        .contains("group group-sub-0 would lose its majority");
   }
 
   @Test

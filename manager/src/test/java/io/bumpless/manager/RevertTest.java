@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.model.ComponentDefinition;
@@ -54,7 +55,9 @@ class RevertTest {
     ComponentDefinition definition = cluster.getComponent("control-0").spec().definition();
     assertThat(definition.inputs()).containsExactly("filter-0", "sub-0");
     assertThat(definition.params()).containsOnlyKeys("gain");
-    assertThat(cluster.getDeployment().network().components()).extracting(ComponentSpec::name).doesNotContain("guard");
+    assertThat(cluster.getDeployment().network().components())
+        .extracting(ComponentSpec::name)
+        .doesNotContain("guard");
   }
 
   @Test
@@ -66,7 +69,8 @@ class RevertTest {
 
     cluster.submitRevert("undo", "second", false);
 
-    assertThat(cluster.awaitState("undo", ChangeState.REFUSED).reason()).contains("none of the edits of second");
+    assertThat(cluster.awaitState("undo", ChangeState.REFUSED).reason())
+        .contains("none of the edits of second");
   }
 
   @Test
@@ -84,7 +88,8 @@ class RevertTest {
     assertThat(reset.creationEpoch()).isEqualTo(status.epoch());
     assertThat(cluster.getDeployment().getComponent(oldStreamId).isRemoved()).isTrue();
     assertThat(cluster.getComponent("control-0").creationEpoch()).isEqualTo(1);
-    assertThat(cluster.getComponent("control-0").revisions().getLast().inputStreamIds()).containsExactly(reset.streamId());
+    assertThat(cluster.getComponent("control-0").revisions().getLast().inputStreamIds())
+        .containsExactly(reset.streamId());
     assertThat(cluster.getDeployment().groups().values())
         .flatExtracting(group -> group.revisions().getLast().delayedLinks())
         .extracting(GatewayAssignment.DelayedLink::producerStreamId)

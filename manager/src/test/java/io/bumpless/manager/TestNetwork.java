@@ -40,7 +40,8 @@ final class TestNetwork {
   }
 
   void addRegion(int region) {
-    substations.put("sub-" + region, new SubstationSpec("sub-" + region, "control-" + region, null));
+    substations.put(
+        "sub-" + region, new SubstationSpec("sub-" + region, "control-" + region, null));
     addComponent("filter-" + region, "sub-" + region);
     addComponent("control-" + region, "filter-" + region);
   }
@@ -62,10 +63,23 @@ final class TestNetwork {
 
   Network build() {
     List<ComponentSpec> specs = new ArrayList<>();
-    components.forEach((name, component) -> specs.add(new ComponentSpec(
-        new ComponentDefinition(name, "probe", component.artifactSha256, component.version, component.inputs,
-            component.delayedInputs, 5, new TreeMap<>(component.params), ComponentDefinition.FailedInputPolicy.FAIL, false),
-        component.replicas, component.nodes)));
+    components.forEach(
+        (name, component) ->
+            specs.add(
+                new ComponentSpec(
+                    new ComponentDefinition(
+                        name,
+                        "probe",
+                        component.artifactSha256,
+                        component.version,
+                        component.inputs,
+                        component.delayedInputs,
+                        5,
+                        new TreeMap<>(component.params),
+                        ComponentDefinition.FailedInputPolicy.FAIL,
+                        false),
+                    component.replicas,
+                    component.nodes)));
     return new Network(timing, List.copyOf(substations.values()), specs);
   }
 }

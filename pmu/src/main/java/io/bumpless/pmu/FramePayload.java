@@ -38,7 +38,9 @@ public final class FramePayload {
       values.add(getQuality(frame.timeQuality(), station.status()));
       values.add(station.frequencyHz());
       values.add(station.rocofHzPerSecond());
-      station.phasors().forEach(phasor -> values.addAll(List.of(phasor.angleDegrees(), phasor.magnitude())));
+      station
+          .phasors()
+          .forEach(phasor -> values.addAll(List.of(phasor.angleDegrees(), phasor.magnitude())));
       values.addAll(station.analogs());
       values.addAll(station.digitalWords());
     }
@@ -50,7 +52,9 @@ public final class FramePayload {
 
   private static int getQuality(int timeQuality, int status) {
     boolean isUnsynchronized =
-        (status & STATUS_UNSYNCHRONIZED_MASK) != 0 || (timeQuality & 0xF) > MAX_FRAME_TIME_CODE || ((status >> 6) & 7) > MAX_STATUS_TIME_CODE;
+        (status & STATUS_UNSYNCHRONIZED_MASK) != 0
+            || (timeQuality & 0xF) > MAX_FRAME_TIME_CODE
+            || ((status >> 6) & 7) > MAX_STATUS_TIME_CODE;
     return ((status & STATUS_DATA_ERROR_MASK) != 0 ? DATA_ERROR : 0)
         | (isUnsynchronized ? UNSYNCHRONIZED : 0)
         | ((status & STATUS_MODIFIED_MASK) != 0 ? MODIFIED : 0);

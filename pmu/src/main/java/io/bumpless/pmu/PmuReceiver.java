@@ -4,24 +4,29 @@ import io.bumpless.pmu.frame.DataFrame;
 import io.bumpless.pmu.frame.Frames;
 import io.bumpless.pmu.frame.StreamDecoder;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Requests the configuration and the data of a PMU or concentrator, and reconnects when data stops. */
+/**
+ * Requests the configuration and the data of a PMU or concentrator, and reconnects when data stops.
+ */
 public final class PmuReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(PmuReceiver.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration DATA_TIMEOUT = Duration.ofSeconds(3);
 
   /** The transport of commands and data. */
-  public enum Protocol { TCP, UDP }
+  public enum Protocol {
+    TCP,
+    UDP
+  }
 
   /** A device's stream with {@code idCode}. */
   public record Source(Protocol protocol, String host, int port, int idCode) {}
@@ -37,7 +42,8 @@ public final class PmuReceiver {
         new StreamDecoder(
             frame -> {
               if (frame.idCode() != source.idCode) {
-                throw new IllegalArgumentException("the device sends IDCODE=" + frame.idCode() + ", expected " + source.idCode);
+                throw new IllegalArgumentException(
+                    "the device sends IDCODE=" + frame.idCode() + ", expected " + source.idCode);
               }
               listener.accept(frame);
             });
@@ -46,12 +52,20 @@ public final class PmuReceiver {
   /** Calls the listener on this thread for each data frame, until the thread is interrupted. */
   public void receiveFrames() throws InterruptedException {
     while (true) {
-      try (PmuSocket socket = source.protocol == Protocol.TCP ? new PmuSocket.Tcp(new Socket()) : new PmuSocket.Udp(new DatagramSocket())) {
+      try (PmuSocket socket =
+          source.protocol == Protocol.TCP
+              ? new PmuSocket.Tcp(new Socket())
+              : new PmuSocket.Udp(new DatagramSocket())) {
         socket.connect(new InetSocketAddress(source.host, source.port));
         runSession(socket);
       } catch (IOException e) {
         if (Long.bitCount(++consecutiveFailureCount) == 1) {
-          LOGGER.warn("Reconnecting to {}:{} (attempt={}): {}", source.host, source.port, consecutiveFailureCount, e.toString());
+          LOGGER.warn(
+              "Reconnecting to {}:{} (attempt={}): {}",
+              source.host,
+              source.port,
+              consecutiveFailureCount,
+              e.toString());
         }
       }
       decoder.resetStream();

@@ -2,13 +2,13 @@ package io.bumpless.pmu;
 
 import io.bumpless.pmu.frame.StreamDecoder;
 import java.io.Closeable;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.io.EOFException;
+import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 
 /** A blocking socket to a PMU. Each call fails after {@link #TIMEOUT_MS}. */
 sealed interface PmuSocket extends Closeable {

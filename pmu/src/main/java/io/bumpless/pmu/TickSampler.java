@@ -1,9 +1,9 @@
 package io.bumpless.pmu;
 
+import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
 import io.bumpless.pmu.frame.DataFrame;
 import java.util.Optional;
-import io.bumpless.client.substation.SensorInput;
 
 /**
  * Picks each tick's input: the last frame measured after the start of the previous tick and not
@@ -14,11 +14,11 @@ public final class TickSampler {
   private static final long TOLERANCE_US = 100;
 
   private final String substation;
-private final Timing timing;
+  private final Timing timing;
   private long lastTick = -1;
 
   public TickSampler(String substation, Timing timing) {
-this.substation = substation;
+    this.substation = substation;
     this.timing = timing;
   }
 

@@ -1,21 +1,22 @@
 package io.bumpless.pmu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.pmu.frame.DataFrame;
 import io.bumpless.pmu.frame.SampleFrames;
-import java.util.HexFormat;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -34,7 +35,9 @@ class PmuReceiverTest {
       startReceiver(PmuReceiver.Protocol.TCP, server.getLocalPort());
       for (int format : List.of(0, 15)) {
         try (Socket socket = server.accept()) {
-          socket.getOutputStream().write(answerRequest(socket.getInputStream().readNBytes(REQUEST_BYTES), format));
+          socket
+              .getOutputStream()
+              .write(answerRequest(socket.getInputStream().readNBytes(REQUEST_BYTES), format));
           byte[] request = socket.getInputStream().readNBytes(REQUEST_BYTES);
           while (!isStartRequest(request)) {
             request = socket.getInputStream().readNBytes(REQUEST_BYTES);
@@ -64,7 +67,9 @@ class PmuReceiverTest {
 
   private static byte[] answerRequest(byte[] request, int format) {
     assertThat(HexFormat.of().formatHex(request)).matches("aa4100120007.{16}000[25].{4}");
-    return isStartRequest(request) ? SampleFrames.createData(0, 0, format) : SampleFrames.createConfiguration(format);
+    return isStartRequest(request)
+        ? SampleFrames.createData(0, 0, format)
+        : SampleFrames.createConfiguration(format);
   }
 
   private static boolean isStartRequest(byte[] request) {
@@ -72,7 +77,15 @@ class PmuReceiverTest {
   }
 
   private void startReceiver(PmuReceiver.Protocol protocol, int port) {
-    PmuReceiver receiver = new PmuReceiver(new PmuReceiver.Source(protocol, LOOPBACK.getHostAddress(), port, SampleFrames.ID_CODE), frames::add);
-    var _ = executor.submit(() -> { receiver.receiveFrames(); return null; });
+    PmuReceiver receiver =
+        new PmuReceiver(
+            new PmuReceiver.Source(protocol, LOOPBACK.getHostAddress(), port, SampleFrames.ID_CODE),
+            frames::add);
+    var _ =
+        executor.submit(
+            () -> {
+              receiver.receiveFrames();
+              return null;
+            });
   }
 }

@@ -1,6 +1,7 @@
 package io.bumpless.pmu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.Timing;
 import io.bumpless.pmu.frame.DataFrame;
 import java.nio.ByteBuffer;
@@ -22,18 +23,43 @@ class TickSamplerTest {
     TickSampler sampler = new TickSampler("sub", new Timing(rateHz, 0, 0));
     List<String> mappings = new ArrayList<>();
     for (int index : List.of(0, 0, 1, 2, 2, 3, 4, 5, 6)) {
-      DataFrame frame = new DataFrame(1, 1_000_000 + Math.round(index * 1e6 / frameRate), Math.round(1e6 / frameRate), 0, List.of());
-      sampler.sampleFrame(frame).ifPresent(input -> mappings.add(index + ">" + (input.tick() - rateHz)));
+      DataFrame frame =
+          new DataFrame(
+              1,
+              1_000_000 + Math.round(index * 1e6 / frameRate),
+              Math.round(1e6 / frameRate),
+              0,
+              List.of());
+      sampler
+          .sampleFrame(frame)
+          .ifPresent(input -> mappings.add(index + ">" + (input.tick() - rateHz)));
     }
 
     assertThat(String.join(" ", mappings)).isEqualTo(expectedFramesToTicks);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0x0800, 0", "5, 0x00C0, 0", "0, 0x8000, 1", "0, 0x2000, 2", "6, 0, 2", "0, 0x0100, 2", "15, 0x4200, 7"})
+  @CsvSource({
+    "0, 0x0800, 0",
+    "5, 0x00C0, 0",
+    "0, 0x8000, 1",
+    "0, 0x2000, 2",
+    "6, 0, 2",
+    "0, 0x0100, 2",
+    "15, 0x4200, 7"
+  })
   void encodesQualityBeforeValues(int timeQuality, int status, double expectedQuality) {
-    var station = new DataFrame.Station("North", status, List.of(new DataFrame.Phasor(230, 30)), 50, 0.5, List.of(4.0), List.of(9));
-    byte[] payload = FramePayload.encodeFrame(new DataFrame(1, 0, 0, timeQuality, List.of(station)));
+    var station =
+        new DataFrame.Station(
+            "North",
+            status,
+            List.of(new DataFrame.Phasor(230, 30)),
+            50,
+            0.5,
+            List.of(4.0),
+            List.of(9));
+    byte[] payload =
+        FramePayload.encodeFrame(new DataFrame(1, 0, 0, timeQuality, List.of(station)));
     double[] values = new double[payload.length / Double.BYTES];
     ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().get(values);
 

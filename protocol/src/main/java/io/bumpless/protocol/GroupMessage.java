@@ -24,7 +24,10 @@ public sealed interface GroupMessage {
   /** The sender's promise, and the tick before which it knows every decision. */
   record Progress(Ballot promise, long decidedEndTick) implements GroupMessage {}
 
-  /** The inputs that the sender has for ticks whose input wait has passed by its own clock. It replaces the previous report, so an empty one withdraws that. */
+  /**
+   * The inputs that the sender has for ticks whose input wait has passed by its own clock. It
+   * replaces the previous report, so an empty one withdraws that.
+   */
   record InputsExpired(List<SealRecord> records) implements GroupMessage {}
 
   /** Asks for {@link Decided} records from {@code firstTick} on. */

@@ -21,7 +21,8 @@ public sealed interface WorkerCommand extends Message {
    * Checkpoint instructions for the components of one region.
    *
    * @param tick the last complete cut, or 0; older snapshots are no longer needed
-   * @param intervalTicks snapshots are taken after the ticks whose remainder by this is {@code phaseTicks}
+   * @param intervalTicks snapshots are taken after the ticks whose remainder by this is {@code
+   *     phaseTicks}
    */
   record Cut(long tick, long intervalTicks, long phaseTicks, int[] streamIds) {}
 

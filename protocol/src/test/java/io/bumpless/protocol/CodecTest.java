@@ -2,6 +2,10 @@ package io.bumpless.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,9 +16,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 
 class CodecTest {
   private static final Codec<Message> CODEC = Codec.of(Message.class);
@@ -23,7 +24,9 @@ class CodecTest {
 
   @Test
   void encodesDocumentedExample() {
-    assertThat(CODEC.encode(new SubstationRequest.Locate(List.of("a")))).asHexString().isEqualTo("0E08020261");
+    assertThat(CODEC.encode(new SubstationRequest.Locate(List.of("a"))))
+        .asHexString()
+        .isEqualTo("0E08020261");
   }
 
   @Test
@@ -32,9 +35,13 @@ class CodecTest {
       Message message = (Message) generateValue(Message.class);
       byte[] bytes = CODEC.encode(message);
 
-      assertThat(CODEC.decode(bytes)).hasSameClassAs(message).usingRecursiveComparison().isEqualTo(message);
+      assertThat(CODEC.decode(bytes))
+          .hasSameClassAs(message)
+          .usingRecursiveComparison()
+          .isEqualTo(message);
       for (int length : new int[] {random.nextInt(bytes.length), bytes.length + 1}) {
-        assertThatThrownBy(() -> CODEC.decode(Arrays.copyOf(bytes, length))).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> CODEC.decode(Arrays.copyOf(bytes, length)))
+            .isInstanceOf(MalformedDataException.class);
       }
     }
   }
@@ -61,7 +68,9 @@ class CodecTest {
   void refusesCountAboveRemainingBytesWithoutAllocatingIt() {
     byte[] bytes = HexFormat.of().parseHex("0E08FEFFFFFF0F");
 
-    assertThatThrownBy(() -> CODEC.decode(bytes)).isInstanceOf(MalformedDataException.class).hasMessageContaining("2147483647");
+    assertThatThrownBy(() -> CODEC.decode(bytes))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("2147483647");
   }
 
   private Object generateValue(Type type) throws ReflectiveOperationException {
@@ -108,11 +117,13 @@ class CodecTest {
     List<Class<?>> types = new ArrayList<>();
     List<Object> values = new ArrayList<>();
     for (RecordComponent component : type.getRecordComponents()) {
-      boolean isNull = component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+      boolean isNull =
+          component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
       types.add(component.getType());
       values.add(isNull ? null : generateValue(component.getGenericType()));
     }
-    return type.getDeclaredConstructor(types.toArray(Class<?>[]::new)).newInstance(values.toArray());
+    return type.getDeclaredConstructor(types.toArray(Class<?>[]::new))
+        .newInstance(values.toArray());
   }
 
   private <T> T chooseElement(T[] elements) {

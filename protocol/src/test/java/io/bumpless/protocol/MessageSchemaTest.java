@@ -1,7 +1,11 @@
 package io.bumpless.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -11,9 +15,6 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 
 /** The codec follows the declarations, so an edit to one silently changes the wire format. */
 class MessageSchemaTest {
@@ -31,14 +32,18 @@ class MessageSchemaTest {
     }
 
     assertThat(definitions)
-        .as("Raise Connection.PROTOCOL_VERSION if it has been released, then run scripts/test MessageSchemaTest -DrewriteSchema=true")
+        .as(
+            "Raise Connection.PROTOCOL_VERSION if it has been released, then run scripts/test MessageSchemaTest -DrewriteSchema=true")
         .containsExactlyElementsOf(Files.readAllLines(SCHEMA_FILE));
   }
 
   /** Returns the name of {@code type}, and records the definitions that it depends on. */
   private String describeType(Type type) {
     if (type instanceof ParameterizedType generic) {
-      return Stream.of(generic.getActualTypeArguments()).map(this::describeType).toList().toString();
+      return Stream.of(generic.getActualTypeArguments())
+          .map(this::describeType)
+          .toList()
+          .toString();
     }
     Class<?> plain = (Class<?>) type;
     String name = plain.getCanonicalName().replace(plain.getPackageName() + ".", "");
@@ -47,15 +52,22 @@ class MessageSchemaTest {
     } else if (plain.isSealed()) {
       Class<?>[] subtypes = plain.getPermittedSubclasses();
       Stream.of(subtypes).forEach(this::describeType);
-      definitions.add(name + " = union " + Stream.of(subtypes).map(Class::getSimpleName).sorted().toList());
+      definitions.add(
+          name + " = union " + Stream.of(subtypes).map(Class::getSimpleName).sorted().toList());
     } else if (plain.isRecord()) {
-      definitions.add(name + " = record " + Stream.of(plain.getRecordComponents()).map(this::describeComponent).toList());
+      definitions.add(
+          name
+              + " = record "
+              + Stream.of(plain.getRecordComponents()).map(this::describeComponent).toList());
     }
     return name;
   }
 
   private String describeComponent(RecordComponent component) {
     boolean isNullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-    return component.getName() + ": " + describeType(component.getGenericType()) + (isNullable ? "?" : "");
+    return component.getName()
+        + ": "
+        + describeType(component.getGenericType())
+        + (isNullable ? "?" : "");
   }
 }

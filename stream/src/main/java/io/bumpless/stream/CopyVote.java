@@ -1,8 +1,8 @@
 package io.bumpless.stream;
 
-import java.util.function.Supplier;
 import io.bumpless.protocol.StreamMessage;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,9 @@ final class CopyVote {
   boolean addDifferentCopy(Upstream upstream, Entry entry) {
     long tick = entry.tick();
     List<Upstream> earlier =
-        upstreams.get().stream().filter(other -> other != upstream && other.endTick > tick).toList();
+        upstreams.get().stream()
+            .filter(other -> other != upstream && other.endTick > tick)
+            .toList();
     if (upstreams.get().size() < 3) {
       // Two copies have no majority. Every subscriber picks the same one, so that one replica
       // survives.

@@ -1,8 +1,6 @@
 package io.bumpless.stream;
 
 import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

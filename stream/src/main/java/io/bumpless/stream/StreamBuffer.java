@@ -86,7 +86,10 @@ public final class StreamBuffer implements StreamSource {
     if (endTick - firstTick == entryCapacity) {
       // Growing in few steps keeps a cluster's first seconds free of long collections.
       int growth = Math.max(2, usualEntryCapacity / entryCapacity);
-      resize(entryCapacity * growth, Math.max(payloads.length, Math.min(payloads.length, MAX_ANTICIPATED_BYTES / growth) * growth));
+      resize(
+          entryCapacity * growth,
+          Math.max(
+              payloads.length, Math.min(payloads.length, MAX_ANTICIPATED_BYTES / growth) * growth));
     }
     while (findPosition(value.length()) + value.length() - firstPosition > payloads.length) {
       resize(entryCapacity, Math.max(payloads.length, Integer.highestOneBit(value.length())) * 2);
@@ -112,7 +115,8 @@ public final class StreamBuffer implements StreamSource {
   /** Drops the entries before {@code tick}. */
   public void discardBefore(long tick) {
     firstTick = Math.clamp(tick, firstTick, endTick);
-    firstPosition = firstTick == endTick ? endPosition : headers[getHeaderIndex(firstTick) + POSITION];
+    firstPosition =
+        firstTick == endTick ? endPosition : headers[getHeaderIndex(firstTick) + POSITION];
   }
 
   /** Drops the entries from {@code tick} on. */

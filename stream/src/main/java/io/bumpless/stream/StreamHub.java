@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import org.agrona.collections.IntArrayList;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -198,7 +198,8 @@ public final class StreamHub {
   }
 
   /**
-   * Subscriptions leave the cache between ticks. In a loop that only reads them, the misses of several overlap; in the loop that delivers, each would wait for the one before.
+   * Subscriptions leave the cache between ticks. In a loop that only reads them, the misses of
+   * several overlap; in the loop that delivers, each would wait for the one before.
    */
   private void prefetchSubscriptions(ByteBuffer batch) {
     batchStreamIds.clear();

@@ -18,7 +18,10 @@ public interface StreamReader {
    */
   void handleEntries(Subscription subscription);
 
-  /** Reads the memory that {@link #handleEntries} will use into the cache. The result has no meaning. */
+  /**
+   * Reads the memory that {@link #handleEntries} will use into the cache. The result has no
+   * meaning.
+   */
   default long prefetch() {
     return 0;
   }

@@ -1,9 +1,9 @@
 package io.bumpless.stream;
 
-import java.util.Arrays;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,9 @@ public final class Subscription implements StreamSource {
   /** Entries kept after every reader has passed them, to compare late copies and to rehearse on. */
   public static final int RECENT_TICKS = 8;
 
-  /** Old entries are discarded when this many are buffered, because each discard misses the cache. */
+  /**
+   * Old entries are discarded when this many are buffered, because each discard misses the cache.
+   */
   private static final int BUFFER_TICKS = 2 * RECENT_TICKS;
 
   /**
@@ -129,7 +131,8 @@ public final class Subscription implements StreamSource {
     for (int index = 0; index < upstreams.length; index++) {
       String publisher = route.publishers().get(index);
       int previousIndex = publishers.indexOf(publisher);
-      upstreams[index] = previousIndex >= 0 ? previous[previousIndex] : new Upstream(hub.getOutbox(publisher));
+      upstreams[index] =
+          previousIndex >= 0 ? previous[previousIndex] : new Upstream(hub.getOutbox(publisher));
       if (previousIndex < 0) {
         requestFrom(upstreams[index]);
       }
@@ -196,8 +199,8 @@ public final class Subscription implements StreamSource {
       restartAt(entry.tick());
     }
     if (buffer.getEndTick() - buffer.getFirstTick() >= BUFFER_TICKS) {
- buffer.discardBefore(Math.min(getRequiredTick(), getEndTick()) - RECENT_TICKS);
-}
+      buffer.discardBefore(Math.min(getRequiredTick(), getEndTick()) - RECENT_TICKS);
+    }
     if (buffer.getSizeBytes() < MAX_BUFFER_BYTES) {
       buffer.append(entry);
       upstream.endTick = buffer.getEndTick();

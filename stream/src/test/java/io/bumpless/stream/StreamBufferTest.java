@@ -1,6 +1,7 @@
 package io.bumpless.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.ValueKind;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -41,9 +42,11 @@ class StreamBufferTest {
       assertThat(buffer.getEndTick() - buffer.getFirstTick()).isEqualTo(expected.size());
       assertThat(buffer.read(buffer.getEndTick(), entry)).isFalse();
       assertThat(expected.entrySet())
-          .allMatch(each -> buffer.read(each.getKey(), entry)
-              && entry.provenance() == each.getValue().length
-              && Arrays.equals(entry.value().copyPayload(), each.getValue()));
+          .allMatch(
+              each ->
+                  buffer.read(each.getKey(), entry)
+                      && entry.provenance() == each.getValue().length
+                      && Arrays.equals(entry.value().copyPayload(), each.getValue()));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.stream;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
@@ -34,7 +35,9 @@ class StreamHubTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deliversEachTickOnceDespiteLossDuplicationAndReordering(boolean isVoted) {
-    simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(100_000, 80_000_000, 0.4, 0.2));
+    simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(100_000, 80_000_000, 0.4, 0.2));
     startNodes(isVoted);
 
     publishTicks(200, "");
@@ -61,7 +64,10 @@ class StreamHubTest {
   void votingMasksAndReportsCorruptPublisherInEveryArrivalOrder(String corruptPublisher) {
     for (String publisher : PUBLISHERS) {
       long delayNs = 2_000_000L * (1 + PUBLISHERS.indexOf(publisher));
-      simulation.getNetwork().setNodeConditions(publisher, new SimulatedNetwork.Conditions(delayNs, delayNs + 1, 0, 0));
+      simulation
+          .getNetwork()
+          .setNodeConditions(
+              publisher, new SimulatedNetwork.Conditions(delayNs, delayNs + 1, 0, 0));
     }
     startNodes(true);
 
@@ -127,7 +133,8 @@ class StreamHubTest {
   }
 
   private void assertAllTicksReceived() {
-    assertThat(receivedProvenances).isEqualTo(LongStream.range(FIRST_TICK, endTick).boxed().toList());
+    assertThat(receivedProvenances)
+        .isEqualTo(LongStream.range(FIRST_TICK, endTick).boxed().toList());
   }
 
   private HubRole getRole(String name) {

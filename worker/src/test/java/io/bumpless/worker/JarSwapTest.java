@@ -2,20 +2,21 @@ package io.bumpless.worker;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 
 class JarSwapTest {
   private static final int WARM_UP_SWAP_COUNT = 100;
@@ -74,7 +75,8 @@ class JarSwapTest {
     String classFile = TickType.class.getName().replace('.', '/') + ".class";
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream jar = new ZipOutputStream(bytes);
-        InputStream classBytes = requireNonNull(TickType.class.getResourceAsStream("/" + classFile))) {
+        InputStream classBytes =
+            requireNonNull(TickType.class.getResourceAsStream("/" + classFile))) {
       jar.setComment("version " + version);
       jar.putNextEntry(new ZipEntry("META-INF/services/" + ComponentType.class.getName()));
       jar.write(TickType.class.getName().getBytes(StandardCharsets.UTF_8));

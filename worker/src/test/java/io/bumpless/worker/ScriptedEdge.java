@@ -1,6 +1,7 @@
 package io.bumpless.worker;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
@@ -8,6 +9,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -25,9 +27,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
 
-/** Plays the manager and the gateway for workers: it assigns, publishes inputs and records outputs. */
+/**
+ * Plays the manager and the gateway for workers: it assigns, publishes inputs and records outputs.
+ */
 final class ScriptedEdge implements Role, StreamReader {
   static final String NAME = "edge";
   static final int INPUT = 1;
@@ -65,11 +68,21 @@ final class ScriptedEdge implements Role, StreamReader {
   void sendAssignment(List<String> workers, WorkerAssignment assignment) {
     hub.setRoutes(assignment.routes());
     version++;
-    var cut = new WorkerCommand.Cut(0, SNAPSHOT_INTERVAL_TICKS, 0, new int[] {UPSTREAM, DOWNSTREAM});
+    var cut =
+        new WorkerCommand.Cut(0, SNAPSHOT_INTERVAL_TICKS, 0, new int[] {UPSTREAM, DOWNSTREAM});
     for (String worker : workers) {
-      var hosted = assignment.components().stream().filter(plan -> plan.hosts().contains(worker)).toList();
-      var part = new WorkerAssignment(assignment.timing(), assignment.latestEpoch(), assignment.epochs(), hosted, assignment.routes(), null);
-      sendMessage(worker, new WorkerCommand.Assign(version, Codec.of(WorkerAssignment.class).encode(part)));
+      var hosted =
+          assignment.components().stream().filter(plan -> plan.hosts().contains(worker)).toList();
+      var part =
+          new WorkerAssignment(
+              assignment.timing(),
+              assignment.latestEpoch(),
+              assignment.epochs(),
+              hosted,
+              assignment.routes(),
+              null);
+      sendMessage(
+          worker, new WorkerCommand.Assign(version, Codec.of(WorkerAssignment.class).encode(part)));
       sendMessage(worker, new WorkerCommand.Poll(version, List.of(cut)));
     }
   }
@@ -118,7 +131,8 @@ final class ScriptedEdge implements Role, StreamReader {
     Entry entry = new Entry();
     while (subscription.read(getRequiredTick(subscription), entry)) {
       String payloadHex = HexFormat.of().formatHex(entry.value().copyPayload());
-      getOutputs(subscription.getStreamId()).add(new Output(entry.epoch(), entry.provenance(), payloadHex));
+      getOutputs(subscription.getStreamId())
+          .add(new Output(entry.epoch(), entry.provenance(), payloadHex));
     }
   }
 }

@@ -1,7 +1,12 @@
 package io.bumpless.worker;
 
+import static io.bumpless.worker.ScriptedEdge.DOWNSTREAM;
+import static io.bumpless.worker.ScriptedEdge.FIRST_TICK;
+import static io.bumpless.worker.ScriptedEdge.INPUT;
+import static io.bumpless.worker.ScriptedEdge.UPSTREAM;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.engine.Interpreter;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
@@ -14,6 +19,8 @@ import io.bumpless.model.Topology;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
+import io.bumpless.protocol.WorkerAssignment.Revision;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
@@ -26,20 +33,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static io.bumpless.worker.ScriptedEdge.DOWNSTREAM;
-import static io.bumpless.worker.ScriptedEdge.FIRST_TICK;
-import static io.bumpless.worker.ScriptedEdge.INPUT;
-import static io.bumpless.worker.ScriptedEdge.UPSTREAM;
-
-import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
-import io.bumpless.protocol.WorkerAssignment.Revision;
 
 /** Simulates real workers that run the chain: substation, upstream, downstream. */
 final class WorkerFixture {
   private static final Timing TIMING = new Timing(20, 100_000, 40_000);
   private static final List<String> WORKERS = List.of("a", "b", "c", "d");
 
-  private record Configuration(Epoch epoch, ComponentDefinition upstream, ComponentDefinition downstream) {}
+  private record Configuration(
+      Epoch epoch, ComponentDefinition upstream, ComponentDefinition downstream) {}
 
   final Simulation simulation = new Simulation(1);
   final List<String> upstreamHosts = new ArrayList<>(List.of("a"));
@@ -51,45 +52,86 @@ final class WorkerFixture {
   WorkerFixture() {
     List<Topology.Node> nodes = new ArrayList<>();
     nodes.add(new Topology.Node(ScriptedEdge.NAME, NodeRole.MANAGER, "zone", 0));
-    WORKERS.forEach(worker -> nodes.add(new Topology.Node(worker, NodeRole.WORKER, worker, 1 << 30)));
+    WORKERS.forEach(
+        worker -> nodes.add(new Topology.Node(worker, NodeRole.WORKER, worker, 1 << 30)));
     simulation.addNode(ScriptedEdge.NAME, this::createEdge).start();
     for (String worker : WORKERS) {
-      simulation.addNode(worker, environment -> new Worker(environment, new Topology(nodes, List.of()))).start();
+      simulation
+          .addNode(worker, environment -> new Worker(environment, new Topology(nodes, List.of())))
+          .start();
     }
     simulation.runFor(Duration.ofMillis(1));
   }
 
-  static ComponentDefinition createDefinition(String name, String type, @Nullable String sha256, int version, Map<String, String> params) {
+  static ComponentDefinition createDefinition(
+      String name, String type, @Nullable String sha256, int version, Map<String, String> params) {
     List<String> inputs = List.of(name.equals("upstream") ? "substation" : "upstream");
-    return new ComponentDefinition(name, type, sha256, Integer.toString(version), inputs, List.of(), 1_000,
-        new TreeMap<>(params), ComponentDefinition.FailedInputPolicy.FAIL, false);
+    return new ComponentDefinition(
+        name,
+        type,
+        sha256,
+        Integer.toString(version),
+        inputs,
+        List.of(),
+        1_000,
+        new TreeMap<>(params),
+        ComponentDefinition.FailedInputPolicy.FAIL,
+        false);
   }
 
   ScriptedEdge getEdge() {
     return requireNonNull(edge);
   }
 
-  /** Prepares an epoch that activates at the next tick. Workers learn that tick from the entries. */
+  /**
+   * Prepares an epoch that activates at the next tick. Workers learn that tick from the entries.
+   */
   void prepareEpoch(ComponentDefinition upstream, ComponentDefinition downstream) {
-    configurations.add(new Configuration(new Epoch(configurations.size() + 1L, nextTick), upstream, downstream));
+    configurations.add(
+        new Configuration(new Epoch(configurations.size() + 1L, nextTick), upstream, downstream));
     sendAssignments();
     simulation.runFor(Duration.ofMillis(250));
   }
 
   /** Sends the latest two revisions; the older ones count as retired. */
   void sendAssignments() {
-    List<Configuration> retained = configurations.subList(Math.max(0, configurations.size() - 2), configurations.size());
-    List<Epoch> epochs = retained.stream().map(Configuration::epoch)
-        .map(epoch -> epoch.activationTick() < nextTick ? epoch : new Epoch(epoch.number(), Epoch.NOT_ACTIVATED)).toList();
+    List<Configuration> retained =
+        configurations.subList(Math.max(0, configurations.size() - 2), configurations.size());
+    List<Epoch> epochs =
+        retained.stream()
+            .map(Configuration::epoch)
+            .map(
+                epoch ->
+                    epoch.activationTick() < nextTick
+                        ? epoch
+                        : new Epoch(epoch.number(), Epoch.NOT_ACTIVATED))
+            .toList();
     List<ComponentPlan> plans =
         List.of(
-            new ComponentPlan(UPSTREAM, List.copyOf(upstreamHosts), List.of(), 1, createRevisions(retained, Configuration::upstream, INPUT)),
-            new ComponentPlan(DOWNSTREAM, downstreamHosts, List.of(), 1, createRevisions(retained, Configuration::downstream, UPSTREAM)));
+            new ComponentPlan(
+                UPSTREAM,
+                List.copyOf(upstreamHosts),
+                List.of(),
+                1,
+                createRevisions(retained, Configuration::upstream, INPUT)),
+            new ComponentPlan(
+                DOWNSTREAM,
+                downstreamHosts,
+                List.of(),
+                1,
+                createRevisions(retained, Configuration::downstream, UPSTREAM)));
     List<StreamRoute> routes = new ArrayList<>();
     routes.add(new StreamRoute(List.of(ScriptedEdge.NAME), false, new int[] {INPUT}));
-    plans.forEach(plan -> routes.add(new StreamRoute(plan.hosts(), plan.hosts().size() >= 3, new int[] {plan.streamId()})));
-    var assignment = new WorkerAssignment(TIMING, configurations.size(), epochs, plans, routes, null);
-    simulation.getNode(ScriptedEdge.NAME).execute(() -> getEdge().sendAssignment(WORKERS, assignment));
+    plans.forEach(
+        plan ->
+            routes.add(
+                new StreamRoute(
+                    plan.hosts(), plan.hosts().size() >= 3, new int[] {plan.streamId()})));
+    var assignment =
+        new WorkerAssignment(TIMING, configurations.size(), epochs, plans, routes, null);
+    simulation
+        .getNode(ScriptedEdge.NAME)
+        .execute(() -> getEdge().sendAssignment(WORKERS, assignment));
   }
 
   void runTicks(int count) {
@@ -118,7 +160,9 @@ final class WorkerFixture {
     List<ScriptedEdge.Output> actual = getEdge().getOutputs(DOWNSTREAM);
     assertThat(actual.size()).as("output count").isEqualTo(expected.size());
     for (int index = 0; index < expected.size(); index++) {
-      assertThat(actual.get(index).payloadHex()).as("output %d", index).isEqualTo(expected.get(index));
+      assertThat(actual.get(index).payloadHex())
+          .as("output %d", index)
+          .isEqualTo(expected.get(index));
     }
   }
 
@@ -127,12 +171,24 @@ final class WorkerFixture {
     return edge;
   }
 
-  private static List<Revision> createRevisions(List<Configuration> retained, Function<Configuration, ComponentDefinition> definitions, int inputStreamId) {
-    return retained.stream().map(each -> new Revision(each.epoch().number(), definitions.apply(each), List.of(inputStreamId))).toList();
+  private static List<Revision> createRevisions(
+      List<Configuration> retained,
+      Function<Configuration, ComponentDefinition> definitions,
+      int inputStreamId) {
+    return retained.stream()
+        .map(
+            each ->
+                new Revision(
+                    each.epoch().number(), definitions.apply(each), List.of(inputStreamId)))
+        .toList();
   }
 
   private static Network createNetwork(Configuration configuration) {
-    return new Network(TIMING, List.of(new SubstationSpec("substation", "downstream", null)),
-        List.of(new ComponentSpec(configuration.upstream(), 1, List.of()), new ComponentSpec(configuration.downstream(), 1, List.of())));
+    return new Network(
+        TIMING,
+        List.of(new SubstationSpec("substation", "downstream", null)),
+        List.of(
+            new ComponentSpec(configuration.upstream(), 1, List.of()),
+            new ComponentSpec(configuration.downstream(), 1, List.of())));
   }
 }

@@ -1,20 +1,20 @@
 package io.bumpless.worker;
 
+import static io.bumpless.worker.ScriptedEdge.DOWNSTREAM;
+import static io.bumpless.worker.ScriptedEdge.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
+import io.bumpless.worker.ScriptedEdge.Output;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import static io.bumpless.worker.ScriptedEdge.DOWNSTREAM;
-import static io.bumpless.worker.ScriptedEdge.UPSTREAM;
-
-import io.bumpless.worker.ScriptedEdge.Output;
 
 class WorkerTest {
   private final WorkerFixture fixture = new WorkerFixture();
@@ -25,7 +25,8 @@ class WorkerTest {
   void runsNewUpstreamAtActivationTickWhileOldDownstreamHasNotFinishedTheTickBefore() {
     prepareProbes(1, 0);
     fixture.runTicks(2);
-    Runnable heal = network.addFilter((sender, receiver, _) -> !(sender.equals("a") && receiver.equals("d")));
+    Runnable heal =
+        network.addFilter((sender, receiver, _) -> !(sender.equals("a") && receiver.equals("d")));
     fixture.runTicks(1);
     prepareProbes(2, 0);
 
@@ -37,7 +38,9 @@ class WorkerTest {
     heal.run();
     fixture.runTicks(1);
 
-    assertThat(getOutputs(DOWNSTREAM)).extracting(Output::epoch).containsExactly(1L, 1L, 1L, 2L, 2L);
+    assertThat(getOutputs(DOWNSTREAM))
+        .extracting(Output::epoch)
+        .containsExactly(1L, 1L, 1L, 2L, 2L);
     fixture.assertSequentialOutputs();
   }
 
@@ -79,7 +82,8 @@ class WorkerTest {
     List<String> destinations = recordReceivers(WorkerPeerMessage.SnapshotChunk.class);
     fixture.upstreamHosts.add("c");
     fixture.sendAssignments();
-    assertThat(fixture.simulation.runUntil(() -> destinations.size() >= 3, Duration.ofSeconds(5))).isTrue();
+    assertThat(fixture.simulation.runUntil(() -> destinations.size() >= 3, Duration.ofSeconds(5)))
+        .isTrue();
 
     fixture.simulation.getNode(sources.getFirst()).crash();
     fixture.runTicks(200);
@@ -110,7 +114,13 @@ class WorkerTest {
 
   private void prepareProbes(int version, int stateFormat) {
     Map<String, String> params =
-        Map.of("state_bytes", Integer.toString(upstreamStateBytes), "writes_per_tick", "16", "state_format", Integer.toString(stateFormat));
+        Map.of(
+            "state_bytes",
+            Integer.toString(upstreamStateBytes),
+            "writes_per_tick",
+            "16",
+            "state_format",
+            Integer.toString(stateFormat));
     fixture.prepareEpoch(
         WorkerFixture.createDefinition("upstream", "probe", null, version, params),
         WorkerFixture.createDefinition("downstream", "probe", null, version, Map.of()));
@@ -135,7 +145,8 @@ class WorkerTest {
   /** Returns a list that gains the receiver of each later message of {@code type}. */
   private List<String> recordReceivers(Class<? extends Message> type) {
     List<String> receivers = new ArrayList<>();
-    network.addFilter((_, receiver, message) -> !type.isInstance(message) || receivers.add(receiver));
+    network.addFilter(
+        (_, receiver, message) -> !type.isInstance(message) || receivers.add(receiver));
     return receivers;
   }
 

@@ -1,5 +1,6 @@
 package io.bumpless.benchmarks.grid;
 
+import io.bumpless.components.estimator.RobustEstimatorType;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import io.bumpless.components.estimator.RobustEstimatorType;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -48,11 +48,25 @@ public class EstimatorBenchmark {
   @Setup
   public void createEstimator() {
     ComponentDefinition definition =
-        new ComponentDefinition("estimator", "state-estimator-2", null, "2", List.of("aggregator"), List.of(), 1000, createParameters(), ComponentDefinition.FailedInputPolicy.FAIL, false);
-    instance = isInstrumented ? new Instance(ComponentCode.getBuiltIn(), definition) : Instance.createUninstrumented(new RobustEstimatorType(), definition);
+        new ComponentDefinition(
+            "estimator",
+            "state-estimator-2",
+            null,
+            "2",
+            List.of("aggregator"),
+            List.of(),
+            1000,
+            createParameters(),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    instance =
+        isInstrumented
+            ? new Instance(ComponentCode.getBuiltIn(), definition)
+            : Instance.createUninstrumented(new RobustEstimatorType(), definition);
     state = instance.createState().runToCompletion();
     // A flat profile: every voltage is 1 per unit, and no current flows.
-    ByteBuffer frame = ByteBuffer.allocate((2 + 9 * BUS_COUNT) * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer frame =
+        ByteBuffer.allocate((2 + 9 * BUS_COUNT) * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     for (int busIndex = 0; busIndex < BUS_COUNT; busIndex++) {
       frame.putDouble((2 + 9 * busIndex) * Double.BYTES, 1);
     }
@@ -76,6 +90,11 @@ public class EstimatorBenchmark {
       branches.append("%d %d 0.01 0.1 0 0 0 0 0 0 1;".formatted(bus, bus % BUS_COUNT + 1));
       measurements.append("V%d F%<d T%<d ".formatted(bus));
     }
-    return new TreeMap<>(Map.of("case", "mpc.bus = [" + buses + "]; mpc.branch = [" + branches + "];", "measurements", measurements.toString()));
+    return new TreeMap<>(
+        Map.of(
+            "case",
+            "mpc.bus = [" + buses + "]; mpc.branch = [" + branches + "];",
+            "measurements",
+            measurements.toString()));
   }
 }

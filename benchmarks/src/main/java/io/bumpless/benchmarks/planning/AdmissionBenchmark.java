@@ -46,8 +46,14 @@ public class AdmissionBenchmark {
 
   @Setup
   public void createModes() {
-    topology = new Topology(IntStream.range(0, WORKER_COUNT)
-        .mapToObj(index -> new Topology.Node("w" + index, NodeRole.WORKER, "z" + index % 3, 1L << 30)).toList(), List.of());
+    topology =
+        new Topology(
+            IntStream.range(0, WORKER_COUNT)
+                .mapToObj(
+                    index ->
+                        new Topology.Node("w" + index, NodeRole.WORKER, "z" + index % 3, 1L << 30))
+                .toList(),
+            List.of());
     oldMode = createGrid(20);
     newMode = createGrid(30);
   }
@@ -61,26 +67,48 @@ public class AdmissionBenchmark {
     List<SubstationSpec> substations = new ArrayList<>();
     List<Mode.Task> tasks = new ArrayList<>();
     while (tasks.size() < componentCount) {
-      List<String> sensors = IntStream.range(substations.size(), substations.size() + STAGE_WIDTHS[0]).mapToObj(index -> "s" + index).toList();
+      List<String> sensors =
+          IntStream.range(substations.size(), substations.size() + STAGE_WIDTHS[0])
+              .mapToObj(index -> "s" + index)
+              .toList();
       List<String> producers = sensors;
       for (int width : STAGE_WIDTHS) {
         for (int index = 0; index < width; index++) {
-          tasks.add(width == 1 ? createTask(tasks.size(), producers, estimatorWcetUs)
-              : createTask(tasks.size(), List.of(producers.get(index % producers.size())), 5));
+          tasks.add(
+              width == 1
+                  ? createTask(tasks.size(), producers, estimatorWcetUs)
+                  : createTask(tasks.size(), List.of(producers.get(index % producers.size())), 5));
         }
-        producers = tasks.subList(tasks.size() - width, tasks.size()).stream().map(Mode.Task::name).toList();
+        producers =
+            tasks.subList(tasks.size() - width, tasks.size()).stream()
+                .map(Mode.Task::name)
+                .toList();
       }
       for (int index = 0; index < sensors.size(); index++) {
-        substations.add(new SubstationSpec(sensors.get(index), producers.get(index), sensors.getFirst()));
+        substations.add(
+            new SubstationSpec(sensors.get(index), producers.get(index), sensors.getFirst()));
       }
     }
     return new Mode(new Timing(20, 100_000, 40_000), substations, tasks);
   }
 
   private static Mode.Task createTask(int index, List<String> inputs, long wcetUs) {
-    ComponentDefinition definition = new ComponentDefinition("c" + index, "probe", null, "1", inputs, List.of(), wcetUs,
-        new TreeMap<>(), ComponentDefinition.FailedInputPolicy.FAIL, false);
-    List<String> hosts = IntStream.range(0, REPLICA_COUNT).mapToObj(replica -> "w" + (index * REPLICA_COUNT + replica) % WORKER_COUNT).toList();
+    ComponentDefinition definition =
+        new ComponentDefinition(
+            "c" + index,
+            "probe",
+            null,
+            "1",
+            inputs,
+            List.of(),
+            wcetUs,
+            new TreeMap<>(),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    List<String> hosts =
+        IntStream.range(0, REPLICA_COUNT)
+            .mapToObj(replica -> "w" + (index * REPLICA_COUNT + replica) % WORKER_COUNT)
+            .toList();
     return new Mode.Task(new ComponentSpec(definition, REPLICA_COUNT, hosts), hosts, 8, "");
   }
 }

@@ -81,11 +81,15 @@ final class ClusterStartCommand implements Callable<Integer> {
       return DEFAULT_NODE_COUNT;
     }
     String option = "--" + role.name().toLowerCase(Locale.ROOT) + "s";
-CommandException.checkRange(option, count, 1, maxCount);
+    CommandException.checkRange(option, count, 1, maxCount);
     if (existing != null && existing.getMembers(role).size() != count) {
       throw new CommandException(
           ExitCode.INVALID_INPUT,
-          option + "=" + count + ", but the existing cluster has " + existing.getMembers(role).size());
+          option
+              + "="
+              + count
+              + ", but the existing cluster has "
+              + existing.getMembers(role).size());
     }
     return count;
   }

@@ -1,8 +1,10 @@
 package io.bumpless.cli.operator;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.SubstationReply.AbsentLink;
 
 /**
  * The result of {@code bumpless explain}.
@@ -47,9 +48,13 @@ record CycleExplanation(
         tick,
         cycle.epoch(),
         changes.stream().filter(change -> change.epoch() == cycle.epoch()).findFirst().orElse(null),
-        digest == CycleRecord.NO_INPUT ? null : new Input(CycleRecord.getInputBytes(digest), CycleRecord.getInputCrc(digest)),
+        digest == CycleRecord.NO_INPUT
+            ? null
+            : new Input(CycleRecord.getInputBytes(digest), CycleRecord.getInputCrc(digest)),
         output,
-        output == ValueKind.PRESENT ? HexFormat.of().formatHex(record.command().copyPayload()) : null,
+        output == ValueKind.PRESENT
+            ? HexFormat.of().formatHex(record.command().copyPayload())
+            : null,
         output == ValueKind.ABSENT ? null : HexFormat.of().toHexDigits(record.provenance()),
         cycle.presentInputs(),
         cycle.absentInputs(),
@@ -59,8 +64,17 @@ record CycleExplanation(
   String formatText() {
     Map<String, String> rows = new LinkedHashMap<>();
     rows.put("cycle", substation + " at tick " + tick);
-    rows.put("epoch", epoch + (change == null ? "" : ", from change " + change.id() + " by " + change.submittedBy()));
-    rows.put("input", input == null ? "none: it was not sent, or refused" : "accepted, " + input.sizeBytes() + " bytes, CRC-32 " + input.crc());
+    rows.put(
+        "epoch",
+        epoch
+            + (change == null
+                ? ""
+                : ", from change " + change.id() + " by " + change.submittedBy()));
+    rows.put(
+        "input",
+        input == null
+            ? "none: it was not sent, or refused"
+            : "accepted, " + input.sizeBytes() + " bytes, CRC-32 " + input.crc());
     rows.put(
         "command",
         switch (output) {
@@ -73,7 +87,10 @@ record CycleExplanation(
     }
     rows.put("present inputs", joinNames(presentInputs));
     rows.put("absent inputs", joinNames(absentInputs));
-    rows.put("absent links", joinNames(absentLinks.stream().map(link -> link.producer() + " -> " + link.consumer()).toList()));
+    rows.put(
+        "absent links",
+        joinNames(
+            absentLinks.stream().map(link -> link.producer() + " -> " + link.consumer()).toList()));
     return rows.entrySet().stream()
         .map(row -> "%-16s%s".formatted(row.getKey(), Text.escapeControls(row.getValue())))
         .collect(Collectors.joining("\n"));

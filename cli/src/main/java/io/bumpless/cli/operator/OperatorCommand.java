@@ -47,10 +47,7 @@ abstract class OperatorCommand implements Callable<Integer> {
           directory.getClusterFile() + " does not exist; select a cluster with --cluster");
     }
     try (OperatorClient client =
-        new OperatorClient(
-            directory.readCluster(),
-            readCredential(directory),
-            getTimeout())) {
+        new OperatorClient(directory.readCluster(), readCredential(directory), getTimeout())) {
       return runCommand(client);
     } catch (ApiException e) {
       throw new CommandException(

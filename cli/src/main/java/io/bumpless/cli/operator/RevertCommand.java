@@ -24,7 +24,8 @@ public final class RevertCommand extends OperatorCommand {
   @Override
   int runCommand(OperatorClient client) throws IOException {
     output.printProgress("submitting change " + submission.getId());
-    client.revertChange(new RevertRequest(submission.getId(), revertedId, resetState, submission.getComment()));
+    client.revertChange(
+        new RevertRequest(submission.getId(), revertedId, resetState, submission.getComment()));
     return ChangeProgress.followChange(client, submission.getId(), output);
   }
 }

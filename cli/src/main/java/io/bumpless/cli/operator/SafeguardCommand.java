@@ -2,6 +2,7 @@ package io.bumpless.cli.operator;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.client.operator.OperatorClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,7 +26,10 @@ public final class SafeguardCommand extends OperatorCommand {
   @Option(names = "--disable", description = "Disable NAME instead of enabling it.")
   private boolean isDisabled;
 
-  @Option(names = {"-m", "--comment"}, paramLabel = "TEXT", description = "Why, for the audit record.")
+  @Option(
+      names = {"-m", "--comment"},
+      paramLabel = "TEXT",
+      description = "Why, for the audit record.")
   private String comment = "";
 
   @Override

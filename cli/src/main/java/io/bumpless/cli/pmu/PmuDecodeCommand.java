@@ -24,8 +24,12 @@ final class PmuDecodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Capture capture = readCapture();
-    output.printResult(capture, () -> capture.frames().stream().map(DataFrame::toString).collect(Collectors.joining("\n")));
-    output.printProgress("Decoded %d data frames and skipped %d.".formatted(capture.frames().size(), capture.skippedCount()));
+    output.printResult(
+        capture,
+        () -> capture.frames().stream().map(DataFrame::toString).collect(Collectors.joining("\n")));
+    output.printProgress(
+        "Decoded %d data frames and skipped %d."
+            .formatted(capture.frames().size(), capture.skippedCount()));
     return ExitCode.SUCCESS;
   }
 
@@ -33,7 +37,9 @@ final class PmuDecodeCommand implements Callable<Integer> {
     try {
       return Capture.readFile(file);
     } catch (IOException e) {
-      throw new CommandException(ExitCode.INVALID_INPUT, file + ": " + (Files.exists(file) ? e.getMessage() : "no such file"));
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          file + ": " + (Files.exists(file) ? e.getMessage() : "no such file"));
     }
   }
 }

@@ -4,6 +4,10 @@ import io.bumpless.cli.ClusterOptions;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.client.substation.CycleStatus;
+import io.bumpless.client.substation.SubstationClient;
+import io.bumpless.client.substation.SubstationListener;
+import io.bumpless.client.substation.SubstationOptions;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.validation.NetworkLimits;
@@ -18,21 +22,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.bumpless.client.substation.CycleStatus;
-import io.bumpless.client.substation.SubstationClient;
-import io.bumpless.client.substation.SubstationListener;
-import io.bumpless.client.substation.SubstationOptions;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "forward", description = "Send a PMU's frames as a substation's inputs, until stopped.")
+@Command(
+    name = "forward",
+    description = "Send a PMU's frames as a substation's inputs, until stopped.")
 final class PmuForwardCommand implements Callable<Integer> {
   private static final int REPORT_INTERVAL_SECONDS = 10;
 
@@ -47,19 +49,33 @@ final class PmuForwardCommand implements Callable<Integer> {
   @Option(names = "--host", required = true, description = "The PMU's host name or address.")
   private String host;
 
-  @Option(names = "--port", required = true, description = "The PMU's port, usually 4712 for TCP and 4713 for UDP.")
+  @Option(
+      names = "--port",
+      required = true,
+      description = "The PMU's port, usually 4712 for TCP and 4713 for UDP.")
   private int port;
 
   @Option(names = "--protocol", defaultValue = "tcp", description = "tcp (default) or udp.")
   private PmuReceiver.Protocol protocol;
 
-  @Option(names = "--id-code", required = true, paramLabel = "IDCODE", description = "The IDCODE of the data stream.")
+  @Option(
+      names = "--id-code",
+      required = true,
+      paramLabel = "IDCODE",
+      description = "The IDCODE of the data stream.")
   private int idCode;
 
-  @Option(names = "--rate-hz", required = true, paramLabel = "RATE", description = "The network's rate_hz.")
+  @Option(
+      names = "--rate-hz",
+      required = true,
+      paramLabel = "RATE",
+      description = "The network's rate_hz.")
   private int rateHz;
 
-  @Option(names = "--credential", paramLabel = "NAME", description = "The credential to use. Default: the substation's own.")
+  @Option(
+      names = "--credential",
+      paramLabel = "NAME",
+      description = "The credential to use. Default: the substation's own.")
   private @Nullable String credentialName;
 
   @Mixin private ClusterOptions clusterOptions;
@@ -77,8 +93,15 @@ final class PmuForwardCommand implements Callable<Integer> {
     try (SubstationClient client = connectClient(timing);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       PmuReceiver receiver =
-          new PmuReceiver(new PmuReceiver.Source(protocol, host, port, idCode), frame -> sampler.sampleFrame(frame).map(List::of).ifPresent(client::sendInputs));
-      var _ = timer.scheduleAtFixedRate(() -> printReport(receiver.getCounts()), REPORT_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS, TimeUnit.SECONDS);
+          new PmuReceiver(
+              new PmuReceiver.Source(protocol, host, port, idCode),
+              frame -> sampler.sampleFrame(frame).map(List::of).ifPresent(client::sendInputs));
+      var _ =
+          timer.scheduleAtFixedRate(
+              () -> printReport(receiver.getCounts()),
+              REPORT_INTERVAL_SECONDS,
+              REPORT_INTERVAL_SECONDS,
+              TimeUnit.SECONDS);
       receiver.receiveFrames();
     }
     return ExitCode.SUCCESS;
@@ -101,8 +124,15 @@ final class PmuForwardCommand implements Callable<Integer> {
 
   private void printReport(StreamDecoder.Counts counts) {
     try {
-      output.printResult(new Report(counts, cycleCounts),
-          () -> "frames: %d decoded, %d malformed, %d without configuration; cycles: %s".formatted(counts.dataCount(), counts.malformedCount(), counts.unconfiguredCount(), cycleCounts));
+      output.printResult(
+          new Report(counts, cycleCounts),
+          () ->
+              "frames: %d decoded, %d malformed, %d without configuration; cycles: %s"
+                  .formatted(
+                      counts.dataCount(),
+                      counts.malformedCount(),
+                      counts.unconfiguredCount(),
+                      cycleCounts));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

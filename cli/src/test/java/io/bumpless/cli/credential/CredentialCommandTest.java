@@ -2,6 +2,7 @@ package io.bumpless.cli.credential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.cli.CommandResult;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.Cluster;
@@ -22,7 +23,10 @@ class CredentialCommandTest {
   @BeforeEach
   void createCluster(@TempDir Path path) throws IOException {
     directory = new ClusterDirectory(path);
-    directory.createCluster(new Cluster(List.of(new Member("manager-0", NodeRole.MANAGER, "zone", 0, "127.0.0.1", 1, 2, 3)), List.of()));
+    directory.createCluster(
+        new Cluster(
+            List.of(new Member("manager-0", NodeRole.MANAGER, "zone", 0, "127.0.0.1", 1, 2, 3)),
+            List.of()));
   }
 
   @Test
@@ -34,15 +38,18 @@ class CredentialCommandTest {
 
     Credential current = directory.readCredential("manager-0");
     current.verifyCertificate(current.certificate());
-    assertThatThrownBy(() -> current.verifyCertificate(previous.certificate())).hasMessageContaining("revoked");
-    assertThat(current.certificate().getSubjectAlternativeNames()).containsExactly(List.of(2, "manager-0"), List.of(7, "127.0.0.1"));
+    assertThatThrownBy(() -> current.verifyCertificate(previous.certificate()))
+        .hasMessageContaining("revoked");
+    assertThat(current.certificate().getSubjectAlternativeNames())
+        .containsExactly(List.of(2, "manager-0"), List.of(7, "127.0.0.1"));
     assertThat(runCommand("list").stdout()).containsOnlyOnce("revoked");
   }
 
   @Test
   void issuesNameAgainOnlyAfterRevocation() {
     runCommand("issue", "viewer", "console").assertExitCode(0);
-    assertThat(runCommand("issue", "operator", "console").assertExitCode(2).stderr()).contains("already has a certificate");
+    assertThat(runCommand("issue", "operator", "console").assertExitCode(2).stderr())
+        .contains("already has a certificate");
 
     runCommand("revoke", "console", "--json").assertExitCode(0);
 
@@ -52,10 +59,14 @@ class CredentialCommandTest {
 
   @Test
   void refusesInvalidArguments() {
-    assertThat(runCommand("rotate", "unknown").assertExitCode(2).stderr()).contains("no unrevoked certificate");
-    assertThat(runCommand("issue", "viewer", "../x").assertExitCode(2).stderr()).contains("not a file name");
-    assertThat(runCommand("issue", "viewer", "").assertExitCode(2).stderr()).contains("not a file name");
-    assertThat(runCommand("issue", "viewer", "x", "--days=0").assertExitCode(2).stderr()).contains("--days=0");
+    assertThat(runCommand("rotate", "unknown").assertExitCode(2).stderr())
+        .contains("no unrevoked certificate");
+    assertThat(runCommand("issue", "viewer", "../x").assertExitCode(2).stderr())
+        .contains("not a file name");
+    assertThat(runCommand("issue", "viewer", "").assertExitCode(2).stderr())
+        .contains("not a file name");
+    assertThat(runCommand("issue", "viewer", "x", "--days=0").assertExitCode(2).stderr())
+        .contains("--days=0");
   }
 
   private CommandResult runCommand(String... arguments) {

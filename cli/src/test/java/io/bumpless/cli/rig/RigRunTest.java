@@ -1,23 +1,25 @@
 package io.bumpless.cli.rig;
 
+import static io.bumpless.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bumpless.cli.CommandResult;
 import io.bumpless.rig.cluster.LocalCluster;
 import io.bumpless.rig.history.HistoryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static io.bumpless.cli.CommandResult.runCommand;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs clusters of real processes. It asserts safety only, because timing depends on the machine. */
+/**
+ * Runs clusters of real processes. It asserts safety only, because timing depends on the machine.
+ */
 class RigRunTest {
   private static final String NETWORK =
       """
@@ -65,34 +67,65 @@ class RigRunTest {
     assertSafe(runCommand("rig", "run", scenario, "--output", output, "--json"));
 
     assertThat(new HistoryDirectory(output).readHistory().faults()).hasSize(7);
-    assertThat(output.toFile().list()).contains("report.html", "logs").noneMatch(name -> name.startsWith("cluster-"));
+    assertThat(output.toFile().list())
+        .contains("report.html", "logs")
+        .noneMatch(name -> name.startsWith("cluster-"));
     assertThat(ProcessHandle.current().descendants()).isEmpty();
   }
 
   @Test
   void shardsOnAttachedClusterMergeIntoOneSafeHistory() throws Exception {
-    Path scenario = writeScenario("warmup_s: 1\nduration_s: 3\nevents: [{at_s: 0, apply: swap.yaml, id: swap}]");
+    Path scenario =
+        writeScenario(
+            "warmup_s: 1\nduration_s: 3\nevents: [{at_s: 0, apply: swap.yaml, id: swap}]");
     Path cluster = directory.resolve("cluster");
     try {
-      runCommand("cluster", "start", "-c", cluster, "--managers", 1, "--gateways", 1, "--workers", 2).assertExitCode(0);
+      runCommand(
+              "cluster", "start", "-c", cluster, "--managers", 1, "--gateways", 1, "--workers", 2)
+          .assertExitCode(0);
       FutureTask<CommandResult> firstShard = new FutureTask<>(() -> runShard(scenario, cluster, 0));
       Thread.ofPlatform().start(firstShard);
       runShard(scenario, cluster, 1).assertExitCode(0);
       firstShard.get().assertExitCode(0);
 
-      assertThat(runCommand("rig", "run", scenario, "--attach", cluster, "-o", directory.resolve("again")).assertExitCode(2).stderr())
+      assertThat(
+              runCommand(
+                      "rig", "run", scenario, "--attach", cluster, "-o", directory.resolve("again"))
+                  .assertExitCode(2)
+                  .stderr())
           .contains("has received changes");
     } finally {
       runCommand("cluster", "stop", "-c", cluster);
     }
 
     assertThat(new LocalCluster(cluster).findProcesses()).isEmpty();
-    JsonNode verdict = assertSafe(runCommand("rig", "verify", scenario, directory.resolve("merged"), "--json", "--merge", directory.resolve("shard-0"), directory.resolve("shard-1")));
+    JsonNode verdict =
+        assertSafe(
+            runCommand(
+                "rig",
+                "verify",
+                scenario,
+                directory.resolve("merged"),
+                "--json",
+                "--merge",
+                directory.resolve("shard-0"),
+                directory.resolve("shard-1")));
     assertThat(verdict.at("/measured_run/cycles").asInt()).isEqualTo(120);
   }
 
   private CommandResult runShard(Path scenario, Path cluster, int index) {
-    return runCommand("rig", "run", scenario, "--attach", cluster, "--shard-count", 2, "--shard-index", index, "-o", directory.resolve("shard-" + index));
+    return runCommand(
+        "rig",
+        "run",
+        scenario,
+        "--attach",
+        cluster,
+        "--shard-count",
+        2,
+        "--shard-index",
+        index,
+        "-o",
+        directory.resolve("shard-" + index));
   }
 
   private Path writeScenario(String keys) throws IOException {
@@ -102,7 +135,9 @@ class RigRunTest {
   private static JsonNode assertSafe(CommandResult result) throws IOException {
     JsonNode verdict = new ObjectMapper().readTree(result.stdout());
     assertThat(verdict.path("outcome").asText()).as("%s", result).isIn("pass", "too_slow");
-    assertThat(verdict.at("/measured_run/delayed_links").asInt()).as("ticks with an output").isPositive();
+    assertThat(verdict.at("/measured_run/delayed_links").asInt())
+        .as("ticks with an output")
+        .isPositive();
     return verdict;
   }
 }

@@ -1,10 +1,9 @@
 package io.bumpless.client.operator;
 
-import io.bumpless.protocol.api.Administration;
-import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.client.operator.ManagerConnections.Call;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -12,6 +11,7 @@ import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StopVerdict;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;

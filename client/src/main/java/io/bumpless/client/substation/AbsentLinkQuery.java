@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.SubstationRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import io.bumpless.protocol.SubstationReply.AbsentLink;
 
 /** Reads the absent delayed links of a range of ticks, page by page from each group's gateways. */
 final class AbsentLinkQuery {
@@ -57,7 +57,9 @@ final class AbsentLinkQuery {
 
   void handlePage(SubstationReply.AbsentLinks page) {
     Cursor cursor = cursorsByGroupId.get(page.groupId());
-    if (cursor == null || page.firstTick() != cursor.nextTick || page.endTick() <= cursor.nextTick) {
+    if (cursor == null
+        || page.firstTick() != cursor.nextTick
+        || page.endTick() <= cursor.nextTick) {
       return;
     }
     page.links().stream().filter(link -> link.tick() < endTick).forEach(links::add);
@@ -84,6 +86,7 @@ final class AbsentLinkQuery {
     sessions
         .get(Math.floorMod(cursor.gatewayIndex, sessions.size()))
         .sendQuery(
-            new SubstationRequest.ReadAbsentLinks(cursor.group.groupId(), cursor.nextTick, endTick));
+            new SubstationRequest.ReadAbsentLinks(
+                cursor.group.groupId(), cursor.nextTick, endTick));
   }
 }

@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.substation.CycleRecord;
@@ -180,6 +181,7 @@ final class Cycle {
 
   private Command copyCommand(CycleRecord record, long elapsedUs) {
     byte[] bytes = record.command().copyPayload();
-    return new Command(substation.name, tick, record.epoch(), record.provenance(), bytes, elapsedUs);
+    return new Command(
+        substation.name, tick, record.epoch(), record.provenance(), bytes, elapsedUs);
   }
 }

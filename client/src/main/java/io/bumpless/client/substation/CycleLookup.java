@@ -1,9 +1,11 @@
 package io.bumpless.client.substation;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationReply.LoggedCycle;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -19,12 +21,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import io.bumpless.protocol.SubstationReply.LoggedCycle;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Finds one past cycle in the result logs. It asks every gateway, because any may have hosted it. */
+/**
+ * Finds one past cycle in the result logs. It asks every gateway, because any may have hosted it.
+ */
 public final class CycleLookup implements Role {
   private static final long RETRY_INTERVAL_NS = 500_000_000;
 
@@ -33,7 +36,8 @@ public final class CycleLookup implements Role {
   private final Set<String> silentGateways = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Optional<LoggedCycle>> result = new CompletableFuture<>();
 
-  private CycleLookup(Environment environment, List<String> gateways, SubstationRequest.Explain request) {
+  private CycleLookup(
+      Environment environment, List<String> gateways, SubstationRequest.Explain request) {
     this.environment = environment;
     this.request = request;
     silentGateways.addAll(gateways);
@@ -49,7 +53,9 @@ public final class CycleLookup implements Role {
       throws IOException, InterruptedException {
     List<String> gateways = cluster.getTopology().getNames(NodeRole.GATEWAY);
     try (RoleHost host = RoleHost.createClient(cluster, credential)) {
-      var lookup = new CycleLookup(host.getEnvironment(), gateways, new SubstationRequest.Explain(substation, tick));
+      var lookup =
+          new CycleLookup(
+              host.getEnvironment(), gateways, new SubstationRequest.Explain(substation, tick));
       host.start(lookup);
       return lookup.waitForResult(timeout);
     }
@@ -80,14 +86,17 @@ public final class CycleLookup implements Role {
     return false;
   }
 
-  private Optional<LoggedCycle> waitForResult(Duration timeout) throws IOException, InterruptedException {
+  private Optional<LoggedCycle> waitForResult(Duration timeout)
+      throws IOException, InterruptedException {
     try {
       return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     } catch (TimeoutException e) {
       throw new IOException(
-          "the cycle was not found, and %s did not answer within %d ms".formatted(new TreeSet<>(silentGateways), timeout.toMillis()), e);
+          "the cycle was not found, and %s did not answer within %d ms"
+              .formatted(new TreeSet<>(silentGateways), timeout.toMillis()),
+          e);
     }
   }
 }

@@ -95,6 +95,7 @@ final class GatewaySession {
     isAttachDue = false;
     nextAttachNs = environment.clock().getMonotonicNs() + ATTACH_INTERVAL_NS;
     sendRequest(
-        new SubstationRequest.Attach(sessionId, generation, List.copyOf(bindingsByHandle.values())));
+        new SubstationRequest.Attach(
+            sessionId, generation, List.copyOf(bindingsByHandle.values())));
   }
 }

@@ -1,5 +1,8 @@
 package io.bumpless.client.substation;
 
+import io.bumpless.client.substation.Substation.Group;
+import io.bumpless.client.substation.Substation.Route;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Environment;
@@ -9,9 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.client.substation.Substation.Group;
-import io.bumpless.client.substation.Substation.Route;
-import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 
 /** The client's substations, the groups that serve them, and its sessions with their gateways. */
 final class RouteTable {
@@ -84,7 +84,9 @@ final class RouteTable {
     }
   }
 
-  /** Applies the locations that are newer than the known ones. Returns true if a route was added. */
+  /**
+   * Applies the locations that are newer than the known ones. Returns true if a route was added.
+   */
   boolean applyLocations(SubstationReply.Locations locations) {
     int routeCount = routes.size();
     for (GroupLocation location : locations.groups()) {

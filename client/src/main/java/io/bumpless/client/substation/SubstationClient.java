@@ -25,7 +25,10 @@ public final class SubstationClient implements AutoCloseable {
 
   /** Starts a client. It connects in the background, and reconnects for as long as it is open. */
   public static SubstationClient connect(
-      Cluster cluster, Credential credential, SubstationOptions options, SubstationListener listener)
+      Cluster cluster,
+      Credential credential,
+      SubstationOptions options,
+      SubstationListener listener)
       throws IOException {
     options.gateways().forEach(cluster::getMember);
     RoleHost host = RoleHost.createClient(cluster, credential);
@@ -59,7 +62,8 @@ public final class SubstationClient implements AutoCloseable {
   }
 
   /** See {@link SubstationRole#readAbsentLinks}. */
-  public CompletableFuture<List<SubstationReply.AbsentLink>> readAbsentLinks(long firstTick, long endTick) {
+  public CompletableFuture<List<SubstationReply.AbsentLink>> readAbsentLinks(
+      long firstTick, long endTick) {
     return startRequest(links -> role.readAbsentLinks(firstTick, endTick, links::complete));
   }
 
@@ -78,7 +82,9 @@ public final class SubstationClient implements AutoCloseable {
     if (names.stream().allMatch(role::isLocated)) {
       located.complete(null);
     } else if (!located.isDone()) {
-      host.getEnvironment().scheduler().schedule(LOCATION_POLL_INTERVAL_NS, () -> pollLocations(names, located));
+      host.getEnvironment()
+          .scheduler()
+          .schedule(LOCATION_POLL_INTERVAL_NS, () -> pollLocations(names, located));
     }
   }
 
@@ -86,15 +92,18 @@ public final class SubstationClient implements AutoCloseable {
   private <T> CompletableFuture<T> startRequest(Consumer<CompletableFuture<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
     executeOnLoop(() -> request.accept(result));
-    var _ = CompletableFuture.anyOf(result, host.getTermination())
-        .whenComplete((_, cause) -> result.completeExceptionally(createStoppedException(cause)));
+    var _ =
+        CompletableFuture.anyOf(result, host.getTermination())
+            .whenComplete(
+                (_, cause) -> result.completeExceptionally(createStoppedException(cause)));
     return result;
   }
 
   private void executeOnLoop(Runnable action) {
     CompletableFuture<Void> termination = host.getTermination();
     if (termination.isDone()) {
-      throw createStoppedException(termination.isCompletedExceptionally() ? termination.exceptionNow() : null);
+      throw createStoppedException(
+          termination.isCompletedExceptionally() ? termination.exceptionNow() : null);
     }
     host.execute(action);
   }

@@ -1,6 +1,8 @@
 package io.bumpless.client.substation;
 
-/** The application's side of a substation client. Calls run on the event loop and must not block. */
+/**
+ * The application's side of a substation client. Calls run on the event loop and must not block.
+ */
 public interface SubstationListener {
 
   /** Why a command is not handed over for execution. */
@@ -19,7 +21,9 @@ public interface SubstationListener {
    */
   default void executeCommand(Command command) {}
 
-  /** Reports a command that must not be executed. Equal copies from other gateways are not reported. */
+  /**
+   * Reports a command that must not be executed. Equal copies from other gateways are not reported.
+   */
   default void handleWithheldCommand(Command command, WithholdReason reason) {}
 
   /** Reports the status of a sent cycle, exactly once, at its deadline at the latest. */

@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationRequest;
@@ -14,9 +15,11 @@ class CycleTest {
   private static final long DIGEST = 42;
 
   private final List<String> events = new ArrayList<>();
-  private final Substation substation = new Substation("a", 0, new ActuatorGuard("a", new RecordingListener(), 2));
+  private final Substation substation =
+      new Substation("a", 0, new ActuatorGuard("a", new RecordingListener(), 2));
   private final Substation.Route route =
-      new Substation.Route(substation, new SubstationRequest.Binding(0, 1, "a"), new Substation.Group(1, List.of()));
+      new Substation.Route(
+          substation, new SubstationRequest.Binding(0, 1, "a"), new Substation.Group(1, List.of()));
 
   @Test
   void executesOnlyTheFirstCopyAndCountsDifferentOnes() {
@@ -37,7 +40,13 @@ class CycleTest {
     receiveCommand(sendInput(4), DIGEST, 7, DEADLINE_US + 1);
 
     assertThat(events)
-        .containsExactly("execute 3", "status 3 ON_TIME", "withhold 2 OUT_OF_ORDER", "status 2 ON_TIME", "withhold 4 LATE", "status 4 LATE");
+        .containsExactly(
+            "execute 3",
+            "status 3 ON_TIME",
+            "withhold 2 OUT_OF_ORDER",
+            "status 2 ON_TIME",
+            "withhold 4 LATE",
+            "status 4 LATE");
   }
 
   @Test

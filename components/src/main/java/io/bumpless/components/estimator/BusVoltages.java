@@ -1,7 +1,7 @@
 package io.bumpless.components.estimator;
 
-import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.components.phasor.PhasorFrame;
+import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.sdk.Table;
 import io.bumpless.sdk.WritableBytes;
 
@@ -17,10 +17,12 @@ record BusVoltages(Table table) {
       throw new IllegalArgumentException("state of format \"" + format + "\" is not an estimate");
     }
     if (!format.equals(plan.getTargetFormat())) {
-      plan.convertTable(TABLE_NAME, (_, source, target) -> {
-        target.setDouble(0, source.getDouble(0));
-        target.setDouble(Double.BYTES, source.getDouble(Double.BYTES));
-      });
+      plan.convertTable(
+          TABLE_NAME,
+          (_, source, target) -> {
+            target.setDouble(0, source.getDouble(0));
+            target.setDouble(Double.BYTES, source.getDouble(Double.BYTES));
+          });
     }
   }
 
@@ -30,6 +32,11 @@ record BusVoltages(Table table) {
   }
 
   void writePhasor(WritableBytes frame, int busIndex, int quality) {
-    PhasorFrame.setPhasor(frame, busIndex, table.getDouble(busIndex, 0), table.getDouble(busIndex, Double.BYTES), quality);
+    PhasorFrame.setPhasor(
+        frame,
+        busIndex,
+        table.getDouble(busIndex, 0),
+        table.getDouble(busIndex, Double.BYTES),
+        quality);
   }
 }

@@ -22,7 +22,10 @@ final class Estimator implements Component {
     model = MeasurementModel.readSetup(setup);
     readings = new Readings(model);
     equations = setup.declareCache(goodBits -> new LeastSquares(model, goodBits));
-    buses = new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, BusVoltages.VOLTAGE_BYTES, model.busCount()));
+    buses =
+        new BusVoltages(
+            setup.declareTable(
+                BusVoltages.TABLE_NAME, BusVoltages.VOLTAGE_BYTES, model.busCount()));
     setup.setStateFormat(STATE_FORMAT);
   }
 
@@ -36,7 +39,8 @@ final class Estimator implements Component {
       if (solution.isObservable(busIndex)) {
         buses.storeEstimate(busIndex, solution);
       }
-      buses.writePhasor(frame, busIndex, solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE);
+      buses.writePhasor(
+          frame, busIndex, solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.bumpless.components.estimator;
 
-import java.util.List;
 import io.bumpless.components.estimator.Measurement.Term;
 import java.util.BitSet;
+import java.util.List;
 import org.ejml.data.DMatrixRMaj;
 import org.ejml.data.DMatrixSparseCSC;
 import org.ejml.data.DMatrixSparseTriplet;
@@ -102,7 +102,8 @@ final class LeastSquares {
       gainSolver.solve(rightSide, voltages);
       sensitivities[index] = 1;
       for (int entry = starts[2 * index]; entry < starts[2 * index + 1]; entry++) {
-        sensitivities[index] -= transposedJacobian.nz_values[entry] * voltages.get(transposedJacobian.nz_rows[entry]);
+        sensitivities[index] -=
+            transposedJacobian.nz_values[entry] * voltages.get(transposedJacobian.nz_rows[entry]);
       }
     }
     return sensitivities;
@@ -115,7 +116,10 @@ final class LeastSquares {
       previousCount = usedMeasurements.cardinality();
       for (int index = good.nextSetBit(0); index >= 0; index = good.nextSetBit(index + 1)) {
         List<Term> terms = model.measurements().get(index).terms();
-        if (terms.size() == 1 || (terms.size() == 2 && (isObservable(terms.getFirst().busIndex()) || isObservable(terms.getLast().busIndex())))) {
+        if (terms.size() == 1
+            || (terms.size() == 2
+                && (isObservable(terms.getFirst().busIndex())
+                    || isObservable(terms.getLast().busIndex())))) {
           usedMeasurements.set(index);
           observableBuses.set(terms.getFirst().busIndex());
           observableBuses.set(terms.getLast().busIndex());
@@ -126,7 +130,8 @@ final class LeastSquares {
 
   private DMatrixSparseCSC buildJacobian() {
     int measurementCount = model.measurements().size();
-    DMatrixSparseTriplet entries = new DMatrixSparseTriplet(2 * measurementCount, 2 * model.busCount(), 8 * measurementCount);
+    DMatrixSparseTriplet entries =
+        new DMatrixSparseTriplet(2 * measurementCount, 2 * model.busCount(), 8 * measurementCount);
     for (int index : usedMeasurements.stream().toArray()) {
       Measurement measurement = model.measurements().get(index);
       for (Term term : measurement.terms()) {

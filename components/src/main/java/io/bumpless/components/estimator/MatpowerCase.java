@@ -18,7 +18,15 @@ record MatpowerCase(Map<Integer, Integer> busIndexes, List<Branch> branches) {
   private static final int BRANCH_COLUMN_COUNT = 11;
 
   /** A line or transformer between two bus indexes, in per unit. The tap is at its from end. */
-  record Branch(int fromBus, int toBus, double resistance, double reactance, double chargingSusceptance, double tapRatio, double shiftDegrees, boolean isInService) {}
+  record Branch(
+      int fromBus,
+      int toBus,
+      double resistance,
+      double reactance,
+      double chargingSusceptance,
+      double tapRatio,
+      double shiftDegrees,
+      boolean isInService) {}
 
   static MatpowerCase parseText(String text) {
     String code = text.replaceAll("%.*", "");
@@ -31,11 +39,23 @@ record MatpowerCase(Map<Integer, Integer> busIndexes, List<Branch> branches) {
     MatpowerCase grid = new MatpowerCase(busIndexes, new ArrayList<>());
     for (double[] row : readMatrix(code, "branch", BRANCH_COLUMN_COUNT)) {
       if (row[0] == row[1] || (row[2] == 0 && row[3] == 0)) {
-        throw new IllegalArgumentException("row " + (grid.branches.size() + 1) + " of mpc.branch has no impedance, or equal buses");
+        throw new IllegalArgumentException(
+            "row "
+                + (grid.branches.size() + 1)
+                + " of mpc.branch has no impedance, or equal buses");
       }
       // A ratio of 0 stands for a line.
       double tapRatio = row[8] == 0 ? 1 : row[8];
-      grid.branches.add(new Branch(grid.getBusIndex((int) row[0]), grid.getBusIndex((int) row[1]), row[2], row[3], row[4], tapRatio, row[9], row[10] != 0));
+      grid.branches.add(
+          new Branch(
+              grid.getBusIndex((int) row[0]),
+              grid.getBusIndex((int) row[1]),
+              row[2],
+              row[3],
+              row[4],
+              tapRatio,
+              row[9],
+              row[10] != 0));
     }
     return grid;
   }
@@ -51,7 +71,8 @@ record MatpowerCase(Map<Integer, Integer> busIndexes, List<Branch> branches) {
   private static List<double[]> readMatrix(String code, String name, int columnCount) {
     Matcher matrix = Pattern.compile("mpc\\." + name + "\\s*=\\s*\\[([^\\]]*)]").matcher(code);
     if (!matrix.find()) {
-      throw new IllegalArgumentException("parameter case has no mpc." + name + "; expected the text of a MATPOWER file");
+      throw new IllegalArgumentException(
+          "parameter case has no mpc." + name + "; expected the text of a MATPOWER file");
     }
     List<double[]> rows = new ArrayList<>();
     for (String line : matrix.group(1).split("[;\\r\\n]", -1)) {
@@ -60,9 +81,15 @@ record MatpowerCase(Map<Integer, Integer> busIndexes, List<Branch> branches) {
       }
       String[] cells = line.strip().split("[\\s,]+", -1);
       try {
-        rows.add(Arrays.stream(cells, 0, columnCount).mapToDouble(cell -> new BigDecimal(cell).doubleValue()).toArray());
+        rows.add(
+            Arrays.stream(cells, 0, columnCount)
+                .mapToDouble(cell -> new BigDecimal(cell).doubleValue())
+                .toArray());
       } catch (NumberFormatException | IndexOutOfBoundsException e) {
-        throw new IllegalArgumentException("row %d of mpc.%s does not start with %d numbers".formatted(rows.size() + 1, name, columnCount), e);
+        throw new IllegalArgumentException(
+            "row %d of mpc.%s does not start with %d numbers"
+                .formatted(rows.size() + 1, name, columnCount),
+            e);
       }
     }
     return rows;

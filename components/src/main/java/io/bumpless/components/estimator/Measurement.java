@@ -1,7 +1,7 @@
 package io.bumpless.components.estimator;
 
-import java.util.List;
 import io.bumpless.components.estimator.MatpowerCase.Branch;
+import java.util.List;
 import org.ejml.data.Complex_F64;
 
 /**
@@ -14,32 +14,52 @@ record Measurement(String name, double weight, List<Term> terms) {
   /** The voltage of {@code busIndex} times {@code coefficient}. */
   record Term(int busIndex, Complex_F64 coefficient) {}
 
-  /** Parses {@code V7}, the voltage of bus 7, or {@code F3} or {@code T3}, the current into branch row 3 at its from or to end. */
-  static Measurement parseName(String name, MatpowerCase grid, double voltageSigmaPu, double currentSigmaPu) {
+  /**
+   * Parses {@code V7}, the voltage of bus 7, or {@code F3} or {@code T3}, the current into branch
+   * row 3 at its from or to end.
+   */
+  static Measurement parseName(
+      String name, MatpowerCase grid, double voltageSigmaPu, double currentSigmaPu) {
     if (!name.matches("(?i)[VFT][0-9]{1,9}")) {
-      throw new IllegalArgumentException("measurement \"" + name + "\" is not V, F or T followed by a number");
+      throw new IllegalArgumentException(
+          "measurement \"" + name + "\" is not V, F or T followed by a number");
     }
     char kind = Character.toUpperCase(name.charAt(0));
     int number = Integer.parseInt(name.substring(1));
     if (kind == 'V') {
-      return new Measurement(name, 1 / voltageSigmaPu, List.of(new Term(grid.getBusIndex(number), new Complex_F64(1, 0))));
+      return new Measurement(
+          name,
+          1 / voltageSigmaPu,
+          List.of(new Term(grid.getBusIndex(number), new Complex_F64(1, 0))));
     }
     if (number < 1 || number > grid.branches().size()) {
-      throw new IllegalArgumentException("measurement " + name + " is outside the " + grid.branches().size() + " rows of mpc.branch");
+      throw new IllegalArgumentException(
+          "measurement "
+              + name
+              + " is outside the "
+              + grid.branches().size()
+              + " rows of mpc.branch");
     }
     Branch branch = grid.branches().get(number - 1);
-    return new Measurement(name, 1 / currentSigmaPu, branch.isInService() ? computeCurrentTerms(branch, kind == 'F') : List.of());
+    return new Measurement(
+        name,
+        1 / currentSigmaPu,
+        branch.isInService() ? computeCurrentTerms(branch, kind == 'F') : List.of());
   }
 
   /** Applies the pi model of a line, in series with an ideal phase-shifting transformer. */
   private static List<Term> computeCurrentTerms(Branch branch, boolean isFromEnd) {
-    Complex_F64 series = new Complex_F64(1, 0).divide(new Complex_F64(branch.resistance(), branch.reactance()));
+    Complex_F64 series =
+        new Complex_F64(1, 0).divide(new Complex_F64(branch.resistance(), branch.reactance()));
     Complex_F64 self = series.plus(new Complex_F64(0, branch.chargingSusceptance() / 2));
     double ratio = branch.tapRatio();
     double shift = Math.toRadians(isFromEnd ? branch.shiftDegrees() : -branch.shiftDegrees());
-    Complex_F64 mutual = series.times(new Complex_F64(-Math.cos(shift) / ratio, -Math.sin(shift) / ratio));
+    Complex_F64 mutual =
+        series.times(new Complex_F64(-Math.cos(shift) / ratio, -Math.sin(shift) / ratio));
     return isFromEnd
-        ? List.of(new Term(branch.fromBus(), self.divide(new Complex_F64(ratio * ratio, 0))), new Term(branch.toBus(), mutual))
+        ? List.of(
+            new Term(branch.fromBus(), self.divide(new Complex_F64(ratio * ratio, 0))),
+            new Term(branch.toBus(), mutual))
         : List.of(new Term(branch.toBus(), self), new Term(branch.fromBus(), mutual));
   }
 }

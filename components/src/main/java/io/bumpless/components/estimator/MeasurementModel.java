@@ -23,10 +23,12 @@ record MeasurementModel(int busCount, List<Measurement> measurements, List<Integ
     MatpowerCase grid = MatpowerCase.parseText(parameters.getString("case"));
     double voltageSigmaPu = parameters.getDouble("voltage_sigma_pu", 1e-6, 1, 0.002);
     double currentSigmaPu = parameters.getDouble("current_sigma_pu", 1e-6, 1, 0.01);
-    String[] namesByInput = parameters.getString("measurements").replaceAll("[\\[\\]\"]", "").split(",", -1);
+    String[] namesByInput =
+        parameters.getString("measurements").replaceAll("[\\[\\]\"]", "").split(",", -1);
     if (namesByInput.length != setup.getInputNames().size()) {
       throw new IllegalArgumentException(
-          "parameter measurements has %d entries; expected one for each of the %d inputs".formatted(namesByInput.length, setup.getInputNames().size()));
+          "parameter measurements has %d entries; expected one for each of the %d inputs"
+              .formatted(namesByInput.length, setup.getInputNames().size()));
     }
     List<Measurement> measurements = new ArrayList<>();
     List<Integer> phasorCounts = new ArrayList<>();

@@ -35,7 +35,12 @@ final class Readings {
       int phasorCount = model.phasorCounts().get(inputIndex);
       if (frame.isPresent()) {
         if (frame.getSizeBytes() != PhasorFrame.getSizeBytes(phasorCount)) {
-          throw new IllegalArgumentException("input " + inputIndex + " does not have the " + phasorCount + " phasors of its measurements");
+          throw new IllegalArgumentException(
+              "input "
+                  + inputIndex
+                  + " does not have the "
+                  + phasorCount
+                  + " phasors of its measurements");
         }
         readFrame(frame, firstIndex, phasorCount);
       }
@@ -58,7 +63,8 @@ final class Readings {
   }
 
   WritableBytes allocateOutput(Step step) {
-    return PhasorFrame.allocateFrame(step.getOutput(), model.busCount(), frequency.computeValue(), rocof.computeValue());
+    return PhasorFrame.allocateFrame(
+        step.getOutput(), model.busCount(), frequency.computeValue(), rocof.computeValue());
   }
 
   private void readFrame(Input frame, int firstIndex, int phasorCount) {

@@ -42,8 +42,10 @@ final class RobustEstimator implements Component {
     holdTicks = setup.getParameters().getLong("hold_ticks", 0, Integer.MAX_VALUE, 20);
     equations = setup.declareCache(goodBits -> new LeastSquares(model, goodBits));
     reducedEquations = setup.declareCache(goodBits -> new LeastSquares(model, goodBits));
-    sensitivities = setup.declareCache(goodBits -> new LeastSquares(model, goodBits).computeSensitivities());
-    buses = new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, RECORD_BYTES, model.busCount()));
+    sensitivities =
+        setup.declareCache(goodBits -> new LeastSquares(model, goodBits).computeSensitivities());
+    buses =
+        new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, RECORD_BYTES, model.busCount()));
     rejectionCount = setup.declareMetric("rejected_measurements");
     setup.setStateFormat(STATE_FORMAT);
   }
@@ -83,7 +85,8 @@ final class RobustEstimator implements Component {
 
   /** Stores or ages the estimate of one bus, and returns its quality. */
   private int updateBus(int busIndex, LeastSquares solution) {
-    long ageTicks = solution.isObservable(busIndex) ? 0 : buses.table().getLong(busIndex, AGE_OFFSET) + 1;
+    long ageTicks =
+        solution.isObservable(busIndex) ? 0 : buses.table().getLong(busIndex, AGE_OFFSET) + 1;
     buses.table().setLong(busIndex, AGE_OFFSET, ageTicks);
     if (ageTicks > 0) {
       return ageTicks > holdTicks ? Quality.MISSING : Quality.STALE;
@@ -97,17 +100,23 @@ final class RobustEstimator implements Component {
     int degreesOfFreedom = solution.getDegreesOfFreedom();
     double variance = 2.0 / (9 * degreesOfFreedom);
     double root = 1 - variance + ALARM_QUANTILE * Math.sqrt(variance);
-    return degreesOfFreedom > 0 && solution.sumSquaredResiduals() > degreesOfFreedom * root * root * root;
+    return degreesOfFreedom > 0
+        && solution.sumSquaredResiduals() > degreesOfFreedom * root * root * root;
   }
 
-  /** Returns the index of the largest normalized residual, or -1 if two explain the error equally. */
+  /**
+   * Returns the index of the largest normalized residual, or -1 if two explain the error equally.
+   */
   private int findBadMeasurement(LeastSquares solution) {
     double[] fractions = sensitivities.get(readings.getGoodBits());
     int largestIndex = -1;
     double largest = 0;
     double secondLargest = 0;
     for (int index = 0; index < fractions.length; index++) {
-      double normalized = fractions[index] < MIN_SENSITIVITY ? 0 : solution.getSquaredResidual(index) / fractions[index];
+      double normalized =
+          fractions[index] < MIN_SENSITIVITY
+              ? 0
+              : solution.getSquaredResidual(index) / fractions[index];
       secondLargest = Math.max(secondLargest, Math.min(largest, normalized));
       if (normalized > largest) {
         largest = normalized;

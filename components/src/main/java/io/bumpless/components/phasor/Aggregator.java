@@ -29,11 +29,18 @@ final class Aggregator implements Component {
     Parameters parameters = setup.getParameters();
     int inputCount = setup.getInputNames().size();
     angleColumns = Indexes.readList(parameters, "columns", MAX_COLUMNS);
-    inputIndexes = inputCount > 1 || parameters.contains("sources") ? Indexes.readList(parameters, "sources", inputCount) : new int[angleColumns.length];
+    inputIndexes =
+        inputCount > 1 || parameters.contains("sources")
+            ? Indexes.readList(parameters, "sources", inputCount)
+            : new int[angleColumns.length];
     bases = parameters.getDoubles("bases");
-    if (inputIndexes.length != angleColumns.length || bases.length != angleColumns.length || Arrays.stream(bases).anyMatch(base -> base <= 0)) {
+    if (inputIndexes.length != angleColumns.length
+        || bases.length != angleColumns.length
+        || Arrays.stream(bases).anyMatch(base -> base <= 0)) {
       throw new IllegalArgumentException(
-          "each of the " + angleColumns.length + " columns needs one of sources and a positive one of bases");
+          "each of the "
+              + angleColumns.length
+              + " columns needs one of sources and a positive one of bases");
     }
     qualityColumn = parameters.getInt("quality_column", 0, MAX_COLUMNS, NO_COLUMN);
     frequencyColumn = parameters.getInt("frequency_column", 0, MAX_COLUMNS, NO_COLUMN);
@@ -45,15 +52,25 @@ final class Aggregator implements Component {
   @Override
   public void step(Step step) {
     WritableBytes frame =
-        PhasorFrame.allocateFrame(step.getOutput(), angleColumns.length, computeMedian(step, frequencyColumn), computeMedian(step, rocofColumn));
+        PhasorFrame.allocateFrame(
+            step.getOutput(),
+            angleColumns.length,
+            computeMedian(step, frequencyColumn),
+            computeMedian(step, rocofColumn));
     for (int index = 0; index < angleColumns.length; index++) {
       Input row = step.getInput(inputIndexes[index]);
       double angle = Math.toRadians(readColumn(row, angleColumns[index]));
       double magnitudePu = readColumn(row, angleColumns[index] + 1) / bases[index];
       if (Double.isFinite(angle) && magnitudePu >= 0 && magnitudePu <= MAX_MAGNITUDE_PU) {
-        PhasorFrame.setPhasor(frame, index, magnitudePu * Math.cos(angle), magnitudePu * Math.sin(angle), readQuality(row));
+        PhasorFrame.setPhasor(
+            frame,
+            index,
+            magnitudePu * Math.cos(angle),
+            magnitudePu * Math.sin(angle),
+            readQuality(row));
       } else {
-        PhasorFrame.setPhasor(frame, index, 0, 0, row.isPresent() ? Quality.DATA_ERROR : Quality.MISSING);
+        PhasorFrame.setPhasor(
+            frame, index, 0, 0, row.isPresent() ? Quality.DATA_ERROR : Quality.MISSING);
       }
     }
   }

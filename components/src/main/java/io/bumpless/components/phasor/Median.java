@@ -25,6 +25,8 @@ public final class Median {
   /** Returns the median, or NaN without values. */
   public double computeValue() {
     Arrays.sort(values, 0, valueCount);
-    return valueCount == 0 ? Double.NaN : (values[(valueCount - 1) / 2] + values[valueCount / 2]) / 2;
+    return valueCount == 0
+        ? Double.NaN
+        : (values[(valueCount - 1) / 2] + values[valueCount / 2]) / 2;
   }
 }

@@ -22,14 +22,16 @@ public final class PhasorFrame {
     return HEADER_BYTES + phasorCount * PHASOR_BYTES;
   }
 
-  public static WritableBytes allocateFrame(Output output, int phasorCount, double frequencyHz, double rocof) {
+  public static WritableBytes allocateFrame(
+      Output output, int phasorCount, double frequencyHz, double rocof) {
     WritableBytes frame = output.allocate(getSizeBytes(phasorCount));
     frame.setDouble(0, frequencyHz);
     frame.setDouble(Double.BYTES, rocof);
     return frame;
   }
 
-  public static void setPhasor(WritableBytes frame, int index, double real, double imaginary, int quality) {
+  public static void setPhasor(
+      WritableBytes frame, int index, double real, double imaginary, int quality) {
     frame.setDouble(getSizeBytes(index), real);
     frame.setDouble(getSizeBytes(index) + Double.BYTES, imaginary);
     frame.setDouble(getSizeBytes(index) + 2 * Double.BYTES, quality);

@@ -33,7 +33,8 @@ final class Relay implements Component {
   /** {@code marginFunction} is negative beyond the threshold, and NaN without a measurement. */
   Relay(Setup setup, int samplePhasorCount, ToDoubleFunction<ReadableBytes> marginFunction) {
     if (setup.getInputNames().size() != 1) {
-      throw new IllegalArgumentException("a protection stage has one input, not " + setup.getInputNames().size());
+      throw new IllegalArgumentException(
+          "a protection stage has one input, not " + setup.getInputNames().size());
     }
     this.marginFunction = marginFunction;
     this.samplePhasorCount = samplePhasorCount;
@@ -71,6 +72,8 @@ final class Relay implements Component {
       timer.setLong(0, PICKUP_TICK_OFFSET, tick);
     }
     timer.setLong(0, LAST_TICK_OFFSET, tick);
-    return tick - timer.getLong(0, PICKUP_TICK_OFFSET) >= delayTicks ? RelayState.TRIPPED : RelayState.PICKED_UP;
+    return tick - timer.getLong(0, PICKUP_TICK_OFFSET) >= delayTicks
+        ? RelayState.TRIPPED
+        : RelayState.PICKED_UP;
   }
 }

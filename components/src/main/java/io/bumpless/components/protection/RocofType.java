@@ -15,6 +15,6 @@ public final class RocofType implements ComponentType {
   @Override
   public Component create(Setup setup) {
     double thresholdHzPerSecond = setup.getParameters().getDouble("threshold_hz_per_s", 0, 1000);
-return new Relay(setup, frame -> thresholdHzPerSecond - Math.abs(PhasorFrame.getRocof(frame)));
+    return new Relay(setup, frame -> thresholdHzPerSecond - Math.abs(PhasorFrame.getRocof(frame)));
   }
 }

@@ -15,6 +15,6 @@ public final class UnderFrequencyType implements ComponentType {
   @Override
   public Component create(Setup setup) {
     double thresholdHz = setup.getParameters().getDouble("threshold_hz", 0, 1000);
-return new Relay(setup, frame -> PhasorFrame.getFrequencyHz(frame) - thresholdHz);
+    return new Relay(setup, frame -> PhasorFrame.getFrequencyHz(frame) - thresholdHz);
   }
 }

@@ -1,6 +1,5 @@
 package io.bumpless.components.protection;
 
-import java.util.Arrays;
 import io.bumpless.components.phasor.Indexes;
 import io.bumpless.components.phasor.PhasorFrame;
 import io.bumpless.components.phasor.Quality;
@@ -8,6 +7,7 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
+import java.util.Arrays;
 
 /** The {@code under-voltage} type: picks up when the lowest of some voltages is below a limit. */
 public final class UnderVoltageType implements ComponentType {
@@ -19,9 +19,11 @@ public final class UnderVoltageType implements ComponentType {
   @Override
   public Component create(Setup setup) {
     double thresholdPu = setup.getParameters().getDouble("threshold_pu", 0, 2, 0.9);
-    int[] phasorIndexes = Indexes.readList(setup.getParameters(), "phasors", PhasorFrame.MAX_PHASORS);
+    int[] phasorIndexes =
+        Indexes.readList(setup.getParameters(), "phasors", PhasorFrame.MAX_PHASORS);
     int phasorCount = Arrays.stream(phasorIndexes).max().orElseThrow() + 1;
-return new Relay(setup, phasorCount, frame -> findLowestMagnitude(frame, phasorIndexes) - thresholdPu);
+    return new Relay(
+        setup, phasorCount, frame -> findLowestMagnitude(frame, phasorIndexes) - thresholdPu);
   }
 
   /** Returns NaN if none of the phasors is good. */
@@ -29,7 +31,8 @@ return new Relay(setup, phasorCount, frame -> findLowestMagnitude(frame, phasorI
     double lowestPu = Double.NaN;
     for (int index : phasorIndexes) {
       if (PhasorFrame.getQuality(frame, index) == Quality.GOOD) {
-        double magnitudePu = Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index));
+        double magnitudePu =
+            Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index));
         lowestPu = Double.isNaN(lowestPu) ? magnitudePu : Math.min(lowestPu, magnitudePu);
       }
     }

@@ -162,7 +162,7 @@ public final class BoundComponent {
 
   /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
   public long prefetch() {
- return definition.wcetUs() + context.prefetch() + (component instanceof Record ? 1 : 0);
+    return definition.wcetUs() + context.prefetch() + (component instanceof Record ? 1 : 0);
   }
 
   private static void runWithSetupBudget(String failurePrefix, Runnable call) {

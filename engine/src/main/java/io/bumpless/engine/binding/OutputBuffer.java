@@ -39,6 +39,6 @@ final class OutputBuffer implements Output {
 
   /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
   long prefetch() {
- return (long) view.getSizeBytes() + array.length;
+    return (long) view.getSizeBytes() + array.length;
   }
 }

@@ -86,6 +86,6 @@ final class StepContext implements Step {
 
   /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
   long prefetch() {
- return output.prefetch() + (inputs.length > 0 && inputs[0].isPresent() ? 1 : 0);
+    return output.prefetch() + (inputs.length > 0 && inputs[0].isPresent() ? 1 : 0);
   }
 }

@@ -120,7 +120,8 @@ public final class TableSet extends ReferenceCounted {
 
   /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
   public long prefetch() {
-    long sum = undoLog.prefetch() + snapshots.size() + observers.size() + recordCountsBeforeStep.length;
+    long sum =
+        undoLog.prefetch() + snapshots.size() + observers.size() + recordCountsBeforeStep.length;
     for (StoredTable table : tables) {
       sum += table.getSizeBytes() == 0 ? 0 : table.getWords().get(0);
     }

@@ -73,7 +73,7 @@ public final class UndoLog {
 
   /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
   long prefetch() {
- return log[0];
+    return log[0];
   }
 
   private void grow(int minLength) {

@@ -44,7 +44,15 @@ public final class Delivery {
       Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
     SessionTable sessions = new SessionTable(environment.transport());
     ResultLog log = new ResultLog(environment, retention);
-    this.context = new DeliveryContext(environment, hub, sealer, sessions, log, new ResultRepairs(environment, log), new ArrayDeque<>());
+    this.context =
+        new DeliveryContext(
+            environment,
+            hub,
+            sealer,
+            sessions,
+            log,
+            new ResultRepairs(environment, log),
+            new ArrayDeque<>());
     this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
   }
 
@@ -93,8 +101,7 @@ public final class Delivery {
 
   public void handlePeerMessage(String peer, ResultPeerMessage message) {
     switch (message) {
-      case ResultPeerMessage.FetchResults request ->
-          context.repairs().serveRequest(peer, request);
+      case ResultPeerMessage.FetchResults request -> context.repairs().serveRequest(peer, request);
       case ResultPeerMessage.FetchedResults results -> {
         context.repairs().handleReply(peer, results);
         GroupDelivery group = groupsById.get(results.groupId());

@@ -4,7 +4,6 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.substation.CycleRecord;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;

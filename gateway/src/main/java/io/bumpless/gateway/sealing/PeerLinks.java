@@ -116,7 +116,9 @@ final class PeerLinks {
 
   private void sendBatch(String peer, Link link, List<Addressed> messages) {
     link.lastSent = messages;
-    environment.transport().send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, messages));
+    environment
+        .transport()
+        .send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, messages));
   }
 
   private Link getLink(String peer) {

@@ -2,10 +2,23 @@ package io.bumpless.gateway.delivery;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.client.substation.Command;
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.InputAnswer;
+import io.bumpless.client.substation.SensorInput;
+import io.bumpless.client.substation.SubstationListener;
+import io.bumpless.client.substation.SubstationOptions;
+import io.bumpless.client.substation.SubstationRole;
 import io.bumpless.gateway.delivery.log.ResultRetention;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.DelayedLink;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
@@ -24,18 +37,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import io.bumpless.client.substation.Command;
-import io.bumpless.client.substation.CycleResult;
-import io.bumpless.client.substation.InputAnswer;
-import io.bumpless.client.substation.SensorInput;
-import io.bumpless.client.substation.SubstationListener;
-import io.bumpless.client.substation.SubstationOptions;
-import io.bumpless.client.substation.SubstationRole;
-import io.bumpless.protocol.GatewayAssignment.DelayedLink;
-import io.bumpless.protocol.GatewayAssignment.GroupLocation;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 
 /** Simulates the real client and three gateways' delivery, between a scripted sealer and worker. */
 final class DeliveryFixture implements SubstationListener {
@@ -66,9 +67,15 @@ final class DeliveryFixture implements SubstationListener {
     for (String gateway : GATEWAYS) {
       simulation.addNode(gateway, GatewayRole::new).start();
     }
-    simulation.addNode("worker", environment -> addRole(workers, new ScriptedWorker(environment, sealer))).start();
+    simulation
+        .addNode("worker", environment -> addRole(workers, new ScriptedWorker(environment, sealer)))
+        .start();
     var options = new SubstationOptions(GATEWAYS.subList(0, 1), TIMING);
-    simulation.addNode("client", environment -> addRole(clients, new SubstationRole(environment, options, this))).start();
+    simulation
+        .addNode(
+            "client",
+            environment -> addRole(clients, new SubstationRole(environment, options, this)))
+        .start();
     simulation.schedule(PERIOD_NS, () -> runTick(FIRST_TICK));
   }
 
@@ -97,7 +104,8 @@ final class DeliveryFixture implements SubstationListener {
   List<CycleResult> drainResults() {
     fedSubstations.clear();
     assertThat(simulation.runUntil(() -> results.size() == sentCount, Duration.ofSeconds(30)))
-        .as("%d of %d results", results.size(), sentCount).isTrue();
+        .as("%d of %d results", results.size(), sentCount)
+        .isTrue();
     results.forEach(this::checkResult);
     return results;
   }
@@ -133,20 +141,30 @@ final class DeliveryFixture implements SubstationListener {
 
   private void sendAssignments() {
     version++;
-    deliveries.forEach((name, delivery) -> simulation.getNode(name).execute(() -> delivery.applyAssignment(createAssignment(), version)));
+    deliveries.forEach(
+        (name, delivery) ->
+            simulation
+                .getNode(name)
+                .execute(() -> delivery.applyAssignment(createAssignment(), version)));
   }
 
   private void checkResult(CycleResult result) {
     GroupRevision revision = requireNonNull(sealer.findRevision(result.tick()));
-    Optional<SubstationPlan> plan = revision.substations().stream().filter(each -> each.name().equals(result.substation())).findAny();
+    Optional<SubstationPlan> plan =
+        revision.substations().stream()
+            .filter(each -> each.name().equals(result.substation()))
+            .findAny();
     boolean isAccepted = plan.isPresent() && sealer.hasInput(result.substation(), result.tick());
-    assertThat(result.input()).as("%s", result).isEqualTo(isAccepted ? InputAnswer.ACCEPTED : InputAnswer.REFUSED);
+    assertThat(result.input())
+        .as("%s", result)
+        .isEqualTo(isAccepted ? InputAnswer.ACCEPTED : InputAnswer.REFUSED);
     assertThat(result.conflictCount()).isZero();
     if (isAccepted && plan.get().commandStreamId() == ScriptedWorker.FAILING_STREAM_ID) {
       assertThat(result.hasFailed()).isTrue();
     } else if (isAccepted) {
       Command command = requireNonNull(result.command());
-      assertThat(command.payload()).isEqualTo(ScriptedWorker.createCommand(plan.get().commandStreamId(), result.tick()));
+      assertThat(command.payload())
+          .isEqualTo(ScriptedWorker.createCommand(plan.get().commandStreamId(), result.tick()));
       assertThat(command.epoch()).isEqualTo(revision.epoch().number());
     }
   }
@@ -154,7 +172,8 @@ final class DeliveryFixture implements SubstationListener {
   private void runTick(long tick) {
     for (String substation : fedSubstations) {
       sentCount++;
-      executeOnClient(client -> client.sendInput(new SensorInput(substation, tick, new byte[] {(byte) tick})));
+      executeOnClient(
+          client -> client.sendInput(new SensorInput(substation, tick, new byte[] {(byte) tick})));
     }
     simulation.schedule(TIMING.inputWaitUs() * 1_000, this::sealTick);
     simulation.schedule(PERIOD_NS, () -> runTick(tick + 1));
@@ -162,24 +181,39 @@ final class DeliveryFixture implements SubstationListener {
 
   private void sealTick() {
     sealer.endTick++;
-    deliveries.forEach((name, delivery) -> simulation.getNode(name).execute(() -> delivery.handleReleasedTicks(GROUP_ID)));
+    deliveries.forEach(
+        (name, delivery) ->
+            simulation.getNode(name).execute(() -> delivery.handleReleasedTicks(GROUP_ID)));
   }
 
-  private GroupRevision createRevision(long activationTick, Timing timing, Map<String, Integer> commandStreamIds) {
+  private GroupRevision createRevision(
+      long activationTick, Timing timing, Map<String, Integer> commandStreamIds) {
     List<SubstationPlan> substations = new ArrayList<>();
-    new TreeMap<>(commandStreamIds).forEach((name, streamId) -> substations.add(new SubstationPlan(name, 100, streamId)));
-    List<DelayedLink> links = substations.isEmpty() ? List.of() : List.of(new DelayedLink("producer", 101, 102, List.of("consumer")));
-    return new GroupRevision(new Epoch(sealer.revisions.size() + 1L, activationTick), timing, substations, links);
+    new TreeMap<>(commandStreamIds)
+        .forEach((name, streamId) -> substations.add(new SubstationPlan(name, 100, streamId)));
+    List<DelayedLink> links =
+        substations.isEmpty()
+            ? List.of()
+            : List.of(new DelayedLink("producer", 101, 102, List.of("consumer")));
+    return new GroupRevision(
+        new Epoch(sealer.revisions.size() + 1L, activationTick), timing, substations, links);
   }
 
   private GatewayAssignment createAssignment() {
     if (!endedGroups.isEmpty()) {
       return new GatewayAssignment(0, List.of(), endedGroups, List.of(), List.of());
     }
-    List<String> names = sealer.revisions.stream().flatMap(each -> each.substations().stream()).map(SubstationPlan::name).distinct().toList();
+    List<String> names =
+        sealer.revisions.stream()
+            .flatMap(each -> each.substations().stream())
+            .map(SubstationPlan::name)
+            .distinct()
+            .toList();
     return new GatewayAssignment(
         sealer.revisions.size(),
-        List.of(new GroupPlan(GROUP_ID, "group", GATEWAYS, FIRST_TICK, cutTick, List.copyOf(sealer.revisions))),
+        List.of(
+            new GroupPlan(
+                GROUP_ID, "group", GATEWAYS, FIRST_TICK, cutTick, List.copyOf(sealer.revisions))),
         List.of(),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
         List.of(ScriptedWorker.createRoute("worker")));
@@ -196,7 +230,8 @@ final class DeliveryFixture implements SubstationListener {
 
     GatewayRole(Environment environment) {
       hub = new StreamHub(environment, StreamListener.NONE);
-      delivery = new Delivery(environment, hub, sealer, new ResultRetention(Duration.ofHours(1), 1 << 20));
+      delivery =
+          new Delivery(environment, hub, sealer, new ResultRetention(Duration.ofHours(1), 1 << 20));
       deliveries.put(environment.nodeName(), delivery);
     }
 

@@ -1,7 +1,15 @@
 package io.bumpless.gateway.delivery;
 
+import static io.bumpless.gateway.delivery.DeliveryFixture.FIRST_TICK;
+import static io.bumpless.gateway.delivery.DeliveryFixture.GATEWAYS;
+import static io.bumpless.gateway.delivery.DeliveryFixture.GROUP_ID;
+import static io.bumpless.gateway.delivery.DeliveryFixture.TIMING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.CycleStatus;
+import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.runtime.simulation.MemoryStorage;
@@ -12,14 +20,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static io.bumpless.gateway.delivery.DeliveryFixture.FIRST_TICK;
-import static io.bumpless.gateway.delivery.DeliveryFixture.GATEWAYS;
-import static io.bumpless.gateway.delivery.DeliveryFixture.GROUP_ID;
-import static io.bumpless.gateway.delivery.DeliveryFixture.TIMING;
-
-import io.bumpless.client.substation.CycleResult;
-import io.bumpless.client.substation.CycleStatus;
-import io.bumpless.client.substation.InputAnswer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,7 +37,9 @@ class DeliveryTest {
     getNode("gateway-2").crash();
     fixture.runForSeconds(1);
 
-    assertThat(fixture.drainResults()).extracting(CycleResult::status).containsOnly(CycleStatus.ON_TIME);
+    assertThat(fixture.drainResults())
+        .extracting(CycleResult::status)
+        .containsOnly(CycleStatus.ON_TIME);
     assertThat(fixture.events).isEmpty();
   }
 
@@ -45,7 +47,8 @@ class DeliveryTest {
   void switchesCommandSourcesAndSubstationsAtTheActivationTick() {
     fixture.fedSubstations.add("c");
     fixture.runForSeconds(1);
-    long activationTick = fixture.addRevision(TIMING, Map.of("a", 2, "c", ScriptedWorker.FAILING_STREAM_ID));
+    long activationTick =
+        fixture.addRevision(TIMING, Map.of("a", 2, "c", ScriptedWorker.FAILING_STREAM_ID));
     fixture.runForSeconds(2);
 
     for (CycleResult result : fixture.drainResults()) {
@@ -60,11 +63,15 @@ class DeliveryTest {
 
   @Test
   void appliesTheDeadlineOfEachEpoch() {
-    long shortenedTick = fixture.addRevision(new Timing(20, 40_001, 40_000), Map.of("a", 0, "b", 1));
+    long shortenedTick =
+        fixture.addRevision(new Timing(20, 40_001, 40_000), Map.of("a", 0, "b", 1));
     fixture.runForSeconds(2);
 
     assertThat(fixture.drainResults())
-        .allMatch(result -> result.status() == (result.tick() < shortenedTick ? CycleStatus.ON_TIME : CycleStatus.LATE));
+        .allMatch(
+            result ->
+                result.status()
+                    == (result.tick() < shortenedTick ? CycleStatus.ON_TIME : CycleStatus.LATE));
   }
 
   @Test
@@ -79,10 +86,14 @@ class DeliveryTest {
     getNode("worker").start();
     fixture.runForSeconds(4);
 
-    assertThat(fixture.drainResults()).extracting(CycleResult::input).containsOnly(InputAnswer.ACCEPTED);
+    assertThat(fixture.drainResults())
+        .extracting(CycleResult::input)
+        .containsOnly(InputAnswer.ACCEPTED);
     assertThat(fixture.workers.getLast().replayCount).isPositive();
-    assertThat(fixture.executedCommands).allMatch(command -> command.receivedUs() <= TIMING.deadlineUs());
-    assertThat(fixture.events).containsExactlyInAnyOrder("enter a", "enter b", "leave a", "leave b");
+    assertThat(fixture.executedCommands)
+        .allMatch(command -> command.receivedUs() <= TIMING.deadlineUs());
+    assertThat(fixture.events)
+        .containsExactlyInAnyOrder("enter a", "enter b", "leave a", "leave b");
   }
 
   @Test
@@ -102,7 +113,8 @@ class DeliveryTest {
 
     assertThat(fixture.drainResults()).extracting(CycleResult::input).contains(InputAnswer.REFUSED);
     long endTick = fixture.sealer.endTick;
-    assertThat(fixture.readAbsentLinkTicks(FIRST_TICK, endTick)).isEqualTo(getAbsentLinkTicks(endTick));
+    assertThat(fixture.readAbsentLinkTicks(FIRST_TICK, endTick))
+        .isEqualTo(getAbsentLinkTicks(endTick));
   }
 
   @Test
@@ -111,8 +123,11 @@ class DeliveryTest {
     long removalTick = fixture.addRevision(TIMING, Map.of());
     fixture.runForSeconds(2);
 
-    assertThat(fixture.drainResults()).allMatch(result -> (result.input() == InputAnswer.REFUSED) == (result.tick() >= removalTick));
-    assertThat(fixture.readAbsentLinkTicks(0, removalTick + 1_000_000)).isEqualTo(getAbsentLinkTicks(removalTick));
+    assertThat(fixture.drainResults())
+        .allMatch(
+            result -> (result.input() == InputAnswer.REFUSED) == (result.tick() >= removalTick));
+    assertThat(fixture.readAbsentLinkTicks(0, removalTick + 1_000_000))
+        .isEqualTo(getAbsentLinkTicks(removalTick));
   }
 
   @Test
@@ -129,7 +144,8 @@ class DeliveryTest {
       fixture.runForSeconds(3);
     }
 
-    assertThat(fixture.readAbsentLinkTicks(0, fixture.sealer.endTick)).isEqualTo(getAbsentLinkTicks(removalTick));
+    assertThat(fixture.readAbsentLinkTicks(0, fixture.sealer.endTick))
+        .isEqualTo(getAbsentLinkTicks(removalTick));
   }
 
   @ParameterizedTest
@@ -137,9 +153,13 @@ class DeliveryTest {
   void resolvesEveryCycleAfterRandomCrashesAndMessageLoss(long seed) {
     fixture = new DeliveryFixture(seed);
     Random random = new Random(seed);
-    fixture.simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(100_000, 30_000_000, 0.2, 0.05));
+    fixture
+        .simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(100_000, 30_000_000, 0.2, 0.05));
     for (int step = 0; step < 30; step++) {
-      SimulatedNode node = getNode(random.nextInt(5) == 0 ? "worker" : GATEWAYS.get(random.nextInt(3)));
+      SimulatedNode node =
+          getNode(random.nextInt(5) == 0 ? "worker" : GATEWAYS.get(random.nextInt(3)));
       if (node.isRunning()) {
         node.crash();
       } else {
@@ -157,11 +177,15 @@ class DeliveryTest {
     assertThat(fixture.drainResults()).extracting(CycleResult::status).contains(CycleStatus.LATE);
     long endTick = fixture.sealer.endTick;
     fixture.runForSeconds(10);
-    assertThat(GATEWAYS).allMatch(gateway -> getDelivery(gateway).getResultTick(GROUP_ID) >= endTick);
+    assertThat(GATEWAYS)
+        .allMatch(gateway -> getDelivery(gateway).getResultTick(GROUP_ID) >= endTick);
   }
 
   private static List<Long> getAbsentLinkTicks(long endTick) {
-    return LongStream.range(FIRST_TICK, endTick).filter(tick -> tick % ScriptedSealer.ABSENT_LINK_INTERVAL == 0).boxed().toList();
+    return LongStream.range(FIRST_TICK, endTick)
+        .filter(tick -> tick % ScriptedSealer.ABSENT_LINK_INTERVAL == 0)
+        .boxed()
+        .toList();
   }
 
   private SimulatedNode getNode(String name) {

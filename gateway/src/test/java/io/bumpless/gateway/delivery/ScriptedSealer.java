@@ -1,14 +1,15 @@
 package io.bumpless.gateway.delivery;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 
 /** Stands in for consensus: one table of decided ticks that every gateway of a test shares. */
 final class ScriptedSealer implements Sealer {
@@ -59,7 +60,10 @@ final class ScriptedSealer implements Sealer {
   }
 
   @Nullable GroupRevision findRevision(long tick) {
-    return revisions.reversed().stream().filter(each -> each.epoch().activationTick() <= tick).findFirst().orElse(null);
+    return revisions.reversed().stream()
+        .filter(each -> each.epoch().activationTick() <= tick)
+        .findFirst()
+        .orElse(null);
   }
 
   boolean hasInput(String substation, long tick) {

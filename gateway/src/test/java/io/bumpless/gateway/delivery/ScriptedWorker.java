@@ -1,6 +1,7 @@
 package io.bumpless.gateway.delivery;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.Message;

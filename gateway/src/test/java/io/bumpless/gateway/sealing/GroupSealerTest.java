@@ -1,6 +1,8 @@
 package io.bumpless.gateway.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.gateway.sealing.SealingCounters.Event;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.Message;
@@ -15,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.bumpless.gateway.sealing.SealingCounters.Event;
 
 class GroupSealerTest {
   private static final long HEALTHY_LATENCY_US = 5_000;
@@ -36,7 +37,8 @@ class GroupSealerTest {
     cluster.applyEpoch();
 
     assertThat(cluster.getCount(Event.NO_GO)).isZero();
-    assertThat(cluster.manager.getAppliedEpoch().activationTick()).isBetween(commitTick + 5, commitTick + 6);
+    assertThat(cluster.manager.getAppliedEpoch().activationTick())
+        .isBetween(commitTick + 5, commitTick + 6);
   }
 
   @Test
@@ -76,10 +78,18 @@ class GroupSealerTest {
     cluster.runForMs(20);
     long tick = cluster.getTick() + 1;
     Runnable healVotes =
-        cluster.simulation.getNetwork().addFilter(
-                (_, receiver, message) -> receiver.equals(learner.getName()) || !hasMessage(message, GroupMessage.Accepted.class));
+        cluster
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, receiver, message) ->
+                    receiver.equals(learner.getName())
+                        || !hasMessage(message, GroupMessage.Accepted.class));
     Runnable healFetches = dropBatchesWith(cluster, GroupMessage.Decided.class);
-    assertThat(cluster.simulation.runUntil(() -> cluster.history.getReleases(0).containsKey(tick), Duration.ofSeconds(1))).isTrue();
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> cluster.history.getReleases(0).containsKey(tick), Duration.ofSeconds(1)))
+        .isTrue();
     for (SimulatedNode peer : cluster.gateways.subList(1, 3)) {
       peer.crash();
       peer.start();
@@ -117,7 +127,8 @@ class GroupSealerTest {
 
     cluster.manager.advanceCuts();
     cluster.runForMs(4000);
-    cluster.assertReleasedSince(cluster.getTick() - 20, InputFeed.ALL_PRESENT_MASK, HEALTHY_LATENCY_US);
+    cluster.assertReleasedSince(
+        cluster.getTick() - 20, InputFeed.ALL_PRESENT_MASK, HEALTHY_LATENCY_US);
   }
 
   @Test
@@ -134,7 +145,8 @@ class GroupSealerTest {
     cluster.manager.advanceCuts();
     cluster.runForMs(2500);
 
-    assertThat(cluster.getRole(gateway).getSealer().getRetainedBytes()).isLessThan(3L * SealingCluster.SEGMENT_BYTES);
+    assertThat(cluster.getRole(gateway).getSealer().getRetainedBytes())
+        .isLessThan(3L * SealingCluster.SEGMENT_BYTES);
   }
 
   @Test

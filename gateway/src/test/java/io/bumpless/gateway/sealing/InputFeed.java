@@ -73,13 +73,16 @@ final class InputFeed implements Role {
     }
     batches.forEach(
         (gateway, batch) ->
-            environment.transport().send(gateway, new SubstationRequest.Inputs(0, batch.takeBytes())));
+            environment
+                .transport()
+                .send(gateway, new SubstationRequest.Inputs(0, batch.takeBytes())));
     scheduleTick(tick + 1);
   }
 
   private void writeInputs(BatchBuffer batch, int groupId, long tick) {
     for (int index = 0; index < SUBSTATIONS_PER_GROUP; index++) {
-      if ((sentMask & (1 << index)) != 0 && environment.random().nextDouble() >= omissionProbability) {
+      if ((sentMask & (1 << index)) != 0
+          && environment.random().nextDouble() >= omissionProbability) {
         int handle = getHandle(groupId, index);
         InputEntry.writeEntry(batch, handle, tick, createPayload(handle, tick));
       }

@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
+import io.bumpless.runtime.simulation.SimulatedNetwork.Conditions;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.bumpless.runtime.simulation.SimulatedNetwork.Conditions;
 
 /**
  * Injects overlapping faults and changes. Its only limit is the one that safety assumes: a gateway
@@ -34,9 +34,18 @@ final class RandomFaults {
     random = cluster.simulation.splitRandom();
     maxDurationMs = 30 << random.nextInt(7);
     List<Consumer<SimulatedNode>> allActions =
-        List.of(this::crashGateway, this::crashDuringSync, this::replaceDisk, this::copyDisk,
-            this::pauseGateway, this::partitionGateway, this::cutLink, this::degradeLinks,
-            this::skewClock, this::slowDisk, _ -> cluster.gateways.forEach(this::crashGateway),
+        List.of(
+            this::crashGateway,
+            this::crashDuringSync,
+            this::replaceDisk,
+            this::copyDisk,
+            this::pauseGateway,
+            this::partitionGateway,
+            this::cutLink,
+            this::degradeLinks,
+            this::skewClock,
+            this::slowDisk,
+            _ -> cluster.gateways.forEach(this::crashGateway),
             _ -> cluster.manager.advanceCuts());
     // Each seed has its own weights, because frequent outages hide the races between the others.
     for (Consumer<SimulatedNode> action : allActions) {
@@ -50,7 +59,8 @@ final class RandomFaults {
     cluster.feed.setOmissionProbability(random.nextInt(3) * 0.3);
     for (int index = 0; index < actionCount; index++) {
       actions.get(random.nextInt(actions.size())).accept(chooseGateway());
-      cluster.simulation.runFor(Duration.ofNanos(random.nextLong(maxDurationMs * 100_000L + 60_000_000)));
+      cluster.simulation.runFor(
+          Duration.ofNanos(random.nextLong(maxDurationMs * 100_000L + 60_000_000)));
     }
     cluster.runForMs(maxDurationMs);
     cluster.feed.setOmissionProbability(0);
@@ -63,7 +73,8 @@ final class RandomFaults {
 
   private void crashDuringSync(SimulatedNode gateway) {
     gateway.crashAtNextSync();
-    scheduleUndo(() -> {
+    scheduleUndo(
+        () -> {
           gateway.crash();
           gateway.start();
         });
@@ -73,7 +84,8 @@ final class RandomFaults {
     if (cluster.gateways.size() > 1 && (lastDiskLoser == null || cluster.isVoter(lastDiskLoser))) {
       lastDiskLoser = gateway;
       crashGateway(gateway);
-      gateway.setStorage(Objects.requireNonNullElseGet(oldDisks.remove(gateway.getName()), MemoryStorage::new));
+      gateway.setStorage(
+          Objects.requireNonNullElseGet(oldDisks.remove(gateway.getName()), MemoryStorage::new));
     }
   }
 
@@ -87,16 +99,22 @@ final class RandomFaults {
   }
 
   private void partitionGateway(SimulatedNode gateway) {
-    scheduleUndo(network.partitionNodes(List.of(gateway.getName(), chooseGateway().getName()), random.nextBoolean()));
+    scheduleUndo(
+        network.partitionNodes(
+            List.of(gateway.getName(), chooseGateway().getName()), random.nextBoolean()));
   }
 
   private void cutLink(SimulatedNode gateway) {
     String peer = chooseGateway().getName();
-    scheduleUndo(network.addFilter((sender, receiver, _) -> !sender.equals(gateway.getName()) || !receiver.equals(peer)));
+    scheduleUndo(
+        network.addFilter(
+            (sender, receiver, _) -> !sender.equals(gateway.getName()) || !receiver.equals(peer)));
   }
 
   private void degradeLinks(SimulatedNode gateway) {
-    network.setNodeConditions(gateway.getName(), new Conditions(100_000, 5_000_000L << random.nextInt(7), random.nextDouble(0.3), 0.1));
+    network.setNodeConditions(
+        gateway.getName(),
+        new Conditions(100_000, 5_000_000L << random.nextInt(7), random.nextDouble(0.3), 0.1));
     scheduleUndo(() -> network.setNodeConditions(gateway.getName(), null));
   }
 
@@ -124,6 +142,7 @@ final class RandomFaults {
   }
 
   private void scheduleUndo(Runnable undo) {
-    cluster.simulation.schedule(random.nextLong(maxDurationMs * 1_000_000L) >> random.nextInt(3), undo);
+    cluster.simulation.schedule(
+        random.nextLong(maxDurationMs * 1_000_000L) >> random.nextInt(3), undo);
   }
 }

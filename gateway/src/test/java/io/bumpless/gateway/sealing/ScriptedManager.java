@@ -3,8 +3,13 @@ package io.bumpless.gateway.sealing;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.GatewayReport.GroupStatus;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -16,11 +21,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import io.bumpless.protocol.GatewayAssignment.GroupLocation;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
-import io.bumpless.protocol.GatewayReport.GroupStatus;
 
 /** Assigns groups, activates epochs and advances cuts on request. Every scope has all groups. */
 final class ScriptedManager implements Role {
@@ -64,10 +64,14 @@ final class ScriptedManager implements Role {
     int memberCount = Math.min(3, gateways.size());
     List<String> members =
         IntStream.range(0, memberCount)
-            .mapToObj(index -> gateways.get((3 * groupId + (groupId + index) % memberCount) % gateways.size()))
+            .mapToObj(
+                index ->
+                    gateways.get((3 * groupId + (groupId + index) % memberCount) % gateways.size()))
             .toList();
     preparedEpoch = committedEpoch + 1;
-    groups.add(new Group(groupId, members, TIMING.getTickAt(environment.clock().getUnixUs()), preparedEpoch));
+    groups.add(
+        new Group(
+            groupId, members, TIMING.getTickAt(environment.clock().getUnixUs()), preparedEpoch));
     version++;
   }
 
@@ -97,7 +101,12 @@ final class ScriptedManager implements Role {
   /** Returns true if every member of every group is a voter that has read {@code tick}. */
   boolean isReadEverywhere(long tick) {
     return groups.stream()
-        .allMatch(group -> getStatuses(group).filter(status -> status.isVoter() && status.resultTick() >= tick).count() == group.gateways().size());
+        .allMatch(
+            group ->
+                getStatuses(group)
+                        .filter(status -> status.isVoter() && status.resultTick() >= tick)
+                        .count()
+                    == group.gateways().size());
   }
 
   @Override
@@ -124,7 +133,10 @@ final class ScriptedManager implements Role {
   }
 
   private Optional<Epoch> findCommittedEpoch(Group group) {
-    return getStatuses(group).map(GroupStatus::epoch).filter(epoch -> epoch.number() == committedEpoch).findFirst();
+    return getStatuses(group)
+        .map(GroupStatus::epoch)
+        .filter(epoch -> epoch.number() == committedEpoch)
+        .findFirst();
   }
 
   private Stream<GroupStatus> getStatuses(Group group) {
@@ -138,7 +150,9 @@ final class ScriptedManager implements Role {
     if (!isApplied()) {
       Group deciding = groups.get((int) (committedEpoch % groups.size()));
       int[] scope = groups.stream().mapToInt(Group::id).toArray();
-      var request = new GatewayCommand.Activate(committedEpoch, deciding.id(), scope, appliedEpoch.activationTick() + 1);
+      var request =
+          new GatewayCommand.Activate(
+              committedEpoch, deciding.id(), scope, appliedEpoch.activationTick() + 1);
       deciding.gateways().forEach(gateway -> environment.transport().send(gateway, request));
     }
   }
@@ -146,9 +160,14 @@ final class ScriptedManager implements Role {
   private GatewayAssignment createAssignment(String gateway) {
     return new GatewayAssignment(
         preparedEpoch,
-        groups.stream().filter(group -> group.gateways().contains(gateway)).map(this::createPlan).toList(),
+        groups.stream()
+            .filter(group -> group.gateways().contains(gateway))
+            .map(this::createPlan)
+            .toList(),
         List.of(),
-        groups.stream().map(group -> new GroupLocation(group.id(), group.gateways(), List.of())).toList(),
+        groups.stream()
+            .map(group -> new GroupLocation(group.id(), group.gateways(), List.of()))
+            .toList(),
         List.of());
   }
 
@@ -164,6 +183,7 @@ final class ScriptedManager implements Role {
             .map(epoch -> new GroupRevision(epoch, TIMING, substations, List.of()))
             .toList();
     long cutTick = cutTicks.getOrDefault(group.id(), 0L);
-    return new GroupPlan(group.id(), "group-" + group.id(), group.gateways(), group.firstTick(), cutTick, revisions);
+    return new GroupPlan(
+        group.id(), "group-" + group.id(), group.gateways(), group.firstTick(), cutTick, revisions);
   }
 }

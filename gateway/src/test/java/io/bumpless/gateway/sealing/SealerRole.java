@@ -1,6 +1,7 @@
 package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.protocol.Codec;
@@ -22,7 +23,9 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A gateway without delivery. After each start, it passes every tick after the cut to a history. */
+/**
+ * A gateway without delivery. After each start, it passes every tick after the cut to a history.
+ */
 final class SealerRole implements Role {
   static final Codec<GatewayAssignment> ASSIGNMENT_CODEC = Codec.of(GatewayAssignment.class);
 
@@ -39,8 +42,10 @@ final class SealerRole implements Role {
   SealerRole(Environment environment, GatewaySettings settings, SealHistory history) {
     this.environment = environment;
     this.history = history;
-    sealer = new GroupSealer(environment, new StreamHub(environment, StreamListener.NONE), settings);
-    assignments = new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
+    sealer =
+        new GroupSealer(environment, new StreamHub(environment, StreamListener.NONE), settings);
+    assignments =
+        new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
   }
 
   GroupSealer getSealer() {
@@ -62,12 +67,15 @@ final class SealerRole implements Role {
     switch (message) {
       case GatewayPeerMessage peerMessage -> sealer.handlePeerMessage(sender, peerMessage);
       case SubstationRequest.Inputs inputs -> submitInputs(BatchBuffer.wrap(inputs.batch()));
-      case GatewayCommand.Assign assign -> assignments.receive(assign.version(), assign.assignment());
+      case GatewayCommand.Assign assign ->
+          assignments.receive(assign.version(), assign.assignment());
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll poll -> {
         var groups = plans.keySet().stream().map(this::getStatus).toList();
         long version = assignments.getAppliedVersion();
-        environment.transport().send(sender, new GatewayReport.Status(poll.sequence(), 0, version, groups, 0, 0, 0));
+        environment
+            .transport()
+            .send(sender, new GatewayReport.Status(poll.sequence(), 0, version, groups, 0, 0, 0));
       }
       default -> throw new IllegalArgumentException("unexpected " + message);
     }
@@ -106,7 +114,8 @@ final class SealerRole implements Role {
     long firstEpoch = requireNonNull(plans.get(groupId)).revisions().getFirst().epoch().number();
     long tick = requireNonNull(readEndTicks.get(groupId));
     for (SealedTick sealed;
-        tick < sealer.getReleasedEndTick(groupId) && (sealed = sealer.readTick(groupId, tick)) != null;
+        tick < sealer.getReleasedEndTick(groupId)
+            && (sealed = sealer.readTick(groupId, tick)) != null;
         tick++) {
       history.addRelease(groupId, firstEpoch, tick, sealed);
     }

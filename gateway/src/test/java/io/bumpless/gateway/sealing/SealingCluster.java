@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -38,9 +39,12 @@ final class SealingCluster {
   SealingCluster(long seed, int gatewayCount, int groupCount, long sealLogLimitBytes) {
     simulation = new Simulation(seed);
     history = new SealHistory(simulation);
-    var settings = new GatewaySettings(sealLogLimitBytes, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention());
+    var settings =
+        new GatewaySettings(
+            sealLogLimitBytes, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention());
     for (int index = 0; index < gatewayCount; index++) {
-      gateways.add(simulation.addNode("gateway-" + index, environment -> createRole(environment, settings)));
+      gateways.add(
+          simulation.addNode("gateway-" + index, environment -> createRole(environment, settings)));
       gateways.getLast().start();
     }
     List<String> names = gateways.stream().map(SimulatedNode::getName).toList();
@@ -67,7 +71,9 @@ final class SealingCluster {
   }
 
   void waitUntilApplied() {
-    waitUntil("the epoch is active", () -> manager.isApplied() && getTick() >= manager.getAppliedEpoch().activationTick());
+    waitUntil(
+        "the epoch is active",
+        () -> manager.isApplied() && getTick() >= manager.getAppliedEpoch().activationTick());
   }
 
   /** Runs until every member votes and has released the current tick. */
@@ -93,7 +99,9 @@ final class SealingCluster {
     return counters.stream().mapToLong(process -> process.getCount(event)).sum();
   }
 
-  /** Asserts what every group released from {@code firstTick} until now, and its virtual latency. */
+  /**
+   * Asserts what every group released from {@code firstTick} until now, and its virtual latency.
+   */
   void assertReleasedSince(long firstTick, int expectedMask, long maxLatencyUs) {
     long endTick = getTick();
     runForMs(maxLatencyUs / 1000);
@@ -101,7 +109,8 @@ final class SealingCluster {
         .as(simulation.describeMoment())
         .isNotEmpty()
         .hasSize((int) (endTick - firstTick) * manager.getGroups().size())
-        .filteredOn(release -> release.presentMask() != expectedMask || release.latencyUs() > maxLatencyUs)
+        .filteredOn(
+            release -> release.presentMask() != expectedMask || release.latencyUs() > maxLatencyUs)
         .isEmpty();
   }
 
@@ -125,7 +134,9 @@ final class SealingCluster {
   private <T extends Role> T startRole(String name, Function<Environment, T> factory) {
     List<T> roles = new ArrayList<>();
     simulation
-        .addNode(name, environment -> {
+        .addNode(
+            name,
+            environment -> {
               roles.add(factory.apply(environment));
               return roles.getLast();
             })

@@ -1,9 +1,10 @@
 package io.bumpless.gateway.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import java.util.EnumSet;
 
 /**
  * Checks safety under random faults, then progress once they have ended. The system properties

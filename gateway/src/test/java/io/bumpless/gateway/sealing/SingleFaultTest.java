@@ -2,23 +2,35 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
+import io.bumpless.runtime.simulation.SimulatedNetwork.Conditions;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import io.bumpless.runtime.simulation.SimulatedNetwork.Conditions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** One faulty gateway, at any moment of a change, refuses no input and costs little virtual time. */
+/**
+ * One faulty gateway, at any moment of a change, refuses no input and costs little virtual time.
+ */
 class SingleFaultTest {
   private static final int SEED_COUNT = 6;
 
   /** Two staggers of 12.5 ms, and the fsyncs of both Paxos phases. */
   private static final long MAX_TAKEOVER_US = 32_000;
 
-  enum Fault { KILL, WIPE, PAUSE, PARTITION, ONE_WAY_PARTITION, SLOW_LINK, SLOW_DISK, FAST_CLOCK, SLOW_CLOCK }
+  enum Fault {
+    KILL,
+    WIPE,
+    PAUSE,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    SLOW_LINK,
+    SLOW_DISK,
+    FAST_CLOCK,
+    SLOW_CLOCK
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -32,7 +44,11 @@ class SingleFaultTest {
   @EnumSource
   void silentSubstationAddsOnlyTheInputWait(Fault fault) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      runSeed(seed, fault, InputFeed.ALL_PRESENT_MASK - 1, ScriptedManager.TIMING.inputWaitUs() + MAX_TAKEOVER_US);
+      runSeed(
+          seed,
+          fault,
+          InputFeed.ALL_PRESENT_MASK - 1,
+          ScriptedManager.TIMING.inputWaitUs() + MAX_TAKEOVER_US);
     }
   }
 
@@ -48,7 +64,8 @@ class SingleFaultTest {
           ScriptedManager.TIMING.getStartUs(cluster.getTick() + random.nextInt(1, 7))
               + (sentMask == InputFeed.ALL_PRESENT_MASK ? 0 : ScriptedManager.TIMING.inputWaitUs())
               + random.nextInt(-1000, 3000);
-      cluster.simulation.runFor(Duration.ofNanos(1000 * (startUs - cluster.simulation.getUnixUs())));
+      cluster.simulation.runFor(
+          Duration.ofNanos(1000 * (startUs - cluster.simulation.getUnixUs())));
       SimulatedNode gateway = cluster.gateways.get(random.nextInt(cluster.gateways.size()));
       Runnable undo = injectFault(fault, gateway, cluster.simulation.getNetwork(), random);
       cluster.runForMs(random.nextInt(1500));
@@ -61,7 +78,8 @@ class SingleFaultTest {
   }
 
   /** Returns the action that ends the fault. */
-  private static Runnable injectFault(Fault fault, SimulatedNode gateway, SimulatedNetwork network, RandomGenerator random) {
+  private static Runnable injectFault(
+      Fault fault, SimulatedNode gateway, SimulatedNetwork network, RandomGenerator random) {
     return switch (fault) {
       case KILL, WIPE -> {
         gateway.crash();
@@ -74,7 +92,8 @@ class SingleFaultTest {
         gateway.setPaused(true);
         yield () -> gateway.setPaused(false);
       }
-      case PARTITION, ONE_WAY_PARTITION -> network.partitionNodes(List.of(gateway.getName()), fault == Fault.ONE_WAY_PARTITION);
+      case PARTITION, ONE_WAY_PARTITION ->
+          network.partitionNodes(List.of(gateway.getName()), fault == Fault.ONE_WAY_PARTITION);
       case SLOW_LINK -> {
         long delayNs = random.nextLong(100_000_000) >> random.nextInt(4);
         network.setNodeConditions(gateway.getName(), new Conditions(delayNs, delayNs, 0, 0));
@@ -85,7 +104,8 @@ class SingleFaultTest {
         yield () -> gateway.setMaxTaskNs(1_000_000);
       }
       case FAST_CLOCK, SLOW_CLOCK -> {
-        gateway.setClockOffsetUs((fault == Fault.FAST_CLOCK ? 2_000_000 : -2_000_000) >> random.nextInt(8));
+        gateway.setClockOffsetUs(
+            (fault == Fault.FAST_CLOCK ? 2_000_000 : -2_000_000) >> random.nextInt(8));
         yield () -> gateway.setClockOffsetUs(0);
       }
     };

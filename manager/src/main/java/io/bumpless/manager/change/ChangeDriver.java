@@ -1,8 +1,5 @@
 package io.bumpless.manager.change;
 
-import io.bumpless.manager.state.ClusterState;
-import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.protocol.api.ChangeState;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
@@ -12,14 +9,17 @@ import io.bumpless.manager.planning.Plan;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.Network;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,7 @@ public final class ChangeDriver {
     if (head != observedHead) {
       observedHead = head;
       stateStartNs = getMonotonicNs();
- lastObstacleNs = stateStartNs;
+      lastObstacleNs = stateStartNs;
       nextProposalNs = 0;
       requestActivation();
     }
@@ -67,10 +67,10 @@ public final class ChangeDriver {
       return;
     }
     if (!head.isCommitted() && context.getState().getAdministration().isFrozenFor(head)) {
- abort(head, "a change freeze is in force");
- return;
- }
- switch (head.state()) {
+      abort(head, "a change freeze is in force");
+      return;
+    }
+    switch (head.state()) {
       case QUEUED -> startPlanning(head);
       case PREPARING, HELD -> checkPreparation(head, layout);
       case COMMITTED -> checkActivation(requireNonNull(layout.getDesired().transition()));
@@ -103,7 +103,7 @@ public final class ChangeDriver {
     long epoch = context.getState().getDesired().deployment().getEpoch().number();
     Long baseEpoch = change.request() == null ? null : change.request().baseEpoch();
     // The first placement lasts, so it waits for nodes that are still starting.
- if (isPlanning || (epoch == 0 && context.monitor().hasUndecidedNodes())) {
+    if (isPlanning || (epoch == 0 && context.monitor().hasUndecidedNodes())) {
       return;
     }
     Network network = context.getState().resolveNetwork(change);
@@ -114,9 +114,13 @@ public final class ChangeDriver {
               + " is not one of the last "
               + ChangeQueue.MAX_REVERTIBLE_COUNT
               + " applied changes");
-    } else if (change.isRevert() && NetworkDiff.compute(context.getState().getDesired().deployment().network(), network).isEmpty()) {
- abort(change, "the running network has none of the edits of " + change.submission().revertedId());
- } else if (baseEpoch != null && baseEpoch != epoch) {
+    } else if (change.isRevert()
+        && NetworkDiff.compute(context.getState().getDesired().deployment().network(), network)
+            .isEmpty()) {
+      abort(
+          change,
+          "the running network has none of the edits of " + change.submission().revertedId());
+    } else if (baseEpoch != null && baseEpoch != epoch) {
       abort(
           change,
           "the change was planned against epoch "
@@ -126,16 +130,20 @@ public final class ChangeDriver {
               + " is running");
     } else {
       isPlanning = true;
-      planning.plan(change.getId(), network, change.submission().resetsState(), plan -> finishPlanning(change, plan));
+      planning.plan(
+          change.getId(),
+          network,
+          change.submission().resetsState(),
+          plan -> finishPlanning(change, plan));
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
- private void finishPlanning(Change change, Plan plan) {
+  private void finishPlanning(Change change, Plan plan) {
     isPlanning = false;
- if (context.getState().getChanges().getHead() != change) {
- return; // A revert overtook the change, or an operator cancelled it.
- }
+    if (context.getState().getChanges().getHead() != change) {
+      return; // A revert overtook the change, or an operator cancelled it.
+    }
     List<String> refusals = plan.report().refusals();
     if (plan.transition() != null) {
       propose(new LogEntry.Prepare(plan.transition()));
@@ -155,11 +163,13 @@ public final class ChangeDriver {
     Transition transition = requireNonNull(layout.getDesired().transition());
     Preparation preparation = new Preparation(layout, transition, context.monitor().observe());
     Optional<String> failure = preparation.findFailure();
-    
+
     if (failure.isPresent()) {
       abort(change, failure.get());
     } else if (change.state() == ChangeState.PREPARING) {
-      preparation.findObstacle().ifPresentOrElse(
+      preparation
+          .findObstacle()
+          .ifPresentOrElse(
               obstacle -> checkTimeout(change, transition, obstacle),
               () -> finishPreparation(change, preparation));
     }
@@ -173,9 +183,11 @@ public final class ChangeDriver {
       return;
     }
     long epoch = preparation.transition().epoch();
-    boolean isHeld = (change.request() != null && change.request().hold())
-        || !state.getAdministration().isApprovedBy(change, LogEntry.Origin.MANAGER);
-    propose(isHeld
+    boolean isHeld =
+        (change.request() != null && change.request().hold())
+            || !state.getAdministration().isApprovedBy(change, LogEntry.Origin.MANAGER);
+    propose(
+        isHeld
             ? new LogEntry.Hold(epoch, preparation.getRehearsals())
             : new LogEntry.Commit(epoch, context.createOrigin(LogEntry.Origin.MANAGER)));
   }
@@ -185,10 +197,7 @@ public final class ChangeDriver {
     if (lastObstacleNs - stateStartNs > transition.timeoutUs() * 1000) {
       abort(
           change,
-          "preparation timed out after "
-              + transition.timeoutUs() / 1_000_000
-              + " s: "
-              + obstacle);
+          "preparation timed out after " + transition.timeoutUs() / 1_000_000 + " s: " + obstacle);
     }
   }
 
@@ -215,7 +224,8 @@ public final class ChangeDriver {
   }
 
   private void abort(Change change, String reason) {
-    propose(new LogEntry.Abort(change.getId(), reason, context.createOrigin(LogEntry.Origin.MANAGER)));
+    propose(
+        new LogEntry.Abort(change.getId(), reason, context.createOrigin(LogEntry.Origin.MANAGER)));
   }
 
   private void propose(LogEntry entry) {

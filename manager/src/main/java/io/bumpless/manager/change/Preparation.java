@@ -1,8 +1,5 @@
 package io.bumpless.manager.change;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -11,10 +8,13 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -40,7 +40,10 @@ public record Preparation(Layout layout, Transition transition, Observation obse
   /** Returns what prevents the commit, if anything. */
   public Optional<String> findObstacle() {
     return findFirst(transition.groups(), this::findObstacle)
-        .or(() -> findFirst(getTargetsByStream().entrySet(),
+        .or(
+            () ->
+                findFirst(
+                    getTargetsByStream().entrySet(),
                     targets -> findObstacle(targets.getKey(), targets.getValue())));
   }
 
@@ -51,7 +54,10 @@ public record Preparation(Layout layout, Transition transition, Observation obse
         .filter(node -> !observation.currentNodes().contains(node))
         .findFirst()
         .map(node -> node + " has not stored the plan yet")
-        .or(() -> findFirst(getTargetsByStream().entrySet(),
+        .or(
+            () ->
+                findFirst(
+                    getTargetsByStream().entrySet(),
                     targets -> findStraggler(targets.getKey(), targets.getValue())));
   }
 
@@ -68,16 +74,21 @@ public record Preparation(Layout layout, Transition transition, Observation obse
     List<String> participants = getParticipants(streamId, targets);
     for (String host : participants) {
       if (observation.isTransferring(host, streamId) && !observation.isPrepared(host, streamId)) {
-        return Optional.of(getName(streamId) + " on " + host + " is receiving or migrating its state");
+        return Optional.of(
+            getName(streamId) + " on " + host + " is receiving or migrating its state");
       }
     }
-    // Initializing a large state reports no progress, but takes too long to finish after the commit.
+    // Initializing a large state reports no progress, but takes too long to finish after the
+    // commit.
     boolean isLarge = component.profile().stateBytes() >= LARGE_STATE_BYTES && !targets.isEmpty();
-    int requiredCount = Math.max(layout.isVoted(component) ? 2 : 1, isLarge ? participants.size() : 0);
-    long preparedCount = participants.stream().filter(host -> observation.isPrepared(host, streamId)).count();
+    int requiredCount =
+        Math.max(layout.isVoted(component) ? 2 : 1, isLarge ? participants.size() : 0);
+    long preparedCount =
+        participants.stream().filter(host -> observation.isPrepared(host, streamId)).count();
     return preparedCount >= requiredCount
         ? Optional.empty()
-        : Optional.of("%s has %d of %d required replicas up, caught up and prepared"
+        : Optional.of(
+            "%s has %d of %d required replicas up, caught up and prepared"
                 .formatted(getName(streamId), preparedCount, requiredCount));
   }
 
@@ -91,7 +102,11 @@ public record Preparation(Layout layout, Transition transition, Observation obse
   /** Returns the hosts that are up, without old replicas that lag. */
   private List<String> getParticipants(int streamId, List<String> targets) {
     return layout.getOverlap().getComponent(streamId).hosting().hosts().stream()
-        .filter(host -> targets.contains(host) ? observation.isUp(host) : observation.isCaughtUp(host, streamId))
+        .filter(
+            host ->
+                targets.contains(host)
+                    ? observation.isUp(host)
+                    : observation.isCaughtUp(host, streamId))
         .toList();
   }
 
@@ -103,7 +118,8 @@ public record Preparation(Layout layout, Transition transition, Observation obse
     return targets;
   }
 
-  private static <T> Optional<String> findFirst(Collection<T> elements, Function<T, Optional<String>> check) {
+  private static <T> Optional<String> findFirst(
+      Collection<T> elements, Function<T, Optional<String>> check) {
     return elements.stream().flatMap(element -> check.apply(element).stream()).findFirst();
   }
 

@@ -2,13 +2,13 @@ package io.bumpless.manager.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.model.analysis.CostModel;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
@@ -35,7 +35,6 @@ import org.agrona.collections.IntArrayList;
 public final class Layout {
   private static final Codec<WorkerAssignment> WORKER_CODEC = Codec.of(WorkerAssignment.class);
   private static final Codec<GatewayAssignment> GATEWAY_CODEC = Codec.of(GatewayAssignment.class);
-  
 
   private record Publishers(List<String> nodes, boolean isVoted) {}
 
@@ -107,7 +106,8 @@ public final class Layout {
   public boolean isVoted(DeployedComponent component) {
     DeployedComponent applied =
         desired.deployment().components().getOrDefault(component.streamId(), component);
-    return overlap.isVotingAllowed() && applied.hosting().targets().size() >= CostModel.MIN_VOTING_REPLICAS;
+    return overlap.isVotingAllowed()
+        && applied.hosting().targets().size() >= CostModel.MIN_VOTING_REPLICAS;
   }
 
   private WorkerAssignment createWorkerAssignment(

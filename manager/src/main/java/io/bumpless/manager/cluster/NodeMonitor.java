@@ -42,7 +42,7 @@ public final class NodeMonitor {
     long assignmentVersion;
     long reportedVersion;
     long nextAssignNs;
- long resendIntervalNs;
+    long resendIntervalNs;
     long answeredPollNs = Long.MIN_VALUE / 2;
     long clockOffsetUs;
     WorkerReport.@Nullable Status workerStatus;
@@ -60,7 +60,7 @@ public final class NodeMonitor {
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private @Nullable Layout layout;
   private boolean isBuildingLayout;
- private long lastOutageNs;
+  private long lastOutageNs;
 
   public NodeMonitor(Environment environment, Topology topology, ManagerSettings settings) {
     this.environment = environment;
@@ -105,9 +105,9 @@ public final class NodeMonitor {
 
   /** Polls every worker, with its checkpoint instructions if {@code cutsByWorker} has any. */
   public void pollWorkers(Map<String, List<WorkerCommand.Cut>> cutsByWorker) {
- if (areMostWorkersDown()) {
- lastOutageNs = getMonotonicNs();
-}
+    if (areMostWorkersDown()) {
+      lastOutageNs = getMonotonicNs();
+    }
     for (String worker : topology.getNames(NodeRole.WORKER)) {
       environment
           .transport()
@@ -150,11 +150,12 @@ public final class NodeMonitor {
 
   /** Returns true while some node is down, but has not been for the repair delay. */
   public boolean hasUndecidedNodes() {
-    return nodes.values().stream().anyMatch(state -> !isUp(state) && getSilenceNs(state) <= repairDelayNs);
+    return nodes.values().stream()
+        .anyMatch(state -> !isUp(state) && getSilenceNs(state) <= repairDelayNs);
   }
 
   public Observation observe() {
-  
+
     Observation observation =
         new Observation(
             new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
@@ -208,7 +209,7 @@ public final class NodeMonitor {
         state.assignment = assignment;
         state.assignmentVersion = built.getDesired().version();
         state.nextAssignNs = 0;
- state.resendIntervalNs = MIN_RESEND_INTERVAL_NS;
+        state.resendIntervalNs = MIN_RESEND_INTERVAL_NS;
         sendAssignmentIfOutdated(state);
       }
     }
@@ -219,7 +220,7 @@ public final class NodeMonitor {
         && state.reportedVersion < state.assignmentVersion
         && getMonotonicNs() >= state.nextAssignNs) {
       state.nextAssignNs = getMonotonicNs() + state.resendIntervalNs;
- state.resendIntervalNs = Math.min(2 * state.resendIntervalNs, MAX_RESEND_INTERVAL_NS);
+      state.resendIntervalNs = Math.min(2 * state.resendIntervalNs, MAX_RESEND_INTERVAL_NS);
       environment
           .transport()
           .send(
@@ -231,13 +232,15 @@ public final class NodeMonitor {
   }
 
   /** The repair delay starts again after an outage, because its nodes return one by one. */
- private boolean isLost(NodeState state) {
- long silenceNs = getSilenceNs(state);
- return Math.min(silenceNs, getMonotonicNs() - lastOutageNs) > repairDelayNs || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
- }
+  private boolean isLost(NodeState state) {
+    long silenceNs = getSilenceNs(state);
+    return Math.min(silenceNs, getMonotonicNs() - lastOutageNs) > repairDelayNs
+        || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
+  }
 
- private boolean areMostWorkersDown() {
-    List<NodeState> workers = nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
+  private boolean areMostWorkersDown() {
+    List<NodeState> workers =
+        nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
     return 2 * workers.stream().filter(this::isUp).count() < workers.size();
   }
 

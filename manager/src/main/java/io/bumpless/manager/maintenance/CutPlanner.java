@@ -23,7 +23,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
@@ -85,7 +84,10 @@ final class CutPlanner {
                           .computeIfAbsent(worker, _ -> new ArrayList<>())
                           .add(
                               new WorkerCommand.Cut(
-                                  cutTick, intervalTicks, getPhaseTicks(region), streamIds.toIntArray()))));
+                                  cutTick,
+                                  intervalTicks,
+                                  getPhaseTicks(region),
+                                  streamIds.toIntArray()))));
     }
     return instructions;
   }
@@ -120,7 +122,8 @@ final class CutPlanner {
     long firstActivationTick =
         region.groups().stream()
             .mapToLong(group -> group.revisions().getFirst().epoch().activationTick())
-            .min().orElse(0);
+            .min()
+            .orElse(0);
     NavigableSet<Long> candidates = new TreeSet<>(snapshotTicks.headSet(resultTick, true));
     // A region whose components are all removed has no snapshots, but is retired by a cut too.
     candidates.add(resultTick - Math.floorMod(resultTick - getPhaseTicks(region), intervalTicks));
@@ -188,16 +191,23 @@ final class CutPlanner {
     return index < 0 ? 0 : ticks[index];
   }
 
-  /** Regions take turns, so that no tick pays for the snapshots of all. The golden ratio spreads any identifiers. */
+  /**
+   * Regions take turns, so that no tick pays for the snapshots of all. The golden ratio spreads any
+   * identifiers.
+   */
   private long getPhaseTicks(Region region) {
-    return (long) (((region.groups().getFirst().groupId() * 0.618034) % 1) * getBaseIntervalTicks());
+    return (long)
+        (((region.groups().getFirst().groupId() * 0.618034) % 1) * getBaseIntervalTicks());
   }
 
   private long getBaseIntervalTicks() {
     return layout.getDesired().getTiming().countTicks(baseInterval.toMillis() * 1000);
   }
 
-  /** Intervals differ by powers of two, so that a region that grows keeps some of its snapshot ticks. */
+  /**
+   * Intervals differ by powers of two, so that a region that grows keeps some of its snapshot
+   * ticks.
+   */
   private long getIntervalTicks(Region region) {
     long stateBytes =
         region.components().stream().mapToLong(observation::getStateBytes).max().orElse(0);

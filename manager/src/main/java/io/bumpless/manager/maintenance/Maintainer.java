@@ -32,6 +32,7 @@ public final class Maintainer {
 
   /** Cuts are recorded together, because each entry sends every gateway a new assignment. */
   private long nextCutNs;
+
   private long lastVersion;
   private long lastRoundNs;
 
@@ -71,8 +72,7 @@ public final class Maintainer {
         new CutPlanner(
             context.topology(), layout, observation, context.settings().checkpointInterval());
     Map<Integer, Hosting> hostings =
-        new RepairPlanner(context.topology(), observation, desired)
-            .planHostings(layout);
+        new RepairPlanner(context.topology(), observation, desired).planHostings(layout);
     return new Round(
         hostings.isEmpty() && allowsCuts
             ? cuts.planCuts()
@@ -83,8 +83,8 @@ public final class Maintainer {
   private void finishRound(Round round) {
     isRunning = false;
     if (!round.entry().cuts().isEmpty()) {
- nextCutNs = getMonotonicNs() + context.settings().checkpointInterval().toNanos() / 2;
-}
+      nextCutNs = getMonotonicNs() + context.settings().checkpointInterval().toNanos() / 2;
+    }
     context.monitor().pollWorkers(round.instructions());
     if (!round.entry().hostings().isEmpty()) {
       LOGGER.info(
@@ -96,6 +96,6 @@ public final class Maintainer {
   }
 
   private long getMonotonicNs() {
- return context.environment().clock().getMonotonicNs();
-}
+    return context.environment().clock().getMonotonicNs();
+  }
 }

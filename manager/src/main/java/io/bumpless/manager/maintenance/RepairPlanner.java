@@ -1,12 +1,11 @@
 package io.bumpless.manager.maintenance;
 
-import io.bumpless.manager.state.DesiredState;
-import java.util.HashSet;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
@@ -14,6 +13,7 @@ import io.bumpless.model.plan.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +37,15 @@ final class RepairPlanner {
     this.observation = observation;
     eligibleWorkers = new LinkedHashSet<>(topology.getNames(NodeRole.WORKER));
     // A worker that is down keeps its replicas until it is lost. One without any stays unused.
- Set<String> usableWorkers = new HashSet<>(observation.workers().keySet());
- desired.deployment().components().values().forEach(component -> usableWorkers.addAll(component.hosting().targets()));
- eligibleWorkers.retainAll(usableWorkers);
- eligibleWorkers.removeAll(observation.lostNodes());
- desired.drainedNodes().forEach(eligibleWorkers::remove);
+    Set<String> usableWorkers = new HashSet<>(observation.workers().keySet());
+    desired
+        .deployment()
+        .components()
+        .values()
+        .forEach(component -> usableWorkers.addAll(component.hosting().targets()));
+    eligibleWorkers.retainAll(usableWorkers);
+    eligibleWorkers.removeAll(observation.lostNodes());
+    desired.drainedNodes().forEach(eligibleWorkers::remove);
     topology.nodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
   }
 

@@ -1,7 +1,5 @@
 package io.bumpless.manager.operator;
 
-import io.bumpless.protocol.api.Administration;
-import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.manager.Leader;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.state.Artifacts;
@@ -11,6 +9,7 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -20,6 +19,7 @@ import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StopVerdict;
 import java.util.Arrays;
 import java.util.List;
@@ -83,7 +83,10 @@ public final class ManagerOperatorService implements OperatorService {
     return compose(
         _ -> {
           CompletableFuture<PlanReport> report = new CompletableFuture<>();
-          leaders.get().getPlanning().plan("", network, false, plan -> report.complete(plan.report()));
+          leaders
+              .get()
+              .getPlanning()
+              .plan("", network, false, plan -> report.complete(plan.report()));
           return report;
         });
   }
@@ -111,7 +114,7 @@ public final class ManagerOperatorService implements OperatorService {
     return compose(
         context -> {
           if (getChange(context, id).state() == ChangeState.HELD) {
- checkCommit(context, getChange(context, id), user);
+            checkCommit(context, getChange(context, id), user);
             context.propose(
                 new LogEntry.Commit(
                     context.getState().getDesired().lastEpoch(), context.createOrigin(user)));
@@ -192,10 +195,12 @@ public final class ManagerOperatorService implements OperatorService {
   public CompletableFuture<Administration> setSafeguard(String user, SafeguardRequest request) {
     return compose(
         context -> {
-          Supplier<Administration> current = () -> context.getState().getAdministration().createSnapshot();
+          Supplier<Administration> current =
+              () -> context.getState().getAdministration().createSnapshot();
           context.propose(new LogEntry.SetSafeguard(request, context.createOrigin(user)));
           return waitForProposal(
-                  () -> current.get().safeguards().contains(request.safeguard()) == request.enabled())
+                  () ->
+                      current.get().safeguards().contains(request.safeguard()) == request.enabled())
               .thenApply(_ -> current.get());
         });
   }
@@ -215,7 +220,8 @@ public final class ManagerOperatorService implements OperatorService {
     String obstacle = new StatusViews(context).describeChange(change).reason();
     if (!obstacle.isEmpty()) {
       throw new ApiException(
-          ApiException.Code.UNAVAILABLE, "change " + change.getId() + " is not ready: " + obstacle,
+          ApiException.Code.UNAVAILABLE,
+          "change " + change.getId() + " is not ready: " + obstacle,
           context.environment().nodeName());
     }
   }
@@ -287,6 +293,7 @@ public final class ManagerOperatorService implements OperatorService {
   }
 
   private <T> CompletableFuture<T> compose(Function<LeaderContext, CompletableFuture<T>> request) {
-    return CompletableFuture.completedFuture(leaders).thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
+    return CompletableFuture.completedFuture(leaders)
+        .thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
   }
 }

@@ -1,7 +1,5 @@
 package io.bumpless.manager.operator;
 
-import io.bumpless.protocol.api.Administration;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
@@ -20,6 +18,7 @@ import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -31,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,9 @@ final class StatusViews {
     }
     Preparation preparation = new Preparation(requireNonNull(layout), transition, observation);
     Optional<String> obstacle =
-        isHeld ? preparation.findObstacle() : preparation.findObstacle().or(preparation::findStraggler);
+        isHeld
+            ? preparation.findObstacle()
+            : preparation.findObstacle().or(preparation::findStraggler);
     return change.createStatus(obstacle.orElse(""), preparation.getTransfers(), rehearsals);
   }
 

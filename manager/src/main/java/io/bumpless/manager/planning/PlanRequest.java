@@ -1,6 +1,5 @@
 package io.bumpless.manager.planning;
 
-import java.util.Set;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
@@ -8,6 +7,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.Topology;
 import io.bumpless.model.plan.NetworkDiff;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Everything that planning reads. It is immutable, so planning runs off the event loop.
@@ -22,5 +22,6 @@ record PlanRequest(
     Observation observation,
     Network network,
     NetworkDiff diff,
-    Map<String, ComponentProfile> profiles, Set<String> resetNames,
+    Map<String, ComponentProfile> profiles,
+    Set<String> resetNames,
     long unixUs) {}

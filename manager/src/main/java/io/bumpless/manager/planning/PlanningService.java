@@ -1,6 +1,5 @@
 package io.bumpless.manager.planning;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,7 @@ public final class PlanningService {
     private final long startNs = context.environment().clock().getMonotonicNs();
     private final String changeId;
     private final Network network;
- private final boolean resetsState;
+    private final boolean resetsState;
     private final Consumer<Plan> onPlan;
     private @Nullable Validation validation;
     private long nextRequestNs;
@@ -79,7 +79,7 @@ public final class PlanningService {
     Job(String changeId, Network network, boolean resetsState, Consumer<Plan> onPlan) {
       this.changeId = changeId;
       this.network = network;
- this.resetsState = resetsState;
+      this.resetsState = resetsState;
       this.onPlan = onPlan;
     }
 
@@ -168,7 +168,14 @@ public final class PlanningService {
       long unixUs = observation.getMedianUnixUs(context.environment().clock().getUnixUs());
       PlanRequest request =
           new PlanRequest(
-              context.topology(), desired, observation, network, result.diff(), profiles, resetsState ? profiles.keySet() : Set.of(), unixUs);
+              context.topology(),
+              desired,
+              observation,
+              network,
+              result.diff(),
+              profiles,
+              resetsState ? profiles.keySet() : Set.of(),
+              unixUs);
       context
           .environment()
           .scheduler()

@@ -1,12 +1,12 @@
 package io.bumpless.manager.planning;
 
-import java.util.Set;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.GatewayAssignment;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The stream of each name in a new network. A name keeps its stream unless it was removed in
@@ -24,7 +24,7 @@ final class StreamIds {
       }
     }
     resetNames.forEach(idsByName::remove);
- for (GatewayAssignment.GroupPlan group : desired.deployment().groups().values()) {
+    for (GatewayAssignment.GroupPlan group : desired.deployment().groups().values()) {
       for (GatewayAssignment.SubstationPlan substation :
           group.revisions().getLast().substations()) {
         if (graph.findSubstation(substation.name()) != null) {

@@ -43,7 +43,7 @@ final class TransitionPlanner {
   private final GroupPlanner groups;
   private final Regions regions = new Regions();
   private final Map<String, DeployedComponent> running = new LinkedHashMap<>();
- private final List<DeployedComponent> removed = new ArrayList<>();
+  private final List<DeployedComponent> removed = new ArrayList<>();
   private final Map<String, ComponentProfile> profiles = new HashMap<>();
 
   TransitionPlanner(PlanRequest request) {
@@ -53,15 +53,15 @@ final class TransitionPlanner {
     groups = new GroupPlanner(request, streamIds);
     for (DeployedComponent component : request.desired().deployment().components().values()) {
       String name = component.spec().name();
- if (component.isRemoved()) {
- continue;
- }
- if (graph.findComponent(name) == null || request.resetNames().contains(name)) {
- removed.add(component);
- } else {
- running.put(name, component);
- }
- profiles.put(name, component.profile());
+      if (component.isRemoved()) {
+        continue;
+      }
+      if (graph.findComponent(name) == null || request.resetNames().contains(name)) {
+        removed.add(component);
+      } else {
+        running.put(name, component);
+      }
+      profiles.put(name, component.profile());
     }
     profiles.putAll(request.profiles());
     for (Network network : getNetworks()) {
@@ -114,11 +114,12 @@ final class TransitionPlanner {
     Set<String> keys = new HashSet<>();
     diff.components().forEach(edit -> keys.add(regions.getKey(edit.name())));
     diff.substations().forEach(edit -> keys.add(regions.getKey(edit.name())));
- for (ComponentSpec component : request.network().components()) {
- if (component.definition().delayedInputs().stream().anyMatch(request.resetNames()::contains)) {
- keys.add(regions.getKey(component.name()));
- }
- }
+    for (ComponentSpec component : request.network().components()) {
+      if (component.definition().delayedInputs().stream()
+          .anyMatch(request.resetNames()::contains)) {
+        keys.add(regions.getKey(component.name()));
+      }
+    }
     for (SubstationSpec substation : request.network().substations()) {
       if (keys.isEmpty() || !diff.oldTiming().equals(diff.newTiming())) {
         keys.add(regions.getKey(substation.name()));
@@ -143,10 +144,9 @@ final class TransitionPlanner {
       }
     }
     for (DeployedComponent old : removed) {
-        WorkerAssignment.Revision removal =
-            new WorkerAssignment.Revision(request.desired().lastEpoch() + 1, null, List.of());
-        edits.add(
-            new Transition.Edit(old.streamId(), old.spec(), old.profile(), List.of(), removal));
+      WorkerAssignment.Revision removal =
+          new WorkerAssignment.Revision(request.desired().lastEpoch() + 1, null, List.of());
+      edits.add(new Transition.Edit(old.streamId(), old.spec(), old.profile(), List.of(), removal));
     }
     return edits;
   }

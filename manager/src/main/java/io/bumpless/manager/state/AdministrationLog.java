@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
-import io.bumpless.manager.state.LogEntry.Origin;
 
 /** The safeguards in force, and the audit record of administrators' actions. */
 public final class AdministrationLog {

@@ -1,13 +1,13 @@
 package io.bumpless.manager.state;
 
-import io.bumpless.model.ComponentSpec;
-import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.manager.state.LogEntry.Origin;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.RevertRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,9 @@ public record Change(
       long sequence,
       Origin origin,
       String comment,
-      String revertedId, boolean resetsState, List<String> artifactSha256s) {}
+      String revertedId,
+      boolean resetsState,
+      List<String> artifactSha256s) {}
 
   /** How the change ended. {@code details} are kept for the latest applied changes only. */
   public record Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {}
@@ -43,13 +45,21 @@ public record Change(
         Artifacts.collectSha256s(
             request.network().components().stream().map(ComponentSpec::definition));
     return createQueued(
-        new Submission(request.id(), sequence, origin, request.comment(), "", false, sha256s), request);
+        new Submission(request.id(), sequence, origin, request.comment(), "", false, sha256s),
+        request);
   }
 
   static Change createQueued(RevertRequest request, long sequence, Origin origin) {
     return createQueued(
-        new Submission(request.id(), sequence, origin, request.comment(), request.revertedId(),
-            request.resetState(), List.of()), null);
+        new Submission(
+            request.id(),
+            sequence,
+            origin,
+            request.comment(),
+            request.revertedId(),
+            request.resetState(),
+            List.of()),
+        null);
   }
 
   static Change createQueued(Submission submission, @Nullable ChangeRequest request) {

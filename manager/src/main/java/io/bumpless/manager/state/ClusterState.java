@@ -1,7 +1,5 @@
 package io.bumpless.manager.state;
 
-import io.bumpless.protocol.api.Administration;
-import io.bumpless.protocol.api.SafeguardRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.LogEntry.Origin;
@@ -11,10 +9,12 @@ import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.SafeguardRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +30,8 @@ public final class ClusterState {
       DesiredState desired,
       List<Change> changes,
       List<Artifacts.Stored> artifacts,
-      List<ChangeStatus.Rehearsal> heldRehearsals, Administration administration) {
+      List<ChangeStatus.Rehearsal> heldRehearsals,
+      Administration administration) {
     public static final Snapshot EMPTY =
         new Snapshot(DesiredState.EMPTY, List.of(), List.of(), List.of(), Administration.EMPTY);
   }
@@ -46,11 +47,16 @@ public final class ClusterState {
     changes = new ChangeQueue(snapshot.changes());
     artifacts = new Artifacts(snapshot.artifacts());
     heldRehearsals = snapshot.heldRehearsals();
- administration = new AdministrationLog(snapshot.administration());
+    administration = new AdministrationLog(snapshot.administration());
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(desired, changes.getAll(), artifacts.getAll(), heldRehearsals, administration.createSnapshot());
+    return new Snapshot(
+        desired,
+        changes.getAll(),
+        artifacts.getAll(),
+        heldRehearsals,
+        administration.createSnapshot());
   }
 
   public DesiredState getDesired() {
@@ -66,8 +72,8 @@ public final class ClusterState {
   }
 
   public AdministrationLog getAdministration() {
- return administration;
-}
+    return administration;
+  }
 
   /** Returns the rehearsals of the change that was held last. */
   public List<ChangeStatus.Rehearsal> getHeldRehearsals() {
@@ -102,8 +108,8 @@ public final class ClusterState {
                   });
       case LogEntry.Commit(long epoch, Origin origin) ->
           findRunning(epoch, ChangeState.PREPARING, ChangeState.HELD)
- .filter(change -> !administration.isFrozenFor(change))
- .filter(change -> administration.isApprovedBy(change, origin.user()))
+              .filter(change -> !administration.isFrozenFor(change))
+              .filter(change -> administration.isApprovedBy(change, origin.user()))
               .ifPresent(change -> changes.update(change.withState(ChangeState.COMMITTED, origin)));
       case LogEntry.Apply apply ->
           findRunning(apply.epoch().number(), ChangeState.COMMITTED)
@@ -118,12 +124,13 @@ public final class ClusterState {
         }
       }
       case LogEntry.Drain(String node, boolean isDrained, Origin origin) -> {
- if (desired.drainedNodes().contains(node) != isDrained) {
-  desired = desired.withDrained(index, node, isDrained);
-  administration.addAction(origin, (isDrained ? "drained " : "undrained ") + node, "");
- }
-}
-case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) -> administration.setSafeguard(request, origin);
+        if (desired.drainedNodes().contains(node) != isDrained) {
+          desired = desired.withDrained(index, node, isDrained);
+          administration.addAction(origin, (isDrained ? "drained " : "undrained ") + node, "");
+        }
+      }
+      case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) ->
+          administration.setSafeguard(request, origin);
       case LogEntry.StoreArtifact(var chunk) ->
           artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence()));
     }

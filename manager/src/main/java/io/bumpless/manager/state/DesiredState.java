@@ -2,9 +2,9 @@ package io.bumpless.manager.state;
 
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
-import java.util.ArrayList;
 import io.bumpless.protocol.GatewayAssignment.EndedGroup;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,8 @@ public record DesiredState(
 
   private static final int MAX_ENDED_GROUP_COUNT = 1_024;
 
-  static final DesiredState EMPTY = new DesiredState(0, Deployment.EMPTY, null, 0, 1, List.of(), List.of());
+  static final DesiredState EMPTY =
+      new DesiredState(0, Deployment.EMPTY, null, 0, 1, List.of(), List.of());
 
   /** Returns the deployment with the transition's revisions and hosts, not yet activated. */
   public Deployment createOverlap() {
@@ -50,7 +51,8 @@ public record DesiredState(
         ended.add(new EndedGroup(group.groupId(), group.gateways(), removalTick));
       }
     }
-    return new DesiredState(index, newDeployment, transition, lastEpoch, nextId, keepLatest(ended), drainedNodes);
+    return new DesiredState(
+        index, newDeployment, transition, lastEpoch, nextId, keepLatest(ended), drainedNodes);
   }
 
   DesiredState withTransition(long index, Transition newTransition) {
@@ -76,7 +78,8 @@ public record DesiredState(
         ended.add(new EndedGroup(group.groupId(), group.gateways(), 0));
       }
     }
-    return new DesiredState(index, deployment, null, lastEpoch, nextId, keepLatest(ended), drainedNodes);
+    return new DesiredState(
+        index, deployment, null, lastEpoch, nextId, keepLatest(ended), drainedNodes);
   }
 
   DesiredState withDrained(long index, String node, boolean isDrained) {
@@ -85,7 +88,8 @@ public record DesiredState(
     if (isDrained) {
       nodes.add(node);
     }
-    return new DesiredState(index, deployment, transition, lastEpoch, nextId, endedGroups, List.copyOf(nodes));
+    return new DesiredState(
+        index, deployment, transition, lastEpoch, nextId, endedGroups, List.copyOf(nodes));
   }
 
   private static List<EndedGroup> keepLatest(List<EndedGroup> groups) {

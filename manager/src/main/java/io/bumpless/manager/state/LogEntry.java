@@ -1,11 +1,11 @@
 package io.bumpless.manager.state;
 
-import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.SafeguardRequest;
 import java.util.List;
 import java.util.Map;
 

@@ -35,7 +35,7 @@ public final class CostModel {
   /** What an open snapshot, transfer or rehearsal fork may add to a state. */
   private static final int SNAPSHOT_OVERHEAD_PERCENT = 25;
 
-private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
+  private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
   private final long[][] zoneDelaysUs;
   private final long[] gatewayDelaysUs;
   private final long sealingUs;
@@ -65,12 +65,16 @@ private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
   }
 
   /** Returns the time for which one step holds a worker's thread. */
-public static long getStepUs(ComponentSpec component) { return component.definition().wcetUs() + STEP_OVERHEAD_US; }
+  public static long getStepUs(ComponentSpec component) {
+    return component.definition().wcetUs() + STEP_OVERHEAD_US;
+  }
 
-/** Returns the memory that a worker needs for {@code stateBytes} of state. */
-public static long getPeakBytes(long stateBytes) { return stateBytes + stateBytes * SNAPSHOT_OVERHEAD_PERCENT / 100; }
+  /** Returns the memory that a worker needs for {@code stateBytes} of state. */
+  public static long getPeakBytes(long stateBytes) {
+    return stateBytes + stateBytes * SNAPSHOT_OVERHEAD_PERCENT / 100;
+  }
 
-/** Returns the time after the start of a tick by which it is sealed. */
+  /** Returns the time after the start of a tick by which it is sealed. */
   long getSealedUs(Timing timing) {
     return timing.inputWaitUs() + sealingUs;
   }

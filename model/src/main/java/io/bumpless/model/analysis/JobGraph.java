@@ -83,7 +83,7 @@ final class JobGraph {
       replicas.unfinishedCount = replicas.jobs.size();
       for (Job job : replicas.jobs) {
         job.releaseUs = job.worker.getPreviousReleaseUs(job);
-job.criticalInput = null;
+        job.criticalInput = null;
         job.pendingInputCount = replicas.spec.definition().inputs().size();
         for (int index = 0; index < replicas.substationInputCount; index++) {
           addInput(job, sealedUs + costs.getGatewayHopUs(job.worker.zoneIndex), null);
@@ -132,8 +132,8 @@ job.criticalInput = null;
   }
 
   /**
-   * A local copy needs no vote, so a consumer beside its producer inherits that one's release: their worker stays busy until both
-   * have run, so its other work delays the pair once.
+   * A local copy needs no vote, so a consumer beside its producer inherits that one's release:
+   * their worker stays busy until both have run, so its other work delays the pair once.
    */
   private void propagateOutput(Job job) {
     Replicas producer = job.replicas;

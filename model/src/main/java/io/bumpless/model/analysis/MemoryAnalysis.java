@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks each worker's peak state memory, which occurs while the old and new modes overlap. */
 final class MemoryAnalysis {
-  
 
   private MemoryAnalysis() {}
 

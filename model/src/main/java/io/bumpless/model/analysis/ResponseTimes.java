@@ -16,10 +16,7 @@ import java.util.Map;
  * @param loadsUs the stepping time per tick of each worker
  */
 record ResponseTimes(
-    List<CycleBound> cycles,
-    boolean isBounded,
-    Map<String, Long> loadsUs,
-    long periodUs) {
+    List<CycleBound> cycles, boolean isBounded, Map<String, Long> loadsUs, long periodUs) {
 
   private static final int MAX_PASS_COUNT = 64;
 
@@ -37,8 +34,8 @@ record ResponseTimes(
       return new ResponseTimes(List.of(), true, Map.of(), periodUs);
     }
     Map<String, Long> loadsUs = new LinkedHashMap<>();
-workload.workers().forEach(worker -> loadsUs.put(worker.name, worker.getLoadUs()));
-boolean isOverloaded = Collections.max(loadsUs.values()) > periodUs;
+    workload.workers().forEach(worker -> loadsUs.put(worker.name, worker.getLoadUs()));
+    boolean isOverloaded = Collections.max(loadsUs.values()) > periodUs;
     long nextSealedUs =
         periodUs + graphs.stream().mapToLong(JobGraph::getSealedUs).min().orElseThrow();
     long limitUs = MAX_DEADLINE_MULTIPLE * graphs.getLast().getMode().timing().deadlineUs();
@@ -67,7 +64,9 @@ boolean isOverloaded = Collections.max(loadsUs.values()) > periodUs;
   /** Returns the least margin of any cycle, or an overloaded worker's deficit if that is less. */
   long getMarginUs() {
     long marginUs = cycles.isEmpty() ? 0 : findWorstCycle().getMarginUs();
-    return isOverloaded() ? Math.min(marginUs, periodUs - Collections.max(loadsUs.values())) : marginUs;
+    return isOverloaded()
+        ? Math.min(marginUs, periodUs - Collections.max(loadsUs.values()))
+        : marginUs;
   }
 
   boolean isSchedulable() {
@@ -83,12 +82,16 @@ boolean isOverloaded = Collections.max(loadsUs.values()) > periodUs;
       return !other.cycles.isEmpty() && isBounded && getMarginUs() > other.getMarginUs();
     }
     for (Map.Entry<String, Long> load : loadsUs.entrySet()) {
- if (load.getValue() > Math.max(periodUs, other.loadsUs.getOrDefault(load.getKey(), 0L))) { return false; } }
+      if (load.getValue() > Math.max(periodUs, other.loadsUs.getOrDefault(load.getKey(), 0L))) {
+        return false;
+      }
+    }
     Map<String, Long> requiredMarginsUs = new HashMap<>();
     for (CycleBound cycle : other.cycles) {
       requiredMarginsUs.put(cycle.substation(), Math.min(0, cycle.getMarginUs()));
     }
-    return (isBounded || !other.isBounded) && cycles.stream()
+    return (isBounded || !other.isBounded)
+        && cycles.stream()
             .allMatch(
                 cycle ->
                     cycle.getMarginUs() >= requiredMarginsUs.getOrDefault(cycle.substation(), 0L));
@@ -101,11 +104,13 @@ boolean isOverloaded = Collections.max(loadsUs.values()) > periodUs;
       causes.add(findWorstCycle().describeMiss());
     }
     if (!isBounded) {
-Map.Entry<String, Long> busiest = Collections.max(loadsUs.entrySet(), Map.Entry.comparingByValue());
- causes.add(
+      Map.Entry<String, Long> busiest =
+          Collections.max(loadsUs.entrySet(), Map.Entry.comparingByValue());
+      causes.add(
           "worker %s needs %s in each period of %s, and its backlog has no bound"
               .formatted(
-                  busiest.getKey(), CycleBound.formatDuration(busiest.getValue()),
+                  busiest.getKey(),
+                  CycleBound.formatDuration(busiest.getValue()),
                   CycleBound.formatDuration(periodUs)));
     }
     return String.join("; ", causes);

@@ -34,7 +34,7 @@ final class ScheduleSimulation {
   private static final class Input {
     final Step step;
     int missingCount;
-boolean isComplete;
+    boolean isComplete;
 
     Input(Step step, int missingCount) {
       this.step = step;
@@ -83,12 +83,16 @@ boolean isComplete;
   private final Map<String, Processor> processors = new HashMap<>();
   private final Queue<Event> events = new PriorityQueue<>();
   private final Set<String> soleHosts;
-private long nowUs;
+  private long nowUs;
   private long nextSequence;
 
   private ScheduleSimulation(CostModel costs, List<JobGraph> graphs, Scenario scenario) {
-soleHosts = graphs.stream().flatMap(graph -> graph.getComponents().stream())
-  .filter(replicas -> replicas.jobs.size() == 1).map(replicas -> replicas.jobs.getFirst().worker.name).collect(Collectors.toSet());
+    soleHosts =
+        graphs.stream()
+            .flatMap(graph -> graph.getComponents().stream())
+            .filter(replicas -> replicas.jobs.size() == 1)
+            .map(replicas -> replicas.jobs.getFirst().worker.name)
+            .collect(Collectors.toSet());
     this.costs = costs;
     this.scenario = scenario;
   }
@@ -239,12 +243,17 @@ soleHosts = graphs.stream().flatMap(graph -> graph.getComponents().stream())
   }
 
   private void receiveCopy(Input input) {
-    if (--input.missingCount == 0) { completeInput(input); } }
+    if (--input.missingCount == 0) {
+      completeInput(input);
+    }
+  }
 
-private void completeInput(Input input) {
-if (input.isComplete) { return; }
-input.isComplete = true;
-if (--input.step.pendingCount == 0) {
+  private void completeInput(Input input) {
+    if (input.isComplete) {
+      return;
+    }
+    input.isComplete = true;
+    if (--input.step.pendingCount == 0) {
       input.step.sequence = nextSequence++;
       input.step.processor.readySteps.add(input.step);
     }

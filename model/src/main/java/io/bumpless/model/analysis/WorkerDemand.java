@@ -60,13 +60,16 @@ final class WorkerDemand {
     window = new BusyWindow(totalUs);
   }
 
-  /** Returns the release of the step whose state {@code job} needs. In another mode, that can be later than its own inputs. */
-long getPreviousReleaseUs(Job job) {
- Work assumed = assumptions.get(job.replicas.spec.name());
- return assumed == null ? 0 : assumed.releaseUs() - periodUs;
-}
+  /**
+   * Returns the release of the step whose state {@code job} needs. In another mode, that can be
+   * later than its own inputs.
+   */
+  long getPreviousReleaseUs(Job job) {
+    Work assumed = assumptions.get(job.replicas.spec.name());
+    return assumed == null ? 0 : assumed.releaseUs() - periodUs;
+  }
 
-/** Returns the bound on the finish of {@code job}. Jobs must come in order of release. */
+  /** Returns the bound on the finish of {@code job}. Jobs must come in order of release. */
   long computeFinishUs(Job job) {
     while (!earlierWork.isEmpty() && earlierWork.element().releaseUs() < job.releaseUs) {
       Work work = earlierWork.remove();

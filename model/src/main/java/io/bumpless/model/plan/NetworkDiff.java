@@ -50,10 +50,10 @@ public record NetworkDiff(
   }
 
   public boolean isEmpty() {
- return oldTiming.equals(newTiming) && components.isEmpty() && substations.isEmpty();
- }
+    return oldTiming.equals(newTiming) && components.isEmpty() && substations.isEmpty();
+  }
 
- /**
+  /**
    * Undoes these edits wherever {@code network} still has their result, and keeps all its other
    * edits.
    */
@@ -83,9 +83,7 @@ public record NetworkDiff(
     if (current == null || after == null) {
       return current == null && after == null ? before : current;
     }
-    return before == null
-        ? null
-        : Reversal.revertComponent(new Reversal<>(before, after, current));
+    return before == null ? null : Reversal.revertComponent(new Reversal<>(before, after, current));
   }
 
   private static <T, E> List<E> findEdits(

@@ -24,7 +24,6 @@ import java.util.Set;
  * is one.
  */
 public final class Placement {
-  
 
   /** A region stays together until its workers have this multiple of the mean load. */
   private static final double MAX_IMBALANCE = 1.25;
@@ -113,7 +112,10 @@ public final class Placement {
       for (WorkerLoad worker : eligibleWorkers.values()) {
         int penalty =
             (hosts.contains(worker.node.name()) ? 8 : 0)
-                + (CostModel.getPeakBytes(worker.stateBytes + request.stateBytes()) > worker.node.memoryBytes() ? 4 : 0)
+                + (CostModel.getPeakBytes(worker.stateBytes + request.stateBytes())
+                        > worker.node.memoryBytes()
+                    ? 4
+                    : 0)
                 + (usedZones.contains(worker.node.zone()) ? 2 : 0)
                 + (regionHosts.contains(worker.node.name())
                         && worker.stepUs + getStepUs(request) <= maxAffinityLoadUs

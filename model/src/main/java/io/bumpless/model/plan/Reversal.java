@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Undoes an edit field by field, as a three-way merge does. A field that has been edited again keeps
- * its newer value.
+ * Undoes an edit field by field, as a three-way merge does. A field that has been edited again
+ * keeps its newer value.
  */
 record Reversal<T>(T before, T after, T current) {
 

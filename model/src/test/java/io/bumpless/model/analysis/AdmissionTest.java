@@ -1,16 +1,17 @@
 package io.bumpless.model.analysis;
 
+import static io.bumpless.model.Networks.GIB;
+import static io.bumpless.model.Networks.TIMING;
+import static io.bumpless.model.Networks.createComponent;
+import static io.bumpless.model.Networks.createTopology;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static io.bumpless.model.Networks.GIB;
-import static io.bumpless.model.Networks.TIMING;
-import static io.bumpless.model.Networks.createComponent;
-import static io.bumpless.model.Networks.createTopology;
 
 class AdmissionTest {
   private static final Topology TOPOLOGY = createTopology(6, 0);
@@ -18,7 +19,8 @@ class AdmissionTest {
 
   @Test
   void chainOnTheSameWorkersCostsItsStepsOnce() {
-    Admission admission = Admission.analyzeChange(TOPOLOGY, EMPTY, createChain(2, 999, 1_999, 2_999));
+    Admission admission =
+        Admission.analyzeChange(TOPOLOGY, EMPTY, createChain(2, 999, 1_999, 2_999));
 
     // 40 ms of input wait, 5 ms of sealing, 6 ms of steps and three hops of 0.2 ms.
     assertThat(admission.marginAfterUs()).isEqualTo(100_000 - 51_600);
@@ -29,15 +31,19 @@ class AdmissionTest {
 
   @Test
   void refusalNamesPathWorkerBoundAndDeadline() {
-    Admission admission = Admission.analyzeChange(TOPOLOGY, createChain(1, 5, 5), createChain(1, 5, 70_000));
+    Admission admission =
+        Admission.analyzeChange(TOPOLOGY, createChain(1, 5, 5), createChain(1, 5, 70_000));
 
-    assertThat(admission.deadlineRefusals()).singleElement().asString()
+    assertThat(admission.deadlineRefusals())
+        .singleElement()
+        .asString()
         .contains("c0 -> c1", "worker w0", "deadline of 100.0 ms", "is 115.6 ms");
   }
 
   @Test
   void linkDelaysAloneCanMissTheDeadline() {
-    Admission admission = Admission.analyzeChange(createTopology(6, 30_000), EMPTY, createChain(2, 5));
+    Admission admission =
+        Admission.analyzeChange(createTopology(6, 30_000), EMPTY, createChain(2, 5));
 
     assertThat(admission.deadlineRefusals()).singleElement().asString().contains("105.6 ms");
   }
@@ -56,10 +62,14 @@ class AdmissionTest {
 
   @Test
   void overloadOfOneWorkerDoesNotExcuseOverloadingAnother() {
-    List<SubstationSpec> substations = List.of(new SubstationSpec("sub", "slow", null), new SubstationSpec("other", "edited", null));
+    List<SubstationSpec> substations =
+        List.of(
+            new SubstationSpec("sub", "slow", null), new SubstationSpec("other", "edited", null));
     Mode.Task slow = createTask("slow", 80_000, "sub", "w0");
-    Mode before = new Mode(TIMING, substations, List.of(slow, createTask("edited", 5, "other", "w1")));
-    Mode after = new Mode(TIMING, substations, List.of(slow, createTask("edited", 51_000, "other", "w1")));
+    Mode before =
+        new Mode(TIMING, substations, List.of(slow, createTask("edited", 5, "other", "w1")));
+    Mode after =
+        new Mode(TIMING, substations, List.of(slow, createTask("edited", 51_000, "other", "w1")));
 
     assertThat(Admission.analyzeChange(TOPOLOGY, before, after).deadlineRefusals()).hasSize(1);
   }
@@ -69,7 +79,8 @@ class AdmissionTest {
     // The bound charges the long step at each of the path's four visits to w0.
     List<Mode.Task> tasks = new ArrayList<>(List.of(createTask("long", 15_000, "sub", "w0")));
     for (int index = 0; index < 8; index++) {
-      tasks.add(createTask("c" + index, 5, index == 0 ? "sub" : "c" + (index - 1), "w" + index % 2));
+      tasks.add(
+          createTask("c" + index, 5, index == 0 ? "sub" : "c" + (index - 1), "w" + index % 2));
     }
     Mode mode = new Mode(TIMING, List.of(new SubstationSpec("sub", "c7", null)), tasks);
 
@@ -92,9 +103,10 @@ class AdmissionTest {
   void votingIsAllowedOnlyWhereTheThirdCopyMeetsTheDeadline() {
     Mode chain = createChain(3, 5, 5, 5, 5, 5, 5, 5, 5);
 
-    Topology distantThirdZone = new Topology(TOPOLOGY.nodes(), List.of(new Topology.Link("z0", "z2", 30_000)));
+    Topology distantThirdZone =
+        new Topology(TOPOLOGY.nodes(), List.of(new Topology.Link("z0", "z2", 30_000)));
 
-Admission distant = Admission.analyzeChange(distantThirdZone, EMPTY, chain);
+    Admission distant = Admission.analyzeChange(distantThirdZone, EMPTY, chain);
 
     assertThat(Admission.analyzeChange(TOPOLOGY, EMPTY, chain).isVotingAllowed()).isTrue();
     assertThat(distant.isVotingAllowed()).isFalse();
@@ -106,23 +118,33 @@ Admission distant = Admission.analyzeChange(distantThirdZone, EMPTY, chain);
     Mode before = createStateful("w0", "old");
 
     assertThat(Admission.analyzeChange(TOPOLOGY, before, before).memoryRefusals()).isEmpty();
-    assertThat(Admission.analyzeChange(TOPOLOGY, before, createStateful("w1", "old")).memoryRefusals()).isEmpty();
-    assertThat(Admission.analyzeChange(TOPOLOGY, before, createStateful("w0", "new")).memoryRefusals())
-        .singleElement().asString().contains("w0 needs 5120 MiB", "has 4096 MiB");
+    assertThat(
+            Admission.analyzeChange(TOPOLOGY, before, createStateful("w1", "old")).memoryRefusals())
+        .isEmpty();
+    assertThat(
+            Admission.analyzeChange(TOPOLOGY, before, createStateful("w0", "new")).memoryRefusals())
+        .singleElement()
+        .asString()
+        .contains("w0 needs 5120 MiB", "has 4096 MiB");
   }
 
   private static Mode createStateful(String host, String stateFormat) {
-    Mode.Task task = new Mode.Task(createComponent("c0", 5, 1, "sub"), List.of(host), 2 * GIB, stateFormat);
+    Mode.Task task =
+        new Mode.Task(createComponent("c0", 5, 1, "sub"), List.of(host), 2 * GIB, stateFormat);
     return new Mode(TIMING, List.of(new SubstationSpec("sub", "c0", null)), List.of(task));
   }
 
   private static Mode createChain(int replicaCount, long... wcetsUs) {
-    String[] hosts = IntStream.range(0, replicaCount).mapToObj(index -> "w" + index).toArray(String[]::new);
+    String[] hosts =
+        IntStream.range(0, replicaCount).mapToObj(index -> "w" + index).toArray(String[]::new);
     List<Mode.Task> tasks = new ArrayList<>();
     for (long wcetUs : wcetsUs) {
-      tasks.add(createTask("c" + tasks.size(), wcetUs, tasks.isEmpty() ? "sub" : tasks.getLast().name(), hosts));
+      tasks.add(
+          createTask(
+              "c" + tasks.size(), wcetUs, tasks.isEmpty() ? "sub" : tasks.getLast().name(), hosts));
     }
-    return new Mode(TIMING, List.of(new SubstationSpec("sub", tasks.getLast().name(), null)), tasks);
+    return new Mode(
+        TIMING, List.of(new SubstationSpec("sub", tasks.getLast().name(), null)), tasks);
   }
 
   private static Mode.Task createTask(String name, long wcetUs, String input, String... hosts) {

@@ -1,5 +1,7 @@
 package io.bumpless.model.analysis;
 
+import static io.bumpless.model.Networks.createComponent;
+
 import io.bumpless.model.Networks;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -9,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import static io.bumpless.model.Networks.createComponent;
 
 /** Generates placed networks. */
 final class RandomModes {
@@ -32,10 +33,12 @@ final class RandomModes {
       substations.add(new SubstationSpec("s" + index, "c" + index, null));
       String[] inputs = new String[random.nextInt(1, 4)];
       for (int inputIndex = 0; inputIndex < inputs.length; inputIndex++) {
-        inputs[inputIndex] = index == 0 || random.nextInt(4) == 0 ? "s" + index : "c" + random.nextInt(index);
+        inputs[inputIndex] =
+            index == 0 || random.nextInt(4) == 0 ? "s" + index : "c" + random.nextInt(index);
       }
       long wcetUs = random.nextLong(1, random.nextInt(3) == 0 ? 300_000 / timing.rateHz() : 600);
-      tasks.add(createTask("c" + index, wcetUs, random.nextInt(Math.min(4, workerCount)) + 1, inputs));
+      tasks.add(
+          createTask("c" + index, wcetUs, random.nextInt(Math.min(4, workerCount)) + 1, inputs));
     }
     return new Mode(timing, substations, tasks);
   }
@@ -51,9 +54,14 @@ final class RandomModes {
       for (int stage = 0; stage < GRID_STAGE_WIDTHS.length; stage++) {
         String[] names = createNames(prefix + "c" + stage + "-", GRID_STAGE_WIDTHS[stage]);
         for (int index = 0; index < names.length; index++) {
-          tasks.add(names.length == 1
-              ? createTask(names[index], random.nextLong(20, 500), replicaCount, producers)
-              : createTask(names[index], random.nextLong(5, 40), replicaCount, producers[index % producers.length]));
+          tasks.add(
+              names.length == 1
+                  ? createTask(names[index], random.nextLong(20, 500), replicaCount, producers)
+                  : createTask(
+                      names[index],
+                      random.nextLong(5, 40),
+                      replicaCount,
+                      producers[index % producers.length]));
         }
         producers = names;
       }
@@ -67,7 +75,11 @@ final class RandomModes {
   private Mode.Task createTask(String name, long wcetUs, int replicaCount, String... inputs) {
     List<String> workers = Arrays.asList(createNames("w", workerCount));
     Collections.shuffle(workers, random);
-    return new Mode.Task(createComponent(name, wcetUs, replicaCount, inputs), workers.subList(0, replicaCount), 0, "");
+    return new Mode.Task(
+        createComponent(name, wcetUs, replicaCount, inputs),
+        workers.subList(0, replicaCount),
+        0,
+        "");
   }
 
   private static String[] createNames(String prefix, int count) {

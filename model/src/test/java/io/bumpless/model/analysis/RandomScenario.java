@@ -3,7 +3,9 @@ package io.bumpless.model.analysis;
 import io.bumpless.model.SubstationSpec;
 import java.util.random.RandomGenerator;
 
-/** Random seal times and durations, weighted toward their extremes, with at most one worker lost. */
+/**
+ * Random seal times and durations, weighted toward their extremes, with at most one worker lost.
+ */
 final class RandomScenario implements Scenario {
   private final RandomGenerator random;
   private final double earlyProbability;

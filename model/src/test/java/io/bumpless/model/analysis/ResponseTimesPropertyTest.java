@@ -1,9 +1,11 @@
 package io.bumpless.model.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.Networks;
 import io.bumpless.model.Timing;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import java.util.DoubleSummaryStatistics;
 
 class ResponseTimesPropertyTest {
   private static final int SEED_COUNT = Integer.getInteger("analysis.seedCount", 1_000);
@@ -35,18 +36,25 @@ class ResponseTimesPropertyTest {
         pipelinedCount++;
       }
       Map<String, Long> boundMarginsUs = new HashMap<>();
-      times.cycles().forEach(cycle -> boundMarginsUs.merge(cycle.substation(), cycle.getMarginUs(), Math::min));
+      times
+          .cycles()
+          .forEach(
+              cycle -> boundMarginsUs.merge(cycle.substation(), cycle.getMarginUs(), Math::min));
       for (int index = 0; index < SCENARIO_COUNT; index++) {
-        Map<String, Long> marginsUs = ScheduleSimulation.computeMarginsUs(
+        Map<String, Long> marginsUs =
+            ScheduleSimulation.computeMarginsUs(
                 workload.costs(), workload.listTicks(4), new RandomScenario(random, workerCount));
-        assertThat(marginsUs.keySet().stream().filter(name -> marginsUs.get(name) < boundMarginsUs.get(name)))
+        assertThat(
+                marginsUs.keySet().stream()
+                    .filter(name -> marginsUs.get(name) < boundMarginsUs.get(name)))
             .as("substations over their bound with seed=%d", seed)
             .isEmpty();
       }
     }
     assertThat(boundedCount).isGreaterThan(SEED_COUNT / 2);
     assertThat(pipelinedCount).isGreaterThan(SEED_COUNT / 50);
-    System.out.printf("%d bounded workloads, %d longer than three periods%n", boundedCount, pipelinedCount);
+    System.out.printf(
+        "%d bounded workloads, %d longer than three periods%n", boundedCount, pipelinedCount);
   }
 
   @Test
@@ -56,7 +64,9 @@ class ResponseTimesPropertyTest {
     for (int seed = 0; seed < 12; seed++) {
       RandomGenerator random = new SplittableRandom(seed);
       int workerCount = random.nextInt(4, 13);
-      Mode grid = new RandomModes(random, workerCount).createGrid(random.nextInt(2, 9), random.nextInt(2, 4));
+      Mode grid =
+          new RandomModes(random, workerCount)
+              .createGrid(random.nextInt(2, 9), random.nextInt(2, 4));
       CostModel costs = new CostModel(Networks.createTopology(workerCount, 0));
       Workload workload = Workload.create(costs, List.of(grid), Set.of(), true);
       long boundUs = grid.timing().deadlineUs() - ResponseTimes.compute(workload).getMarginUs();
@@ -75,11 +85,16 @@ class ResponseTimesPropertyTest {
     RandomModes generator = new RandomModes(random, workerCount);
     List<Mode> modes = new ArrayList<>();
     for (int count = random.nextInt(1, 3); count > 0; count--) {
-      modes.add(generator.createGraph(new Timing(rateHz, 100_000, random.nextLong(1_500_000 / rateHz))));
+      modes.add(
+          generator.createGraph(new Timing(rateHz, 100_000, random.nextLong(1_500_000 / rateHz))));
     }
     return Workload.create(
-        new CostModel(Networks.createTopology(workerCount, random.nextBoolean() ? 0 : random.nextLong(5_000))),
-        List.of(modes.getFirst().addHostsOf(modes.getLast()), modes.getLast().addHostsOf(modes.getFirst())),
+        new CostModel(
+            Networks.createTopology(
+                workerCount, random.nextBoolean() ? 0 : random.nextLong(5_000))),
+        List.of(
+            modes.getFirst().addHostsOf(modes.getLast()),
+            modes.getLast().addHostsOf(modes.getFirst())),
         Set.of("w0"),
         random.nextBoolean());
   }

@@ -1,12 +1,13 @@
 package io.bumpless.model.plan;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.Network;
-import org.junit.jupiter.api.Test;
 import static io.bumpless.model.Networks.createComponent;
 import static io.bumpless.model.Networks.createNetwork;
 import static io.bumpless.model.Networks.pinComponent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import org.junit.jupiter.api.Test;
 
 class NetworkDiffTest {
   private static final ComponentSpec FIRST = createComponent("first", 5, 2, "sub");
@@ -16,7 +17,8 @@ class NetworkDiffTest {
 
   @Test
   void orderOfEntriesIsNoDifference() {
-    NetworkDiff diff = NetworkDiff.compute(createNetwork(FIRST, EXTRA, LAST), createNetwork(EXTRA, FIRST, LAST));
+    NetworkDiff diff =
+        NetworkDiff.compute(createNetwork(FIRST, EXTRA, LAST), createNetwork(EXTRA, FIRST, LAST));
 
     assertThat(diff.components()).isEmpty();
     assertThat(diff.substations()).isEmpty();
@@ -24,9 +26,12 @@ class NetworkDiffTest {
 
   @Test
   void moveIsAnEditThatKeepsTheDefinition() {
-    NetworkDiff diff = NetworkDiff.compute(createNetwork(FIRST), createNetwork(pinComponent(FIRST, "w0", "w1")));
+    NetworkDiff diff =
+        NetworkDiff.compute(createNetwork(FIRST), createNetwork(pinComponent(FIRST, "w0", "w1")));
 
-    assertThat(diff.components()).extracting(NetworkDiff.ComponentEdit::changesDefinition).containsExactly(false);
+    assertThat(diff.components())
+        .extracting(NetworkDiff.ComponentEdit::changesDefinition)
+        .containsExactly(false);
   }
 
   @Test
@@ -39,9 +44,11 @@ class NetworkDiffTest {
 
   @Test
   void revertKeepsLaterEdits() {
-    NetworkDiff diff = NetworkDiff.compute(createNetwork(FIRST, LAST), createNetwork(SLOWER_FIRST, LAST));
+    NetworkDiff diff =
+        NetworkDiff.compute(createNetwork(FIRST, LAST), createNetwork(SLOWER_FIRST, LAST));
     Network later = createNetwork(pinComponent(SLOWER_FIRST, "w0", "w1"), EXTRA, LAST);
 
-    assertThat(diff.revertIn(later)).isEqualTo(createNetwork(pinComponent(FIRST, "w0", "w1"), EXTRA, LAST));
+    assertThat(diff.revertIn(later))
+        .isEqualTo(createNetwork(pinComponent(FIRST, "w0", "w1"), EXTRA, LAST));
   }
 }

@@ -1,6 +1,10 @@
 package io.bumpless.model.plan;
 
+import static io.bumpless.model.Networks.GIB;
+import static io.bumpless.model.Networks.createComponent;
+import static io.bumpless.model.Networks.pinComponent;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Networks;
 import io.bumpless.model.NodeRole;
@@ -8,9 +12,6 @@ import io.bumpless.model.Topology;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static io.bumpless.model.Networks.GIB;
-import static io.bumpless.model.Networks.createComponent;
-import static io.bumpless.model.Networks.pinComponent;
 
 class PlacementTest {
   private static final Topology TOPOLOGY = Networks.createTopology(6, 0);
@@ -19,7 +20,9 @@ class PlacementTest {
 
   @Test
   void namedNodesWinOverCurrentHosts() {
-    assertThat(chooseHosts(ALL_WORKERS, createRequest(pinComponent(SMALL, "w0", "w3"), "a", "w1", "w2")))
+    assertThat(
+            chooseHosts(
+                ALL_WORKERS, createRequest(pinComponent(SMALL, "w0", "w3"), "a", "w1", "w2")))
         .containsExactly(List.of("w0", "w3"));
   }
 
@@ -37,7 +40,12 @@ class PlacementTest {
 
   @Test
   void stagesOfARegionShareWorkersAndRegionsSpread() {
-    List<List<String>> hosts = chooseHosts(ALL_WORKERS, createRequest(SMALL, "a"), createRequest(SMALL, "a"), createRequest(SMALL, "b"));
+    List<List<String>> hosts =
+        chooseHosts(
+            ALL_WORKERS,
+            createRequest(SMALL, "a"),
+            createRequest(SMALL, "a"),
+            createRequest(SMALL, "b"));
 
     assertThat(hosts.get(1)).hasSameElementsAs(hosts.get(0));
     assertThat(hosts.get(2)).doesNotContainAnyElementsOf(hosts.get(0));
@@ -61,11 +69,13 @@ class PlacementTest {
     assertThat(hosts.get(1)).doesNotContainAnyElementsOf(hosts.get(0));
   }
 
-  private static Placement.Request createRequest(ComponentSpec spec, String regionKey, String... currentHosts) {
+  private static Placement.Request createRequest(
+      ComponentSpec spec, String regionKey, String... currentHosts) {
     return new Placement.Request(spec, 0, List.of(currentHosts), regionKey);
   }
 
-  private static List<List<String>> chooseHosts(Set<String> eligibleWorkers, Placement.Request... requests) {
+  private static List<List<String>> chooseHosts(
+      Set<String> eligibleWorkers, Placement.Request... requests) {
     return Placement.chooseHosts(TOPOLOGY, eligibleWorkers, Networks.TIMING, List.of(requests));
   }
 }

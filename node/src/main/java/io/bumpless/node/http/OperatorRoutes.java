@@ -1,6 +1,5 @@
 package io.bumpless.node.http;
 
-import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
@@ -8,6 +7,7 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.http.ApiLimits;
 import java.io.IOException;
 import java.security.MessageDigest;

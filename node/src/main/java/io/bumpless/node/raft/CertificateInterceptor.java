@@ -1,6 +1,7 @@
 package io.bumpless.node.raft;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.runtime.security.Credential;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -14,11 +15,14 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
-/** Rechecks the sender's certificate at each Raft message, because connections outlast revocations. */
+/**
+ * Rechecks the sender's certificate at each Raft message, because connections outlast revocations.
+ */
 record CertificateInterceptor(Credential credential) implements ServerInterceptor {
 
   @Override
-  public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     SSLSession session = requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
       @Override

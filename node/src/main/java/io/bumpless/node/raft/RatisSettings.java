@@ -69,8 +69,9 @@ final class RatisSettings {
             credential.getKeyManager(),
             credential.createTrustManager(peer -> peer.kind() == Identity.Kind.MANAGER),
             true));
-    GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(new CertificateInterceptor(credential)));
-List<RaftPeer> peers =
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (builder, _) -> builder.intercept(new CertificateInterceptor(credential)));
+    List<RaftPeer> peers =
         cluster.getMembers(NodeRole.MANAGER).stream().map(RatisSettings::createPeer).toList();
     return RaftServer.newBuilder()
         .setServerId(RaftPeerId.valueOf(self.name()))

@@ -1,7 +1,5 @@
 package io.bumpless.node.http;
 
-import io.bumpless.protocol.api.Safeguard;
-import io.bumpless.protocol.api.SafeguardRequest;
 import static io.bumpless.node.http.TestApi.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,8 @@ import io.bumpless.node.TestClusters;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.ClusterDirectory;
@@ -95,7 +95,10 @@ class ApiServerTest {
         .forEach(operation -> allowedKinds.put(operation, "operator administrator"));
     Stream.of("POST /v1/changes/id/commit", "POST /v1/changes/id/cancel")
         .forEach(operation -> allowedKinds.put(operation, "operator approver administrator"));
-    Stream.of("PUT /v1/nodes/worker-0/drain", "DELETE /v1/nodes/worker-0/drain", "POST /v1/safeguards")
+    Stream.of(
+            "PUT /v1/nodes/worker-0/drain",
+            "DELETE /v1/nodes/worker-0/drain",
+            "POST /v1/safeguards")
         .forEach(operation -> allowedKinds.put(operation, "administrator"));
 
     for (Route route : OperatorRoutes.createRoutes(api.manager.createService())) {

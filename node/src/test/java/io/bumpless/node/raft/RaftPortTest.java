@@ -1,27 +1,23 @@
 package io.bumpless.node.raft;
 
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.node.TestClusters;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
+import io.bumpless.runtime.security.Identity.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import io.bumpless.runtime.security.Identity.Kind;
 import org.apache.ratis.client.RaftClient;
 import org.apache.ratis.client.RaftClientConfigKeys;
-import org.apache.ratis.util.TimeDuration;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -30,6 +26,11 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.retry.RetryPolicies;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.util.TimeDuration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftPortTest {
@@ -42,7 +43,10 @@ class RaftPortTest {
     directory = TestClusters.createCluster(path, 1);
     Cluster cluster = directory.readCluster();
     serverCredential = directory.readCredential(cluster.members().getFirst().name());
-    server = RatisSettings.createBuilder(cluster, serverCredential, path.resolve("raft")).setStateMachine(new BaseStateMachine()).build();
+    server =
+        RatisSettings.createBuilder(cluster, serverCredential, path.resolve("raft"))
+            .setStateMachine(new BaseStateMachine())
+            .build();
     server.start();
   }
 
@@ -64,20 +68,27 @@ class RaftPortTest {
     }
     // It trusts this cluster's authority, so that the refusal is the server's.
     Path foreign = foreignPath.resolve("peer");
-    CertificateAuthority.createAuthority(foreignPath.resolve("authority")).issueCredential(manager, foreign);
-    Files.write(foreign.resolve("authority.pem"), Files.readAllBytes(directory.getAuthorityDirectory().resolve("certificate.pem")));
+    CertificateAuthority.createAuthority(foreignPath.resolve("authority"))
+        .issueCredential(manager, foreign);
+    Files.write(
+        foreign.resolve("authority.pem"),
+        Files.readAllBytes(directory.getAuthorityDirectory().resolve("certificate.pem")));
     refused.add(Credential.readDirectory(foreign));
 
     for (Credential credential : refused) {
       try (RaftClient client = createClient(credential)) {
-        assertThatThrownBy(() -> listGroups(client), "%s", credential.identity()).isInstanceOf(StatusRuntimeException.class).hasMessageNotContaining("DEADLINE_EXCEEDED");
+        assertThatThrownBy(() -> listGroups(client), "%s", credential.identity())
+            .isInstanceOf(StatusRuntimeException.class)
+            .hasMessageNotContaining("DEADLINE_EXCEEDED");
       }
     }
     try (RaftClient client = createClient(valid)) {
       assertThat(listGroups(client)).containsExactly(RatisSettings.GROUP_ID);
       directory.revokeCertificate(valid.certificate().getSerialNumber());
       serverCredential.reloadFiles();
-      assertThatThrownBy(() -> listGroups(client)).isInstanceOf(StatusRuntimeException.class).hasMessageNotContaining("DEADLINE_EXCEEDED");
+      assertThatThrownBy(() -> listGroups(client))
+          .isInstanceOf(StatusRuntimeException.class)
+          .hasMessageNotContaining("DEADLINE_EXCEEDED");
     }
   }
 
@@ -87,7 +98,10 @@ class RaftPortTest {
 
   private RaftClient createClient(Credential credential) throws IOException {
     Parameters parameters = new Parameters();
-    GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(credential.getKeyManager(), credential.createTrustManager(_ -> true), true));
+    GrpcConfigKeys.TLS.setConf(
+        parameters,
+        new GrpcTlsConfig(
+            credential.getKeyManager(), credential.createTrustManager(_ -> true), true));
     RaftProperties properties = new RaftProperties();
     RaftClientConfigKeys.Rpc.setRequestTimeout(properties, TimeDuration.ONE_MINUTE);
     return RaftClient.newBuilder()

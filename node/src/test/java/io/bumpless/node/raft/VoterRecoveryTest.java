@@ -1,6 +1,11 @@
 package io.bumpless.node.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
+import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.Environment;
@@ -13,10 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
-import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
-import io.bumpless.protocol.ManagerPeerMessage.Position;
-import io.bumpless.protocol.ManagerPeerMessage.Recover;
 
 /** Recovers one of five managers from an empty disk. */
 class VoterRecoveryTest implements Transport, Clock {
@@ -33,7 +34,8 @@ class VoterRecoveryTest implements Transport, Clock {
   void startRecovery() {
     Environment environment = new Environment("self", this, null, this, null, new Random(1));
     RaftImage emptyImage = new RaftImage(0, null, List.of());
-    recovery = new VoterRecovery(environment, List.of("a", "b", "c", "d"), emptyImage, results::add);
+    recovery =
+        new VoterRecovery(environment, List.of("a", "b", "c", "d"), emptyImage, results::add);
     recovery.sendRequests();
     requestId = ((Recover) lastMessages.get("a")).requestId();
   }
@@ -72,7 +74,9 @@ class VoterRecoveryTest implements Transport, Clock {
 
     nowNs += TimeUnit.MINUTES.toNanos(1);
     recovery.sendRequests();
-    assertThat(lastMessages.get("b")).isInstanceOf(Recover.class).isNotEqualTo(new Recover(requestId));
+    assertThat(lastMessages.get("b"))
+        .isInstanceOf(Recover.class)
+        .isNotEqualTo(new Recover(requestId));
     assertThat(results).isEmpty();
   }
 

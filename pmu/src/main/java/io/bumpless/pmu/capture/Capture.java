@@ -24,11 +24,13 @@ public record Capture(List<DataFrame> frames, long skippedCount) {
   /** Finds the streams on any port. Flows without a valid data frame are other traffic. */
   public static Capture readFile(Path file) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES) {
-      throw new IOException("the file has %d bytes; the limit is %d".formatted(Files.size(file), MAX_FILE_BYTES));
+      throw new IOException(
+          "the file has %d bytes; the limit is %d".formatted(Files.size(file), MAX_FILE_BYTES));
     }
     List<DataFrame> frames = new ArrayList<>();
     long skippedCount = 0;
-    for (List<TransportSegment> segments : groupByConnection(CaptureFile.readPackets(ByteBuffer.wrap(Files.readAllBytes(file))))) {
+    for (List<TransportSegment> segments :
+        groupByConnection(CaptureFile.readPackets(ByteBuffer.wrap(Files.readAllBytes(file))))) {
       StreamDecoder decoder = new StreamDecoder(frames::add);
       if (segments.getFirst().flow().isTcp()) {
         decodeTcp(segments, decoder);
@@ -36,15 +38,18 @@ public record Capture(List<DataFrame> frames, long skippedCount) {
         decodeUdp(segments, decoder);
       }
       StreamDecoder.Counts counts = decoder.getCounts();
-      skippedCount += counts.unconfiguredCount() + (counts.dataCount() > 0 ? counts.malformedCount() : 0);
+      skippedCount +=
+          counts.unconfiguredCount() + (counts.dataCount() > 0 ? counts.malformedCount() : 0);
     }
     if (frames.isEmpty()) {
-      throw new IOException("the capture has no IEEE C37.118 data frame that follows a CFG-2 frame");
+      throw new IOException(
+          "the capture has no IEEE C37.118 data frame that follows a CFG-2 frame");
     }
     return new Capture(frames, skippedCount);
   }
 
-  private static List<List<TransportSegment>> groupByConnection(List<CaptureFile.Packet> packets) throws IOException {
+  private static List<List<TransportSegment>> groupByConnection(List<CaptureFile.Packet> packets)
+      throws IOException {
     List<List<TransportSegment>> connections = new ArrayList<>();
     Map<TransportSegment.Flow, List<TransportSegment>> newestConnections = new HashMap<>();
     for (CaptureFile.Packet packet : packets) {

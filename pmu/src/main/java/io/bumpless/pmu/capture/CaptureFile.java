@@ -1,12 +1,12 @@
 package io.bumpless.pmu.capture;
 
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.nio.BufferUnderflowException;
 
 /** Splits a pcap or pcapng file into packets. A truncated last packet is ignored. */
 final class CaptureFile {
@@ -33,7 +33,8 @@ final class CaptureFile {
   }
 
   private static List<Packet> readPcap(ByteBuffer file) throws IOException {
-    if (!PCAP_MAGIC_NUMBERS.contains(file.getInt(0)) && !PCAP_MAGIC_NUMBERS.contains(file.order(ByteOrder.LITTLE_ENDIAN).getInt(0))) {
+    if (!PCAP_MAGIC_NUMBERS.contains(file.getInt(0))
+        && !PCAP_MAGIC_NUMBERS.contains(file.order(ByteOrder.LITTLE_ENDIAN).getInt(0))) {
       throw new IOException("the file is neither pcap nor pcapng");
     }
     int linkType = file.getInt(20) & 0xFFFF;
@@ -54,7 +55,8 @@ final class CaptureFile {
     List<Integer> linkTypes = new ArrayList<>();
     List<Packet> packets = new ArrayList<>();
     for (int offset = 0; file.limit() - offset >= MIN_BLOCK_BYTES; ) {
-      if (file.getInt(offset) == SECTION_BLOCK && file.order(ByteOrder.BIG_ENDIAN).getInt(offset + 8) != SECTION_MAGIC_NUMBER) {
+      if (file.getInt(offset) == SECTION_BLOCK
+          && file.order(ByteOrder.BIG_ENDIAN).getInt(offset + 8) != SECTION_MAGIC_NUMBER) {
         file.order(ByteOrder.LITTLE_ENDIAN);
       }
       int length = file.getInt(offset + 4);
@@ -68,7 +70,9 @@ final class CaptureFile {
       switch (block.getInt(0)) {
         case SECTION_BLOCK -> linkTypes.clear();
         case INTERFACE_BLOCK -> linkTypes.add((int) block.getChar(8));
-        case PACKET_BLOCK -> packets.add(new Packet(linkTypes.get(block.getInt(8)), block.slice(28, block.getInt(20))));
+        case PACKET_BLOCK ->
+            packets.add(
+                new Packet(linkTypes.get(block.getInt(8)), block.slice(28, block.getInt(20))));
         default -> {}
       }
       offset += length;

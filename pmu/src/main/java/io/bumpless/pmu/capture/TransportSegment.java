@@ -49,12 +49,19 @@ record TransportSegment(Flow flow, int sequence, boolean isSyn, ByteBuffer paylo
         }
         yield findIpPacket(bytes, typeOffset, typeOffset + 2);
       }
-      default -> throw new IOException("link type " + packet.linkType() + " is not Ethernet, raw IP or Linux cooked capture");
+      default ->
+          throw new IOException(
+              "link type "
+                  + packet.linkType()
+                  + " is not Ethernet, raw IP or Linux cooked capture");
     };
   }
 
-  private static Optional<ByteBuffer> findIpPacket(ByteBuffer bytes, int etherTypeOffset, int headerBytes) {
-    return IP_ETHER_TYPES.contains(bytes.getChar(etherTypeOffset)) ? Optional.of(sliceFrom(bytes, headerBytes)) : Optional.empty();
+  private static Optional<ByteBuffer> findIpPacket(
+      ByteBuffer bytes, int etherTypeOffset, int headerBytes) {
+    return IP_ETHER_TYPES.contains(bytes.getChar(etherTypeOffset))
+        ? Optional.of(sliceFrom(bytes, headerBytes))
+        : Optional.empty();
   }
 
   private static Optional<TransportSegment> parseIp(ByteBuffer ip) {
@@ -64,18 +71,23 @@ record TransportSegment(Flow flow, int sequence, boolean isSyn, ByteBuffer paylo
     if ((ip.getChar(6) & IPV4_FRAGMENT_MASK) != 0) {
       return Optional.empty();
     }
-    return parseTransport(ip.get(9), ip.slice(12, 8), sliceFrom(ip.slice(0, ip.getChar(2)), 4 * (ip.get(0) & 0xF)));
+    return parseTransport(
+        ip.get(9), ip.slice(12, 8), sliceFrom(ip.slice(0, ip.getChar(2)), 4 * (ip.get(0) & 0xF)));
   }
 
-  private static Optional<TransportSegment> parseTransport(int protocol, ByteBuffer addresses, ByteBuffer bytes) {
+  private static Optional<TransportSegment> parseTransport(
+      int protocol, ByteBuffer addresses, ByteBuffer bytes) {
     Flow flow = new Flow(addresses, bytes.getInt(0), protocol == TCP);
     return switch (protocol) {
       case TCP -> {
         int headerBytes = 4 * (Byte.toUnsignedInt(bytes.get(12)) >> 4);
         boolean isSyn = (bytes.get(13) & SYN_FLAG) != 0;
-        yield Optional.of(new TransportSegment(flow, bytes.getInt(4) + (isSyn ? 1 : 0), isSyn, sliceFrom(bytes, headerBytes)));
+        yield Optional.of(
+            new TransportSegment(
+                flow, bytes.getInt(4) + (isSyn ? 1 : 0), isSyn, sliceFrom(bytes, headerBytes)));
       }
-      case UDP -> Optional.of(new TransportSegment(flow, 0, false, sliceFrom(bytes, UDP_HEADER_BYTES)));
+      case UDP ->
+          Optional.of(new TransportSegment(flow, 0, false, sliceFrom(bytes, UDP_HEADER_BYTES)));
       default -> Optional.empty();
     };
   }

@@ -1,10 +1,10 @@
 package io.bumpless.pmu.frame;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.nio.BufferUnderflowException;
 
 /**
  * A CFG-2 frame: the layout of a stream's data frames.
@@ -22,7 +22,9 @@ record Configuration(int timeBase, List<StationLayout> stations, int dataRate) {
       }
       int dataRate = frame.getShort();
       if (timeBase == 0 || dataRate == 0 || frame.hasRemaining()) {
-        throw new MalformedFrameException("CFG-2 has TIME_BASE=%d, DATA_RATE=%d and %d extra bytes".formatted(timeBase, dataRate, frame.remaining()));
+        throw new MalformedFrameException(
+            "CFG-2 has TIME_BASE=%d, DATA_RATE=%d and %d extra bytes"
+                .formatted(timeBase, dataRate, frame.remaining()));
       }
       return new Configuration(timeBase, stations, dataRate);
     } catch (BufferUnderflowException _) {
@@ -31,7 +33,9 @@ record Configuration(int timeBase, List<StationLayout> stations, int dataRate) {
   }
 
   int getDataFrameBytes() {
-    return Frames.HEADER_BYTES + stations.stream().mapToInt(StationLayout::getDataBytes).sum() + Frames.CHECKSUM_BYTES;
+    return Frames.HEADER_BYTES
+        + stations.stream().mapToInt(StationLayout::getDataBytes).sum()
+        + Frames.CHECKSUM_BYTES;
   }
 
   /** Decodes a data frame of {@link #getDataFrameBytes}, positioned after its header. */

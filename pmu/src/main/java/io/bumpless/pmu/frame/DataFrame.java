@@ -8,16 +8,26 @@ import java.util.List;
  * @param intervalUs the configured time between frames
  * @param timeQuality the high byte of FRACSEC
  */
-public record DataFrame(int idCode, long unixUs, long intervalUs, int timeQuality, List<Station> stations) {
+public record DataFrame(
+    int idCode, long unixUs, long intervalUs, int timeQuality, List<Station> stations) {
   private static final int CONFIGURATION_CHANGE_FLAG = 1 << 10;
 
   /** The values of one PMU. {@code status} is its STAT word. */
-  public record Station(String name, int status, List<Phasor> phasors, double frequencyHz, double rocofHzPerSecond, List<Double> analogs, List<Integer> digitalWords) {}
+  public record Station(
+      String name,
+      int status,
+      List<Phasor> phasors,
+      double frequencyHz,
+      double rocofHzPerSecond,
+      List<Double> analogs,
+      List<Integer> digitalWords) {}
 
   /** A voltage or current, with its RMS {@code magnitude}. */
   public record Phasor(double magnitude, double angleDegrees) {}
 
   List<Boolean> getConfigurationChangeFlags() {
-    return stations.stream().map(station -> (station.status & CONFIGURATION_CHANGE_FLAG) != 0).toList();
+    return stations.stream()
+        .map(station -> (station.status & CONFIGURATION_CHANGE_FLAG) != 0)
+        .toList();
   }
 }

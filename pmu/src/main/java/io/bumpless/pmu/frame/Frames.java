@@ -38,10 +38,15 @@ public final class Frames {
     return encodeFrame(COMMAND_TYPE, idCode, unixSeconds, 0, new byte[] {0, request.code});
   }
 
-  static byte[] encodeFrame(int type, int idCode, long unixSeconds, int fractionField, byte[] body) {
+  static byte[] encodeFrame(
+      int type, int idCode, long unixSeconds, int fractionField, byte[] body) {
     byte[] frame = new byte[HEADER_BYTES + body.length + CHECKSUM_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(frame);
-    buffer.put(SYNC).put((byte) (type << 4 | VERSION_2005)).putChar((char) frame.length).putChar((char) idCode);
+    buffer
+        .put(SYNC)
+        .put((byte) (type << 4 | VERSION_2005))
+        .putChar((char) frame.length)
+        .putChar((char) idCode);
     buffer.putInt((int) unixSeconds).putInt(fractionField).put(body);
     buffer.putChar(computeCrc(buffer.slice(0, buffer.position())));
     return frame;

@@ -12,7 +12,13 @@ import java.util.stream.IntStream;
  * @param format the FORMAT field
  * @param phasorScales volts or amperes per unit of an integer phasor
  */
-record StationLayout(String name, int format, List<Double> phasorScales, int analogCount, int digitalWordCount, int nominalHz) {
+record StationLayout(
+    String name,
+    int format,
+    List<Double> phasorScales,
+    int analogCount,
+    int digitalWordCount,
+    int nominalHz) {
   private static final int POLAR = 1;
   private static final int FLOAT_PHASORS = 2;
   private static final int FLOAT_ANALOGS = 4;
@@ -26,11 +32,16 @@ record StationLayout(String name, int format, List<Double> phasorScales, int ana
     int phasorCount = frame.getChar();
     int analogCount = frame.getChar();
     int digitalWordCount = frame.getChar();
-    for (int count = phasorCount + analogCount + Short.SIZE * digitalWordCount; count > 0; count--) {
+    for (int count = phasorCount + analogCount + Short.SIZE * digitalWordCount;
+        count > 0;
+        count--) {
       readName(frame);
     }
-    List<Double> phasorScales = readList(phasorCount, () -> (frame.getInt() & Frames.LOW_24_BITS) / 1e5);
-    readList(analogCount + digitalWordCount, frame::getInt); // ANUNIT and DIGUNIT, which are user-defined
+    List<Double> phasorScales =
+        readList(phasorCount, () -> (frame.getInt() & Frames.LOW_24_BITS) / 1e5);
+    readList(
+        analogCount + digitalWordCount,
+        frame::getInt); // ANUNIT and DIGUNIT, which are user-defined
     int nominalHz = (frame.getChar() & 1) == 1 ? 50 : 60;
     frame.getChar(); // CFGCNT
     return new StationLayout(name, format, phasorScales, analogCount, digitalWordCount, nominalHz);
@@ -45,12 +56,19 @@ record StationLayout(String name, int format, List<Double> phasorScales, int ana
 
   DataFrame.Station decodeData(ByteBuffer frame) {
     int status = frame.getChar();
-    List<DataFrame.Phasor> phasors = phasorScales.stream().map(scale -> decodePhasor(frame, scale)).toList();
-    double frequencyHz = hasFormat(FLOAT_FREQUENCY) ? frame.getFloat() : nominalHz + readInteger(frame) / 1e3;
-    double rocofHzPerSecond = hasFormat(FLOAT_FREQUENCY) ? frame.getFloat() : readInteger(frame) / 1e2;
-    List<Double> analogs = readList(analogCount, () -> hasFormat(FLOAT_ANALOGS) ? (double) frame.getFloat() : readInteger(frame));
+    List<DataFrame.Phasor> phasors =
+        phasorScales.stream().map(scale -> decodePhasor(frame, scale)).toList();
+    double frequencyHz =
+        hasFormat(FLOAT_FREQUENCY) ? frame.getFloat() : nominalHz + readInteger(frame) / 1e3;
+    double rocofHzPerSecond =
+        hasFormat(FLOAT_FREQUENCY) ? frame.getFloat() : readInteger(frame) / 1e2;
+    List<Double> analogs =
+        readList(
+            analogCount,
+            () -> hasFormat(FLOAT_ANALOGS) ? (double) frame.getFloat() : readInteger(frame));
     List<Integer> digitalWords = readList(digitalWordCount, () -> (int) frame.getChar());
-    return new DataFrame.Station(name, status, phasors, frequencyHz, rocofHzPerSecond, analogs, digitalWords);
+    return new DataFrame.Station(
+        name, status, phasors, frequencyHz, rocofHzPerSecond, analogs, digitalWords);
   }
 
   private DataFrame.Phasor decodePhasor(ByteBuffer frame, double scale) {
@@ -58,12 +76,14 @@ record StationLayout(String name, int format, List<Double> phasorScales, int ana
     if (hasFormat(POLAR)) {
       double magnitude = isFloat ? frame.getFloat() : frame.getChar() * scale;
       double angleRadians = isFloat ? frame.getFloat() : readInteger(frame) / 1e4;
-      return new DataFrame.Phasor(Double.isNaN(angleRadians) ? Double.NaN : magnitude, Math.toDegrees(angleRadians));
+      return new DataFrame.Phasor(
+          Double.isNaN(angleRadians) ? Double.NaN : magnitude, Math.toDegrees(angleRadians));
     }
     double real = isFloat ? frame.getFloat() : readInteger(frame) * scale;
     double imaginary = isFloat ? frame.getFloat() : readInteger(frame) * scale;
     // Redundant adapters on different machines must produce equal payloads.
-    return new DataFrame.Phasor(StrictMath.hypot(real, imaginary), Math.toDegrees(StrictMath.atan2(imaginary, real)));
+    return new DataFrame.Phasor(
+        StrictMath.hypot(real, imaginary), Math.toDegrees(StrictMath.atan2(imaginary, real)));
   }
 
   private boolean hasFormat(int flag) {

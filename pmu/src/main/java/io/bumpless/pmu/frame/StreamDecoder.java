@@ -83,7 +83,9 @@ public final class StreamDecoder {
       if (isHeader && sizeBytes > frame.limit() && !isComplete) {
         return;
       }
-      if (isHeader && sizeBytes <= frame.limit() && Frames.computeCrc(frame.limit(sizeBytes)) == 0) {
+      if (isHeader
+          && sizeBytes <= frame.limit()
+          && Frames.computeCrc(frame.limit(sizeBytes)) == 0) {
         isResynchronizing = false;
         buffer.position(buffer.position() + sizeBytes);
         handleFrame(frame.limit(sizeBytes - Frames.CHECKSUM_BYTES).position(Frames.HEADER_BYTES));
@@ -98,12 +100,16 @@ public final class StreamDecoder {
     int type = getType(frame);
     int version = frame.get(1) & 0xF;
     int sizeBytes = frame.getChar(Frames.SIZE_OFFSET);
-    if (frame.get(0) != Frames.SYNC || type > Frames.MAX_TYPE || version == 0 || version > MAX_VERSION
+    if (frame.get(0) != Frames.SYNC
+        || type > Frames.MAX_TYPE
+        || version == 0
+        || version > MAX_VERSION
         || sizeBytes < Frames.HEADER_BYTES + Frames.CHECKSUM_BYTES) {
       return false;
     }
     return configuration == null
-        || (frame.getChar(Frames.ID_CODE_OFFSET) == idCode && (type != Frames.DATA_TYPE || sizeBytes == configuration.getDataFrameBytes()));
+        || (frame.getChar(Frames.ID_CODE_OFFSET) == idCode
+            && (type != Frames.DATA_TYPE || sizeBytes == configuration.getDataFrameBytes()));
   }
 
   private void handleFrame(ByteBuffer frame) {
@@ -147,7 +153,7 @@ public final class StreamDecoder {
 
   private void countMalformed(String cause) {
     malformedCount.incrementAndGet();
-LOGGER.debug("Skipped a malformed frame: {}", cause);
+    LOGGER.debug("Skipped a malformed frame: {}", cause);
   }
 
   private static int getType(ByteBuffer frame) {

@@ -3,7 +3,9 @@ package io.bumpless.pmu.frame;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
-/** Frames of a PMU with one phasor, one analog value and one digital word, at 50 frames a second. */
+/**
+ * Frames of a PMU with one phasor, one analog value and one digital word, at 50 frames a second.
+ */
 public final class SampleFrames {
   public static final int ID_CODE = 7;
   public static final long UNIX_SECONDS = 3_000_000_000L;
@@ -14,7 +16,9 @@ public final class SampleFrames {
   public static byte[] createConfiguration(int... formats) {
     ByteBuffer body = ByteBuffer.allocate(8000).putInt(1000).putChar((char) formats.length);
     for (int format : formats) {
-      body.put("North           ".getBytes(StandardCharsets.US_ASCII)).putChar((char) 1).putChar((char) format);
+      body.put("North           ".getBytes(StandardCharsets.US_ASCII))
+          .putChar((char) 1)
+          .putChar((char) format);
       body.putChar((char) 1).putChar((char) 1).putChar((char) 1).put(new byte[18 * 16]);
       body.putInt(1000).putInt(1).putInt(0xFFFF).putChar((char) 1).putChar((char) 0);
     }
@@ -32,7 +36,10 @@ public final class SampleFrames {
         case 2 -> body.putFloat(150).putFloat(-200);
         default -> body.putFloat(250).putFloat(-0.9273f);
       }
-      var _ = (format & 8) == 0 ? body.putShort((short) -250).putShort((short) -50) : body.putFloat(49.75f).putFloat(-0.5f);
+      var _ =
+          (format & 8) == 0
+              ? body.putShort((short) -250).putShort((short) -50)
+              : body.putFloat(49.75f).putFloat(-0.5f);
       var _ = (format & 4) == 0 ? body.putShort((short) -3) : body.putFloat(-3);
       body.putChar((char) 0x8001);
     }

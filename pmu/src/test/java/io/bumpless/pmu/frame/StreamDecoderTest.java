@@ -1,6 +1,10 @@
 package io.bumpless.pmu.frame;
 
+import static io.bumpless.pmu.frame.SampleFrames.createConfiguration;
+import static io.bumpless.pmu.frame.SampleFrames.createData;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,9 +15,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static io.bumpless.pmu.frame.SampleFrames.createConfiguration;
-import static io.bumpless.pmu.frame.SampleFrames.createData;
-import static org.assertj.core.api.Assertions.within;
 
 class StreamDecoderTest {
   private final List<DataFrame> frames = new ArrayList<>();
@@ -21,7 +22,8 @@ class StreamDecoderTest {
 
   @Test
   void computesCrcCcittCheckValue() {
-    assertThat((int) Frames.computeCrc(StandardCharsets.US_ASCII.encode("123456789"))).isEqualTo(0x29B1);
+    assertThat((int) Frames.computeCrc(StandardCharsets.US_ASCII.encode("123456789")))
+        .isEqualTo(0x29B1);
   }
 
   @Test
@@ -41,8 +43,18 @@ class StreamDecoderTest {
         .allSatisfy(
             station -> {
               assertThat(station.phasors().getFirst().magnitude()).isCloseTo(250, within(1e-9));
-              assertThat(station.phasors().getFirst().angleDegrees()).isCloseTo(-53.13, within(1e-3));
-              assertThat(station).isEqualTo(new DataFrame.Station("North", 0, station.phasors(), 49.75, -0.5, List.of(-3.0), List.of(0x8001)));
+              assertThat(station.phasors().getFirst().angleDegrees())
+                  .isCloseTo(-53.13, within(1e-3));
+              assertThat(station)
+                  .isEqualTo(
+                      new DataFrame.Station(
+                          "North",
+                          0,
+                          station.phasors(),
+                          49.75,
+                          -0.5,
+                          List.of(-3.0),
+                          List.of(0x8001)));
             });
   }
 
@@ -74,7 +86,9 @@ class StreamDecoderTest {
     RandomGenerator random = new SplittableRandom(1);
     for (int iteration = 0; iteration < 20_000; iteration++) {
       int format = random.nextInt(16);
-      decodeBytes(mutateFrame(createConfiguration(format), random), mutateFrame(createData(0, 0, format), random));
+      decodeBytes(
+          mutateFrame(createConfiguration(format), random),
+          mutateFrame(createData(0, 0, format), random));
       decoder.resetStream();
       frames.clear();
 
@@ -86,7 +100,8 @@ class StreamDecoderTest {
   }
 
   private static byte[] mutateFrame(byte[] original, RandomGenerator random) {
-    byte[] frame = Arrays.copyOf(original, random.nextBoolean() ? original.length : random.nextInt(16, 500));
+    byte[] frame =
+        Arrays.copyOf(original, random.nextBoolean() ? original.length : random.nextInt(16, 500));
     ByteBuffer buffer = ByteBuffer.wrap(frame).putChar(Frames.SIZE_OFFSET, (char) frame.length);
     for (int count = random.nextInt(4); count > 0; count--) {
       frame[random.nextInt(Math.min(frame.length, 48))] = (byte) random.nextInt();

@@ -19,7 +19,8 @@ import java.util.jar.JarOutputStream;
 
 /** Packs a built-in type into a JAR of its own, as its author's build would. */
 final class ComponentJar {
-  private static final List<String> BUNDLED_PACKAGES = List.of("io/bumpless/components/", "org/ejml/", "pabeles/");
+  private static final List<String> BUNDLED_PACKAGES =
+      List.of("io/bumpless/components/", "org/ejml/", "pabeles/");
 
   private ComponentJar() {}
 
@@ -34,7 +35,8 @@ final class ComponentJar {
   /** Adds a class and the component and library classes to which it refers. */
   private static void addClass(JarOutputStream jar, String internalName, Set<String> addedNames)
       throws IOException {
-    if (BUNDLED_PACKAGES.stream().noneMatch(internalName::startsWith) || !addedNames.add(internalName)) {
+    if (BUNDLED_PACKAGES.stream().noneMatch(internalName::startsWith)
+        || !addedNames.add(internalName)) {
       return;
     }
     byte[] bytes;

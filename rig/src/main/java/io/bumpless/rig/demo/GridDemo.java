@@ -1,5 +1,6 @@
 package io.bumpless.rig.demo;
 
+import com.fasterxml.jackson.databind.MappingIterator;
 import io.bumpless.rig.history.CycleRow;
 import io.bumpless.rig.history.HistoryDirectory;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import com.fasterxml.jackson.databind.MappingIterator;
 
 /**
  * The scenario of {@code bumpless demo}. While an under-voltage timer runs, one change upgrades the
@@ -29,7 +29,9 @@ public final class GridDemo {
   /** Writes the scenario and the files that it names, and returns the scenario file. */
   public static Path writeFiles(Path directory) throws IOException {
     Files.createDirectories(directory);
-    ComponentJar.writeJar(directory.resolve("estimator-2.jar"), "io.bumpless.components.estimator.RobustEstimatorType");
+    ComponentJar.writeJar(
+        directory.resolve("estimator-2.jar"),
+        "io.bumpless.components.estimator.RobustEstimatorType");
     Files.writeString(directory.resolve("initial.yaml"), formatNetwork(false));
     Files.writeString(directory.resolve("upgrade.yaml"), formatNetwork(true));
     for (int bus = 1; bus <= RingGrid.BUS_COUNT; bus++) {
@@ -47,18 +49,20 @@ public final class GridDemo {
           - {when: {change: upgrade, state: committed}, fault: kill, nodes: [manager-leader, worker-0], for_s: 4}
         feeds:
         """
-            + RingGrid.joinBuses("", "  - {substations: [sub-%d], recording: sub-%<d.csv}\n"::formatted));
+            + RingGrid.joinBuses(
+                "", "  - {substations: [sub-%d], recording: sub-%<d.csv}\n"::formatted));
   }
 
   /** Describes the commands that the substation with the sag received, from a run's history. */
   public static String describeTrip(HistoryDirectory directory) throws IOException {
     Map<Long, CycleRow> firstCyclesByCrc = new HashMap<>();
     try (MappingIterator<CycleRow> cycles = directory.readCycles()) {
-      cycles.forEachRemaining(cycle -> {
-        if (cycle.substation().equals("sub-" + RingGrid.SAG_BUS) && cycle.outputCrc() != null) {
-          firstCyclesByCrc.putIfAbsent(cycle.outputCrc(), cycle);
-        }
-      });
+      cycles.forEachRemaining(
+          cycle -> {
+            if (cycle.substation().equals("sub-" + RingGrid.SAG_BUS) && cycle.outputCrc() != null) {
+              firstCyclesByCrc.putIfAbsent(cycle.outputCrc(), cycle);
+            }
+          });
     }
     CycleRow pickup = firstCyclesByCrc.get(computeCommandCrc(ALARM_COMMAND));
     CycleRow trip = firstCyclesByCrc.get(computeCommandCrc(OPEN_COMMAND));
@@ -66,11 +70,17 @@ public final class GridDemo {
       return "The under-voltage stage did not trip.";
     }
     return "The under-voltage stage of %s picked up in epoch %d, and tripped %d ticks later in epoch %d. Its setting is %d ticks."
-        .formatted(trip.substation(), pickup.epoch(), trip.tick() - pickup.tick(), trip.epoch(), DELAY_TICKS);
+        .formatted(
+            trip.substation(),
+            pickup.epoch(),
+            trip.tick() - pickup.tick(),
+            trip.epoch(),
+            DELAY_TICKS);
   }
 
   private static long computeCommandCrc(long command) {
-    return CycleRow.computeCrc(ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(command).array());
+    return CycleRow.computeCrc(
+        ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(command).array());
   }
 
   private static String formatNetwork(boolean isUpgraded) {
@@ -90,7 +100,13 @@ public final class GridDemo {
         + """
           - {name: under-voltage-%1$d, type: under-voltage, version: %2$d, inputs: [estimator], wcet_us: 20, params: {phasors: [%3$d], delay_ticks: %4$d}}
           - {name: dispatcher-%1$d, type: breaker-dispatcher, version: 1, inputs: [under-voltage-%1$d%5$s], wcet_us: 20}
-        """.formatted(bus, isUpgraded ? 2 : 1, bus - 1, DELAY_TICKS, isUpgraded ? ", under-frequency" : "");
+        """
+            .formatted(
+                bus,
+                isUpgraded ? 2 : 1,
+                bus - 1,
+                DELAY_TICKS,
+                isUpgraded ? ", under-frequency" : "");
   }
 
   private static String formatEstimator(boolean isUpgraded) {
@@ -98,10 +114,15 @@ public final class GridDemo {
       - {name: estimator, wcet_us: 1000, %s,
          inputs: [%s],
          params: {measurements: [%s], case: "%s"}}
-    """.formatted(
-        isUpgraded ? "type: state-estimator-2, artifact: estimator-2.jar, version: 2, nodes: [worker-0, worker-2]" : "type: state-estimator, version: 1, nodes: [worker-0, worker-1]",
-        RingGrid.joinBuses(", ", bus -> "aggregator-" + bus) + (isUpgraded ? "" : ", legacy-aggregator"),
-        RingGrid.joinBuses(", ", RingGrid::formatMeasurementNames) + (isUpgraded ? "" : ", " + RingGrid.formatMeasurementNames(1)),
-        RingGrid.formatCase());
+    """
+        .formatted(
+            isUpgraded
+                ? "type: state-estimator-2, artifact: estimator-2.jar, version: 2, nodes: [worker-0, worker-2]"
+                : "type: state-estimator, version: 1, nodes: [worker-0, worker-1]",
+            RingGrid.joinBuses(", ", bus -> "aggregator-" + bus)
+                + (isUpgraded ? "" : ", legacy-aggregator"),
+            RingGrid.joinBuses(", ", RingGrid::formatMeasurementNames)
+                + (isUpgraded ? "" : ", " + RingGrid.formatMeasurementNames(1)),
+            RingGrid.formatCase());
   }
 }

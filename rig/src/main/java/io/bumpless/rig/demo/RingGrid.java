@@ -22,7 +22,9 @@ final class RingGrid {
     return "mpc.bus = [%s]; mpc.branch = [%s];"
         .formatted(
             joinBuses("; ", Integer::toString),
-            joinBuses("; ", bus -> bus + " " + getNextBus(bus) + " 0 " + REACTANCE_PU + " 0 0 0 0 0 0 1"));
+            joinBuses(
+                "; ",
+                bus -> bus + " " + getNextBus(bus) + " 0 " + REACTANCE_PU + " 0 0 0 0 0 0 1"));
   }
 
   static String formatMeasurementNames(int bus) {
@@ -32,17 +34,22 @@ final class RingGrid {
   /** Returns the CSV recording of one PMU, in which the voltage at {@link #SAG_BUS} sags. */
   static String formatRecording(int bus) {
     return "time [s],frequency,v_angle,v_magnitude,next_angle,next_magnitude,previous_angle,previous_magnitude\n"
-        + formatRow(bus, 0) + formatRow(bus, SAG_START_SECONDS) + formatRow(bus, 3600);
+        + formatRow(bus, 0)
+        + formatRow(bus, SAG_START_SECONDS)
+        + formatRow(bus, 3600);
   }
 
   static String joinBuses(String separator, IntFunction<String> formatter) {
-    return IntStream.rangeClosed(1, BUS_COUNT).mapToObj(formatter).collect(Collectors.joining(separator));
+    return IntStream.rangeClosed(1, BUS_COUNT)
+        .mapToObj(formatter)
+        .collect(Collectors.joining(separator));
   }
 
   private record Phasor(double real, double imaginary) {
     /** Returns the current from a bus at this voltage to a neighbour: (this - other) / jX. */
     Phasor computeCurrentTo(Phasor other) {
-      return new Phasor((imaginary - other.imaginary) / REACTANCE_PU, (other.real - real) / REACTANCE_PU);
+      return new Phasor(
+          (imaginary - other.imaginary) / REACTANCE_PU, (other.real - real) / REACTANCE_PU);
     }
 
     String formatPolar() {
@@ -52,7 +59,11 @@ final class RingGrid {
 
   private static String formatRow(int bus, int timeSeconds) {
     Phasor voltage = getVoltage(bus, timeSeconds);
-    return String.join(",", Integer.toString(timeSeconds), "50", voltage.formatPolar(),
+    return String.join(
+            ",",
+            Integer.toString(timeSeconds),
+            "50",
+            voltage.formatPolar(),
             voltage.computeCurrentTo(getVoltage(getNextBus(bus), timeSeconds)).formatPolar(),
             voltage.computeCurrentTo(getVoltage(getPreviousBus(bus), timeSeconds)).formatPolar())
         + "\n";

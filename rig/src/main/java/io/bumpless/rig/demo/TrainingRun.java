@@ -1,5 +1,6 @@
 package io.bumpless.rig.demo;
 
+import io.bumpless.node.Node;
 import io.bumpless.rig.cluster.ClusterAccess;
 import io.bumpless.rig.cluster.LocalCluster;
 import io.bumpless.rig.history.HistoryDirectory;
@@ -11,10 +12,11 @@ import io.bumpless.runtime.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import io.bumpless.node.Node;
 
 /**
- * Runs every role through a change, in one JVM, so that the build can record an ahead-of-time cache. With it, a node starts with its classes linked, and does not load them during its first change.
+ * Runs every role through a change, in one JVM, so that the build can record an ahead-of-time
+ * cache. With it, a node starts with its classes linked, and does not load them during its first
+ * change.
  */
 public final class TrainingRun {
   private static final String SCENARIO =
@@ -32,7 +34,9 @@ public final class TrainingRun {
   /** Takes an empty directory, which the caller deletes. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = Path.of(arguments[0]);
-    Scenario scenario = ScenarioReader.readScenario(Files.writeString(TrainingScenario.writeFiles(directory), SCENARIO));
+    Scenario scenario =
+        ScenarioReader.readScenario(
+            Files.writeString(TrainingScenario.writeFiles(directory), SCENARIO));
     ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
     LocalCluster.createDirectory(cluster, scenario.cluster());
     for (String name : scenario.cluster().getNames()) {

@@ -17,10 +17,13 @@ public final class TrainingScenario {
     Files.createDirectories(directory);
     ComponentJar.writeJar(
         directory.resolve("estimator-2.jar"), "io.bumpless.components.probe.ProbeType");
-    Files.writeString(directory.resolve("initial.yaml"), formatNetwork("version: 1, nodes: [worker-0, worker-1]"));
+    Files.writeString(
+        directory.resolve("initial.yaml"),
+        formatNetwork("version: 1, nodes: [worker-0, worker-1]"));
     Files.writeString(
         directory.resolve("upgrade.yaml"),
-        formatNetwork("version: 2, artifact: estimator-2.jar, params: {state_format: 7}, nodes: [worker-0, worker-2]"));
+        formatNetwork(
+            "version: 2, artifact: estimator-2.jar, params: {state_format: 7}, nodes: [worker-0, worker-2]"));
     return Files.writeString(
         directory.resolve("scenario.yaml"),
         """

@@ -30,11 +30,14 @@ public final class CaptureReader {
     NavigableMap<Long, byte[]> payloads = new TreeMap<>();
     for (DataFrame frame : frames) {
       if (idCode == null || frame.idCode() == idCode) {
-        payloads.put(TimeUnit.MICROSECONDS.toNanos(frame.unixUs()), FramePayload.encodeFrame(frame));
+        payloads.put(
+            TimeUnit.MICROSECONDS.toNanos(frame.unixUs()), FramePayload.encodeFrame(frame));
       }
     }
-    if (payloads.values().stream().anyMatch(payload -> payload.length > SubstationRequest.MAX_INPUT_BYTES)) {
-      throw new RecordingException("a frame needs over " + SubstationRequest.MAX_INPUT_BYTES + " bytes as an input");
+    if (payloads.values().stream()
+        .anyMatch(payload -> payload.length > SubstationRequest.MAX_INPUT_BYTES)) {
+      throw new RecordingException(
+          "a frame needs over " + SubstationRequest.MAX_INPUT_BYTES + " bytes as an input");
     }
     return new Recording(payloads);
   }

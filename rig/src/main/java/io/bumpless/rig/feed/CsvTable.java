@@ -48,7 +48,11 @@ record CsvTable(char separator, Row header, List<Row> rows) {
             .filter(index -> rows.get(index).cells.size() > 1)
             .filter(index -> Timestamps.isTimestamp(rows.get(index).getCell(0)))
             .findFirst()
-            .orElseThrow(() -> new RecordingException("no row has a timestamp in its first column, followed by values; " + Timestamps.FORMAT_HINT));
+            .orElseThrow(
+                () ->
+                    new RecordingException(
+                        "no row has a timestamp in its first column, followed by values; "
+                            + Timestamps.FORMAT_HINT));
     // A title is narrower than the header, and a row with a malformed timestamp follows it.
     int headerIndex =
         IntStream.range(0, timestampIndex)

@@ -46,7 +46,8 @@ final class Timestamps {
               "d.M.uuuu ",
               "d/M/uuuu ",
               "M/d/uuuu ",
-              "d-MMM-uuuu ", "d MMM uuuu ",
+              "d-MMM-uuuu ",
+              "d MMM uuuu ",
               "")
           .flatMap(
               date ->
@@ -176,7 +177,6 @@ final class Timestamps {
 
   private static RecordingException createFormatFailure(CsvTable.Row row) {
     return new RecordingException(
-        row,
-        "\"%s\" is not a timestamp; %s".formatted(row.getCell(0), FORMAT_HINT));
+        row, "\"%s\" is not a timestamp; %s".formatted(row.getCell(0), FORMAT_HINT));
   }
 }

@@ -29,17 +29,18 @@ public final class NodeJvm {
           // Component state is off the heap, so a small young generation is collected in
           // milliseconds.
           "-XX:+UseParallelGC",
-"-XX:ParallelGCThreads=1",
-"-XX:-UseAdaptiveSizePolicy",
-// What survives twice is a replica or a buffer, and copying it again only lengthens pauses.
-"-XX:InitialTenuringThreshold=1",
-"-XX:MaxTenuringThreshold=1",
-"-XX:+UseTransparentHugePages",
+          "-XX:ParallelGCThreads=1",
+          "-XX:-UseAdaptiveSizePolicy",
+          // What survives twice is a replica or a buffer, and copying it again only lengthens
+          // pauses.
+          "-XX:InitialTenuringThreshold=1",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:+UseTransparentHugePages",
           "-Xmn24m",
           // Growing the old generation or the metaspace would each take a full collection.
           "-Xms144m",
-// The first touch of a page would otherwise happen during a collection.
-"-XX:+AlwaysPreTouch",
+          // The first touch of a page would otherwise happen during a collection.
+          "-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=192m");
 
   private NodeJvm() {}

@@ -1,11 +1,10 @@
 package io.bumpless.rig.scenario;
 
-import io.bumpless.rig.feed.CaptureReader;
-import org.jspecify.annotations.Nullable;
 import io.bumpless.model.file.Document;
 import io.bumpless.model.file.Entry;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.rig.feed.CaptureReader;
 import io.bumpless.rig.feed.Feed;
 import io.bumpless.rig.feed.PayloadSource;
 import io.bumpless.rig.feed.RecordingReader;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a scenario file, with the networks and recordings that it names. */
 public final class ScenarioReader {
@@ -26,7 +26,7 @@ public final class ScenarioReader {
 
   private record RecordingKey(Path file, @Nullable Integer idCode) {}
 
-private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMap<>();
+  private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMap<>();
   private final Document document;
   private final Entry root;
 
@@ -74,7 +74,8 @@ private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMa
             root.get("max_missed_percent").getDouble(0, 100, DEFAULT_MAX_MISSED_PERCENT),
             Feed.createRandom(payloadBytes),
             readFeeds(payloadBytes),
-            new EventReader(cluster, duration.isPresent() ? durationUs : Long.MAX_VALUE, files).readEvents(root.get("events")));
+            new EventReader(cluster, duration.isPresent() ? durationUs : Long.MAX_VALUE, files)
+                .readEvents(root.get("events")));
     if (scenario.initial().findSubstations().isPresent()) {
       checkFeedSubstations(scenario);
     }
@@ -96,7 +97,9 @@ private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMa
       entry.checkKeys(
           "substations",
           "payload_bytes",
-          "recording", "id_code", "delay_ms",
+          "recording",
+          "id_code",
+          "delay_ms",
           "jitter_ms",
           "drop_percent",
           "duplicate_percent",
@@ -134,7 +137,10 @@ private final Map<RecordingKey, Optional<PayloadSource>> recordings = new HashMa
   private static Optional<PayloadSource> loadRecording(Entry feed, RecordingKey key) {
     boolean isCapture = key.idCode != null || CaptureReader.isCapture(key.file);
     try {
-      return Optional.of(isCapture ? CaptureReader.readRecording(key.file, key.idCode) : RecordingReader.readRecording(key.file));
+      return Optional.of(
+          isCapture
+              ? CaptureReader.readRecording(key.file, key.idCode)
+              : RecordingReader.readRecording(key.file));
     } catch (IOException e) {
       feed.get("recording").addError(key.file + ": " + e.getMessage());
       return Optional.empty();

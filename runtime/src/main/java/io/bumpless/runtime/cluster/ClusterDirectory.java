@@ -1,7 +1,6 @@
 package io.bumpless.runtime.cluster;
 
 import io.bumpless.model.NodeRole;
-import java.util.stream.Stream;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The files of a cluster on one machine: the cluster file, the credentials that this machine may
@@ -89,7 +89,10 @@ public record ClusterDirectory(Path path) {
   }
 
   public Path getCredentialDirectory(String name) {
-    if (name.isBlank() || name.contains("/") || name.startsWith(".") || name.equals(RevocationList.FILE_NAME)) {
+    if (name.isBlank()
+        || name.contains("/")
+        || name.startsWith(".")
+        || name.equals(RevocationList.FILE_NAME)) {
       throw new IllegalArgumentException("credential name '" + name + "' is not a file name");
     }
     return path.resolve("credentials").resolve(name);
@@ -103,9 +106,11 @@ public record ClusterDirectory(Path path) {
       CertificateAuthority authority, Cluster cluster, Identity identity, Duration lifetime)
       throws IOException {
     String name = identity.name();
-    List<String> hosts = cluster.getMembers(NodeRole.MANAGER).stream()
- .filter(manager -> identity.equals(new Identity(Identity.Kind.MANAGER, manager.name())))
- .flatMap(manager -> Stream.of(name, manager.host())).toList();
+    List<String> hosts =
+        cluster.getMembers(NodeRole.MANAGER).stream()
+            .filter(manager -> identity.equals(new Identity(Identity.Kind.MANAGER, manager.name())))
+            .flatMap(manager -> Stream.of(name, manager.host()))
+            .toList();
     return authority.issueCredential(
         identity, getCredentialDirectory(name), Instant.now().plus(lifetime), hosts);
   }

@@ -1,7 +1,5 @@
 package io.bumpless.runtime.host;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.Message;
@@ -21,6 +19,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a role's messages, timers and completions on one event loop, in turns, beside its lanes. */
 final class RoleLoop implements Scheduler {
@@ -43,7 +43,7 @@ final class RoleLoop implements Scheduler {
       ThreadPriority priority =
           switch (lane) {
             case LOG -> ThreadPriority.CYCLE;
-case CONTROL -> ThreadPriority.NORMAL;
+            case CONTROL -> ThreadPriority.NORMAL;
             case COMPUTE -> ThreadPriority.LOW;
             case BULK, DISK -> ThreadPriority.LOWEST;
           };
@@ -104,11 +104,12 @@ case CONTROL -> ThreadPriority.NORMAL;
     }
     try {
       T result = task.call();
-      enqueueAction(() -> {
- long startNs = System.nanoTime();
- onCompletion.accept(result);
- logIfSlow(onCompletion, startNs);
-});
+      enqueueAction(
+          () -> {
+            long startNs = System.nanoTime();
+            onCompletion.accept(result);
+            logIfSlow(onCompletion, startNs);
+          });
     } catch (Throwable e) {
       termination.completeExceptionally(e);
     }

@@ -1,26 +1,28 @@
 package io.bumpless.runtime.host;
 
-import java.nio.file.DirectoryStream;
-import java.util.concurrent.ThreadFactory;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * How Linux schedules a thread; the JVM ignores its own thread priorities there. None of these needs a privilege.
+ * How Linux schedules a thread; the JVM ignores its own thread priorities there. None of these
+ * needs a privilege.
  */
 enum ThreadPriority {
   /**
-   * From Linux 6.12 on, a waking thread preempts one with a longer time slice. So these preempt background work but not each other, which would split their batches.
+   * From Linux 6.12 on, a waking thread preempts one with a longer time slice. So these preempt
+   * background work but not each other, which would split their batches.
    */
   CYCLE(0, 4_000_000),
   NORMAL(4, 6_000_000),
@@ -39,10 +41,17 @@ enum ThreadPriority {
   private static final int ATTRIBUTES_BYTES = 48;
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
-  private static final MethodHandle SYSCALL = Linker.nativeLinker().downcallHandle(
-      Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-      FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG),
-      Linker.Option.firstVariadicArg(1));
+  private static final MethodHandle SYSCALL =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+              FunctionDescriptor.of(
+                  ValueLayout.JAVA_LONG,
+                  ValueLayout.JAVA_LONG,
+                  ValueLayout.JAVA_LONG,
+                  ValueLayout.ADDRESS,
+                  ValueLayout.JAVA_LONG),
+              Linker.Option.firstVariadicArg(1));
 
   private final int niceness;
 
@@ -60,7 +69,8 @@ enum ThreadPriority {
         try {
           String name = Files.readString(thread.resolve("comm"));
           if (name.contains("Compiler")) {
-            (name.startsWith("C1") ? LOW : LOWEST).applyTo(Long.parseLong(thread.getFileName().toString()));
+            (name.startsWith("C1") ? LOW : LOWEST)
+                .applyTo(Long.parseLong(thread.getFileName().toString()));
           }
         } catch (IOException e) {
           LOGGER.debug("The thread {} has ended", thread, e);
@@ -72,10 +82,13 @@ enum ThreadPriority {
   /** Returns a factory of daemon threads with this priority. */
   ThreadFactory createFactory(String threadName) {
     return task -> {
-      Thread thread = new FastThreadLocalThread(() -> {
-        applyTo(CALLING_THREAD);
-        task.run();
-      }, threadName);
+      Thread thread =
+          new FastThreadLocalThread(
+              () -> {
+                applyTo(CALLING_THREAD);
+                task.run();
+              },
+              threadName);
       thread.setDaemon(true);
       return thread;
     };
@@ -83,7 +96,8 @@ enum ThreadPriority {
 
   private static int readProcessNiceness() throws IOException {
     String status = Files.readString(Path.of("/proc/self/stat"));
-    return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_INDEX]);
+    return Integer.parseInt(
+        status.substring(status.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_INDEX]);
   }
 
   private void applyTo(long threadId) {

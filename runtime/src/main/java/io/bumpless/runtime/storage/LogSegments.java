@@ -1,13 +1,13 @@
 package io.bumpless.runtime.storage;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of a {@link WriteAheadLog}. A position is a segment number in its high half and a file
@@ -17,7 +17,7 @@ final class LogSegments {
   static final int FIRST_OFFSET = ChecksummedFrame.HEADER_BYTES + Integer.BYTES;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogSegments.class);
-private static final int ZERO_BLOCK_BYTES = 256 * 1024;
+  private static final int ZERO_BLOCK_BYTES = 256 * 1024;
 
   private final Storage storage;
   private final String prefix;
@@ -74,7 +74,7 @@ private static final int ZERO_BLOCK_BYTES = 256 * 1024;
       long fileSize = file.getSize();
       ByteBuffer header = ChecksummedFrame.read(file, 0, fileSize);
       if (header == null) {
-warnIfDamaged(file, segment, 0);
+        warnIfDamaged(file, segment, 0);
         return;
       }
       ChecksummedFrame.checkVersion(prefix + segment, header.getInt(), formatVersion);
@@ -84,26 +84,28 @@ warnIfDamaged(file, segment, 0);
         offset += ChecksummedFrame.HEADER_BYTES + entry.remaining();
         reader.accept(entry, position);
       }
-warnIfDamaged(file, segment, offset);
+      warnIfDamaged(file, segment, offset);
     }
   }
 
   /** An intact segment ends in zeros or at the end of its file. */
-private void warnIfDamaged(StorageFile file, int segment, int endOffset) throws IOException {
- ByteBuffer header = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES);
- if (endOffset + header.capacity() <= file.getSize()) { file.read(endOffset, header); }
- if (header.getLong(0) != 0) {
-  LOGGER.warn("Skipping {}{} from the torn or corrupt frame at offset={}", prefix, segment, endOffset);
- }
-}
+  private void warnIfDamaged(StorageFile file, int segment, int endOffset) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES);
+    if (endOffset + header.capacity() <= file.getSize()) {
+      file.read(endOffset, header);
+    }
+    if (header.getLong(0) != 0) {
+      LOGGER.warn(
+          "Skipping {}{} from the torn or corrupt frame at offset={}", prefix, segment, endOffset);
+    }
+  }
 
-ByteBuffer read(long position) throws IOException {
+  ByteBuffer read(long position) throws IOException {
     try (StorageFile file = open(toSegment(position))) {
       int offset = (int) position;
       ByteBuffer entry = ChecksummedFrame.read(file, offset, file.getSize());
       if (entry == null) {
-        throw new IOException(
-            prefix + toSegment(position) + " is corrupt at offset " + offset);
+        throw new IOException(prefix + toSegment(position) + " is corrupt at offset " + offset);
       }
       return entry;
     }

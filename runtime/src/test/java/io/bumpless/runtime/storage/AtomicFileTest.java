@@ -2,6 +2,7 @@ package io.bumpless.runtime.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.simulation.MemoryStorage;
@@ -27,7 +28,8 @@ class AtomicFileTest {
   void keepsLastContentThroughPowerLoss() throws IOException {
     Random random = new Random(1);
     for (int round = 0; round < 20; round++) {
-      assertThat(new AtomicFile(storage.copyAfterPowerLoss(random), "file", 1).read()).contains(ByteBuffer.wrap(CONTENT));
+      assertThat(new AtomicFile(storage.copyAfterPowerLoss(random), "file", 1).read())
+          .contains(ByteBuffer.wrap(CONTENT));
     }
   }
 
@@ -46,6 +48,7 @@ class AtomicFileTest {
 
   @Test
   void refusesOtherFormatVersion() {
-    assertThatThrownBy(() -> new AtomicFile(storage, "file", 2).read()).hasMessage("file has format version 1; this release reads version 2");
+    assertThatThrownBy(() -> new AtomicFile(storage, "file", 2).read())
+        .hasMessage("file has format version 1; this release reads version 2");
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.runtime.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -101,13 +102,15 @@ class WriteAheadLogTest {
   @Test
   void skipsRestOfSegmentFromCorruptEntry() throws IOException {
     try (StorageFile file = node.getStorage().open("log-0", Storage.AccessPattern.RANDOM)) {
-      file.write(LogSegments.FIRST_OFFSET + 3 * ENTRY_FRAME_BYTES - 1, ByteBuffer.wrap(new byte[] {-1}));
+      file.write(
+          LogSegments.FIRST_OFFSET + 3 * ENTRY_FRAME_BYTES - 1, ByteBuffer.wrap(new byte[] {-1}));
       file.sync();
     }
 
     restartNode();
 
-    assertThat(replayedByPosition.headMap(LogSegments.toPosition(1, 0)).values()).containsExactly(0L, 1L);
+    assertThat(replayedByPosition.headMap(LogSegments.toPosition(1, 0)).values())
+        .containsExactly(0L, 1L);
     assertThat(replayedByPosition).containsKey(LogSegments.toPosition(1, LogSegments.FIRST_OFFSET));
   }
 
@@ -115,7 +118,8 @@ class WriteAheadLogTest {
   void refusesOtherFormatVersion() {
     formatVersion = 2;
 
-    assertThatThrownBy(this::restartNode).hasStackTraceContaining("log-0 has format version 1; this release reads version 2");
+    assertThatThrownBy(this::restartNode)
+        .hasStackTraceContaining("log-0 has format version 1; this release reads version 2");
   }
 
   private void restartNode() {

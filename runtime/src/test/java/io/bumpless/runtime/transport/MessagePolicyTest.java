@@ -1,6 +1,7 @@
 package io.bumpless.runtime.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
@@ -13,14 +14,15 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.security.Identity.Kind;
+import java.lang.reflect.Array;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.lang.reflect.Array;
-import io.bumpless.runtime.security.Identity.Kind;
 
 class MessagePolicyTest {
-  private static final String CLIENT = "(SUBSTATION|CONCENTRATOR|VIEWER|OPERATOR|APPROVER|ADMINISTRATOR)";
+  private static final String CLIENT =
+      "(SUBSTATION|CONCENTRATOR|VIEWER|OPERATOR|APPROVER|ADMINISTRATOR)";
   private static final Map<Class<?>, String> ALLOWED_ROUTES =
       Map.ofEntries(
           Map.entry(StreamMessage.class, "(GATEWAY|WORKER)>(GATEWAY|WORKER)"),
@@ -42,7 +44,9 @@ class MessagePolicyTest {
       for (Kind sender : Kind.values()) {
         for (Kind receiver : Kind.values()) {
           String route = sender + ">" + receiver;
-          assertThat(MessagePolicy.isAllowed(sender, receiver, message)).as("%s %s", family.getSimpleName(), route).isEqualTo(route.matches(ALLOWED_ROUTES.get(family)));
+          assertThat(MessagePolicy.isAllowed(sender, receiver, message))
+              .as("%s %s", family.getSimpleName(), route)
+              .isEqualTo(route.matches(ALLOWED_ROUTES.get(family)));
         }
       }
     }
@@ -54,6 +58,10 @@ class MessagePolicyTest {
       return createMessage(type.getPermittedSubclasses()[0]);
     }
     var constructor = type.getConstructors()[0];
-    return (Message) constructor.newInstance(Stream.of(constructor.getParameterTypes()).map(each -> Array.get(Array.newInstance(each, 1), 0)).toArray());
+    return (Message)
+        constructor.newInstance(
+            Stream.of(constructor.getParameterTypes())
+                .map(each -> Array.get(Array.newInstance(each, 1), 0))
+                .toArray());
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.testkit.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bumpless.testkit.ComponentHarness;
 import io.bumpless.testkit.Payloads;
 import java.util.List;
@@ -30,9 +31,13 @@ class EstimatorTest {
   /** Checks both versions on exact data, and that only the second removes a gross error. */
   static void assertRecoversState(TestGrid grid) {
     byte[] exact = grid.createFrame(Map.of(), _ -> true);
-    try (ComponentHarness harness = new ComponentHarness(grid.createDefinition("state-estimator"))) {
+    try (ComponentHarness harness =
+        new ComponentHarness(grid.createDefinition("state-estimator"))) {
       assertThat(grid.computeWorstErrorPu(harness.step(exact))).isLessThan(TOLERANCE_PU);
-      assertThat(grid.computeWorstErrorPu(harness.step(grid.createFrame(Map.of("F3", 1.0), _ -> true)))).isGreaterThan(1e-3);
+      assertThat(
+              grid.computeWorstErrorPu(
+                  harness.step(grid.createFrame(Map.of("F3", 1.0), _ -> true))))
+          .isGreaterThan(1e-3);
 
       harness.swapTo(grid.createDefinition("state-estimator-2"));
 
@@ -48,8 +53,10 @@ class EstimatorTest {
 
   @Test
   void ignoresFlaggedMeasurements() {
-    try (ComponentHarness harness = new ComponentHarness(grid.createDefinition("state-estimator"))) {
-      byte[] estimate = harness.step(grid.createFrame(Map.of("F3", 9.0), name -> !name.startsWith("F")));
+    try (ComponentHarness harness =
+        new ComponentHarness(grid.createDefinition("state-estimator"))) {
+      byte[] estimate =
+          harness.step(grid.createFrame(Map.of("F3", 9.0), name -> !name.startsWith("F")));
 
       assertThat(grid.computeWorstErrorPu(estimate)).isLessThan(TOLERANCE_PU);
     }
@@ -57,14 +64,18 @@ class EstimatorTest {
 
   @Test
   void marksTheEstimateSuspectWithTwoGrossErrors() {
-    try (ComponentHarness harness = new ComponentHarness(grid.createDefinition("state-estimator-2"))) {
-      assertThat(getQualities(harness.step(grid.createFrame(Map.of("F3", 1.0, "T9", 2.0), _ -> true)))).containsOnly(SUSPECT);
+    try (ComponentHarness harness =
+        new ComponentHarness(grid.createDefinition("state-estimator-2"))) {
+      assertThat(
+              getQualities(harness.step(grid.createFrame(Map.of("F3", 1.0, "T9", 2.0), _ -> true))))
+          .containsOnly(SUSPECT);
     }
   }
 
   @Test
   void doesNotGuessWhichEndOfARadialLineIsWrong() {
-    try (ComponentHarness harness = new ComponentHarness(grid.createDefinition("state-estimator-2"))) {
+    try (ComponentHarness harness =
+        new ComponentHarness(grid.createDefinition("state-estimator-2"))) {
       byte[] frame = grid.createFrame(Map.of("T1", 1.0), Set.of("V10", "F1", "T1")::contains);
 
       assertThat(getQualities(harness.step(frame))).startsWith(SUSPECT, SUSPECT);
@@ -75,7 +86,8 @@ class EstimatorTest {
   void holdsUnobservableBusesThroughUpgradeAndRevert() {
     byte[] oneVoltage = grid.createFrame(Map.of(), "V10"::equals);
     byte[] onlyCurrents = grid.createFrame(Map.of(), name -> !name.startsWith("V"));
-    try (ComponentHarness harness = new ComponentHarness(grid.createDefinition("state-estimator"))) {
+    try (ComponentHarness harness =
+        new ComponentHarness(grid.createDefinition("state-estimator"))) {
       harness.step(grid.createFrame(Map.of(), _ -> true));
 
       harness.swapTo(grid.createDefinition("state-estimator-2").setParameter("hold_ticks", 1));
@@ -91,15 +103,34 @@ class EstimatorTest {
 
   @Test
   void namesTheCauseOfInvalidParameters() {
-    Map.of("V15", "no bus 15", "F99", "rows of mpc.branch", "X1", "is not V, F or T", "V10,V20", "has 2 entries")
-        .forEach((text, expectedMessage) ->
-            assertThatThrownBy(() -> new ComponentHarness(grid.createDefinition("state-estimator").setParameter("measurements", text))).hasMessageContaining(expectedMessage));
-    assertThatThrownBy(() -> new ComponentHarness(grid.createDefinition("state-estimator").setParameter("case", "case14.m")))
+    Map.of(
+            "V15",
+            "no bus 15",
+            "F99",
+            "rows of mpc.branch",
+            "X1",
+            "is not V, F or T",
+            "V10,V20",
+            "has 2 entries")
+        .forEach(
+            (text, expectedMessage) ->
+                assertThatThrownBy(
+                        () ->
+                            new ComponentHarness(
+                                grid.createDefinition("state-estimator")
+                                    .setParameter("measurements", text)))
+                    .hasMessageContaining(expectedMessage));
+    assertThatThrownBy(
+            () ->
+                new ComponentHarness(
+                    grid.createDefinition("state-estimator").setParameter("case", "case14.m")))
         .hasMessageContaining("expected the text of a MATPOWER file");
   }
 
   private static int[] getQualities(byte[] frame) {
     double[] values = Payloads.decodeDoubles(frame);
-    return IntStream.range(0, values.length / 3).map(index -> (int) values[4 + 3 * index]).toArray();
+    return IntStream.range(0, values.length / 3)
+        .map(index -> (int) values[4 + 3 * index])
+        .toArray();
   }
 }

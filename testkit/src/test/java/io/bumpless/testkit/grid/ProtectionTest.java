@@ -1,16 +1,16 @@
 package io.bumpless.testkit.grid;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.bumpless.testkit.ComponentHarness;
-import io.bumpless.testkit.TestDefinition;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static io.bumpless.testkit.Payloads.decodeDoubles;
 import static io.bumpless.testkit.Payloads.decodeLongs;
 import static io.bumpless.testkit.Payloads.encodeDoubles;
 import static io.bumpless.testkit.Payloads.encodeLongs;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.bumpless.testkit.ComponentHarness;
+import io.bumpless.testkit.TestDefinition;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,13 +28,24 @@ class ProtectionTest {
     "under-frequency, threshold_hz, 49, 50 48 48 48 NaN 49, 011230",
     "rocof, threshold_hz_per_s, 1, .5 -2 2 -2 1, 01120",
   })
-  void tripsAfterTheDelayAcrossSwaps(String typeName, String parameterName, String parameterValue, String measurements, String expectedStates) {
-    TestDefinition definition = TestDefinition.ofBuiltIn(typeName).setParameter(parameterName, parameterValue).setParameter("delay_ticks", 2);
+  void tripsAfterTheDelayAcrossSwaps(
+      String typeName,
+      String parameterName,
+      String parameterValue,
+      String measurements,
+      String expectedStates) {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn(typeName)
+            .setParameter(parameterName, parameterValue)
+            .setParameter("delay_ticks", 2);
     StringBuilder states = new StringBuilder();
     try (ComponentHarness harness = new ComponentHarness(definition)) {
       for (String text : measurements.split(" ", -1)) {
         double value = Double.parseDouble(text);
-        states.append(decodeLongs(harness.step(encodeDoubles(value, value, 0, value, Double.isNaN(value) ? 8 : 0)))[0]);
+        states.append(
+            decodeLongs(
+                harness.step(encodeDoubles(value, value, 0, value, Double.isNaN(value) ? 8 : 0)))[
+                0]);
         harness.swapTo(definition.setVersion(states.toString()));
       }
     }
@@ -44,7 +55,10 @@ class ProtectionTest {
 
   @Test
   void opensOnlyWithANormalInterlockAndLatchesUntilReset() {
-    TestDefinition definition = TestDefinition.ofBuiltIn("breaker-dispatcher").setInputs("stage", "interlock").setParameter("interlock_count", 1);
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("breaker-dispatcher")
+            .setInputs("stage", "interlock")
+            .setParameter("interlock_count", 1);
     try (ComponentHarness harness = new ComponentHarness(definition)) {
       assertThat(decodeLongs(harness.step(NORMAL, TRIPPED))).as("none").containsExactly(0);
       assertThat(decodeLongs(harness.step(PICKED_UP, NORMAL))).as("alarm").containsExactly(1);
@@ -80,13 +94,23 @@ class ProtectionTest {
 
   @Test
   void aggregatesPhasorsWithTheirQuality() {
-    TestDefinition definition = TestDefinition.ofBuiltIn("phasor-aggregator").setInputs("good", "unsynchronized", "truncated", "absent")
-        .setParameter("sources", List.of(0, 1, 2, 3)).setParameter("columns", List.of(2, 2, 2, 2)).setParameter("bases", List.of(120, 120, 120, 120))
-        .setParameter("quality_column", 0).setParameter("frequency_column", 1).setParameter("rocof_column", 0);
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("phasor-aggregator")
+            .setInputs("good", "unsynchronized", "truncated", "absent")
+            .setParameter("sources", List.of(0, 1, 2, 3))
+            .setParameter("columns", List.of(2, 2, 2, 2))
+            .setParameter("bases", List.of(120, 120, 120, 120))
+            .setParameter("quality_column", 0)
+            .setParameter("frequency_column", 1)
+            .setParameter("rocof_column", 0);
     try (ComponentHarness harness = new ComponentHarness(definition)) {
-      byte[] frame = harness.step(encodeDoubles(0, 60, 90, 108), encodeDoubles(2, 10, 0, 120), new byte[3], null);
+      byte[] frame =
+          harness.step(
+              encodeDoubles(0, 60, 90, 108), encodeDoubles(2, 10, 0, 120), new byte[3], null);
 
-      assertThat(decodeDoubles(frame)).containsExactly(new double[] {60, 0, 0, 0.9, 0, 1, 0, 2, 0, 0, 1, 0, 0, 8}, within(1e-12));
+      assertThat(decodeDoubles(frame))
+          .containsExactly(
+              new double[] {60, 0, 0, 0.9, 0, 1, 0, 2, 0, 0, 1, 0, 0, 8}, within(1e-12));
     }
   }
 }

@@ -40,7 +40,9 @@ final class TestGrid {
       Complex_F64 series = sending.minus(receiving).divide(new Complex_F64(branch[2], branch[3]));
       Complex_F64 charging = new Complex_F64(0, branch[4] / 2);
       rowNumber++;
-      measurements.put("F" + rowNumber, series.plus(charging.times(sending)).divide(fromPolar(ratio, -branch[9])));
+      measurements.put(
+          "F" + rowNumber,
+          series.plus(charging.times(sending)).divide(fromPolar(ratio, -branch[9])));
       measurements.put("T" + rowNumber, charging.times(receiving).minus(series));
     }
   }
@@ -55,21 +57,36 @@ final class TestGrid {
     text.append("];\r\nmpc.branch = [\r\n");
     for (int index = 0; index < 2 * (busCount - 1); index++) {
       int bus = 2 + index % (busCount - 1);
-      text.append(String.format(Locale.ROOT, "%d %d %.4f %.4f 0.03 0 0 0 %s 1; %% row\r\n",
-          10 * bus, 10 * random.nextInt(Math.max(1, bus - 10), bus), random.nextDouble(0, 0.05), random.nextDouble(0.02, 0.3), index % 3 == 0 ? "0.97 8" : "0 0"));
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%d %d %.4f %.4f 0.03 0 0 0 %s 1; %% row\r\n",
+              10 * bus,
+              10 * random.nextInt(Math.max(1, bus - 10), bus),
+              random.nextDouble(0, 0.05),
+              random.nextDouble(0.02, 0.3),
+              index % 3 == 0 ? "0.97 8" : "0 0"));
     }
     return new TestGrid(text + "];\r\n");
   }
 
   TestDefinition createDefinition(String typeName) {
-    return TestDefinition.ofBuiltIn(typeName).setWcetUs(5000).setParameter("case", caseText)
+    return TestDefinition.ofBuiltIn(typeName)
+        .setWcetUs(5000)
+        .setParameter("case", caseText)
         .setParameter("measurements", "[\"" + String.join(" ", measurements.keySet()) + "\"]");
   }
 
   /** Returns a frame with {@code errors} added, in which only {@code isGood} phasors are good. */
   byte[] createFrame(Map<String, Double> errors, Predicate<String> isGood) {
     List<Double> values = new ArrayList<>(List.of(50.0, 0.0));
-    measurements.forEach((name, value) -> values.addAll(List.of(value.real + errors.getOrDefault(name, 0.0), value.imaginary, isGood.test(name) ? 0.0 : 1.0)));
+    measurements.forEach(
+        (name, value) ->
+            values.addAll(
+                List.of(
+                    value.real + errors.getOrDefault(name, 0.0),
+                    value.imaginary,
+                    isGood.test(name) ? 0.0 : 1.0)));
     return Payloads.encodeDoubles(values.stream().mapToDouble(Double::doubleValue).toArray());
   }
 
@@ -78,15 +95,26 @@ final class TestGrid {
     double worstPu = 0;
     int offset = 2;
     for (Complex_F64 voltage : voltages.values()) {
-      worstPu = Math.max(worstPu, Math.hypot(values[offset] - voltage.real, values[offset + 1] - voltage.imaginary));
+      worstPu =
+          Math.max(
+              worstPu,
+              Math.hypot(values[offset] - voltage.real, values[offset + 1] - voltage.imaginary));
       offset += 3;
     }
     return worstPu;
   }
 
   private List<double[]> readRows(String heading) {
-    return caseText.lines().dropWhile(line -> !line.equals(heading)).skip(1).takeWhile(line -> !line.equals("];"))
-        .map(line -> Stream.of(line.substring(0, line.indexOf(';')).strip().split("\\s+", -1)).mapToDouble(Double::parseDouble).toArray())
+    return caseText
+        .lines()
+        .dropWhile(line -> !line.equals(heading))
+        .skip(1)
+        .takeWhile(line -> !line.equals("];"))
+        .map(
+            line ->
+                Stream.of(line.substring(0, line.indexOf(';')).strip().split("\\s+", -1))
+                    .mapToDouble(Double::parseDouble)
+                    .toArray())
         .toList();
   }
 

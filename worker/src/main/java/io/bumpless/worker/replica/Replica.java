@@ -106,7 +106,7 @@ final class Replica implements Steppable {
   }
 
   private boolean canStep(ReplicaRevision revision) {
-return revision.hasInputs(nextTick)
+    return revision.hasInputs(nextTick)
         && nextTick < revision.getEndTick()
         && revision.getInstance() != null
         && !output.isFull();

@@ -64,6 +64,6 @@ final class ReplicaOutput {
   }
 
   long prefetch() {
- return buffer.prefetch() + publication.prefetch();
+    return buffer.prefetch() + publication.prefetch();
   }
 }

@@ -1,9 +1,9 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.engine.State;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
+import io.bumpless.engine.State;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.Epoch;

@@ -85,6 +85,6 @@ final class RevisionInputs {
   }
 
   long prefetch() {
- return subscriptions.length + entries[0].tick() + values[0].length();
+    return subscriptions.length + entries[0].tick() + values[0].length();
   }
 }

@@ -61,8 +61,11 @@ final class StateRecovery {
     long nextTick = replica.getNextTick();
     stalledSweepCount = nextTick == tickAtLastSweep ? stalledSweepCount + 1 : 0;
     tickAtLastSweep = nextTick;
-    boolean isReplaying = nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick();
-    if (isBusy || (!isReplaying && stalledSweepCount < STALL_SWEEPS) || findExpiredInputs().isEmpty()) {
+    boolean isReplaying =
+        nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick();
+    if (isBusy
+        || (!isReplaying && stalledSweepCount < STALL_SWEEPS)
+        || findExpiredInputs().isEmpty()) {
       return;
     }
     if (isReplaying) {

@@ -1,13 +1,13 @@
 package io.bumpless.worker.scheduling;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.Timing;
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.runtime.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -101,7 +101,8 @@ public final class StepScheduler {
   }
 
   /**
-   * A short step is mostly cache misses, each waiting for the one before. In a loop that only reads the replicas, the misses of several overlap.
+   * A short step is mostly cache misses, each waiting for the one before. In a loop that only reads
+   * the replicas, the misses of several overlap.
    */
   private void prefetchJobs() {
     for (int index = 0; index < unfetchedJobs.size(); index++) {

@@ -46,9 +46,7 @@ final class ResultRepair {
     sendRequest(newestRequestCount++, tick, Long.MAX_VALUE);
   }
 
-  /**
-   * Asks the next peer for the oldest gap in the history. Returns false if there is none.
-   */
+  /** Asks the next peer for the oldest gap in the history. Returns false if there is none. */
   boolean requestHistory() {
     long tick = log.findMissingTick(groupId, 0);
     while (unavailableTicks.findMissingTick(tick) > tick) {

@@ -1,14 +1,15 @@
 package io.bumpless.gateway.delivery.log;
 
 import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.ResultPeerMessage.FetchResults;
+import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.bumpless.protocol.ResultPeerMessage.FetchResults;
-import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 
 /** Runs the {@link ResultRepair} of every hosted or ended group, and serves those of peers. */
 public final class ResultRepairs {
@@ -59,13 +60,17 @@ public final class ResultRepairs {
     for (int count = repairs.size(); count > 0 && !isRepairing; count--) {
       isRepairing = repairs.get(Math.floorMod(turnCount++, repairs.size())).requestHistory();
     }
-    environment.scheduler().schedule(isRepairing ? REPAIR_INTERVAL_NS : IDLE_INTERVAL_NS, this::repairNextGap);
+    environment
+        .scheduler()
+        .schedule(isRepairing ? REPAIR_INTERVAL_NS : IDLE_INTERVAL_NS, this::repairNextGap);
   }
 
   public void serveRequest(String peer, FetchResults request) {
     log.readBlocks(
-        new ResultRange(request.groupId(), request.firstTick(), request.endTick(), ResultRepair.MAX_PAGE_BYTES),
-        blocks -> new FetchedResults(request.groupId(), request.firstTick(), request.endTick(), blocks),
+        new ResultRange(
+            request.groupId(), request.firstTick(), request.endTick(), ResultRepair.MAX_PAGE_BYTES),
+        blocks ->
+            new FetchedResults(request.groupId(), request.firstTick(), request.endTick(), blocks),
         reply -> environment.transport().send(peer, Transport.TrafficClass.BULK, reply));
   }
 

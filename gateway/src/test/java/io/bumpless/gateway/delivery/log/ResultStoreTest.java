@@ -2,6 +2,8 @@ package io.bumpless.gateway.delivery.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bumpless.gateway.delivery.log.ResultStore.Origin;
 import io.bumpless.protocol.ResultBlock;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.simulation.MemoryStorage;
@@ -12,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import io.bumpless.gateway.delivery.log.ResultStore.Origin;
 
 class ResultStoreTest {
   private static final int GROUP_ID = 1;
@@ -27,9 +28,12 @@ class ResultStoreTest {
     store.appendBlocks(Origin.LOCAL, List.of(createBlock(30), createBlock(50)));
     store.appendBlocks(Origin.PEER, List.of(createBlock(20), createBlock(10)));
 
-    ResultPage page = openStore().readPage(new ResultRange(GROUP_ID, 15, 65, 1 << 20), List.of(createBlock(60)));
+    ResultPage page =
+        openStore().readPage(new ResultRange(GROUP_ID, 15, 65, 1 << 20), List.of(createBlock(60)));
 
-    assertThat(page.blocks).extracting(ResultBlock::firstTick).containsExactly(15L, 20L, 30L, 50L, 60L);
+    assertThat(page.blocks)
+        .extracting(ResultBlock::firstTick)
+        .containsExactly(15L, 20L, 30L, 50L, 60L);
     assertThat(page.blocks).allMatch(block -> block.ticks().getFirst()[0] == block.firstTick());
     assertThat(page.blocks.getLast().endTick()).isEqualTo(65);
   }
@@ -44,14 +48,16 @@ class ResultStoreTest {
 
   @Test
   void reportsCorruptBlockAndServesTheOthers() throws IOException {
-    openStore().appendBlocks(Origin.LOCAL, List.of(createBlock(0), createBlock(10), createBlock(20)));
+    openStore()
+        .appendBlocks(Origin.LOCAL, List.of(createBlock(0), createBlock(10), createBlock(20)));
     ResultStore store = openStore();
     overwriteByte(1_500);
 
     ResultPage page = readAll(store);
 
     assertThat(page.blocks).extracting(ResultBlock::firstTick).containsExactly(0L, 20L);
-    assertThat(page.lostRanges).containsExactly(new ResultPage.LostRange("results-000000000000", 10, 20));
+    assertThat(page.lostRanges)
+        .containsExactly(new ResultPage.LostRange("results-000000000000", 10, 20));
   }
 
   @Test
@@ -75,7 +81,8 @@ class ResultStoreTest {
     ChecksummedFrame.put(ByteBuffer.allocate(Integer.BYTES).putInt(0, 9), header);
     storage.open("results-000000000000", Storage.AccessPattern.RANDOM).write(0, header.flip());
 
-    assertThatThrownBy(this::openStore).hasMessageContainingAll("version 9", "version " + SegmentFile.FORMAT_VERSION);
+    assertThatThrownBy(this::openStore)
+        .hasMessageContainingAll("version 9", "version " + SegmentFile.FORMAT_VERSION);
   }
 
   private ResultStore openStore() throws IOException {
@@ -85,7 +92,9 @@ class ResultStoreTest {
   }
 
   private void overwriteByte(long position) throws IOException {
-    storage.open(storage.list("").getFirst(), Storage.AccessPattern.RANDOM).write(position, ByteBuffer.wrap(new byte[] {-1}));
+    storage
+        .open(storage.list("").getFirst(), Storage.AccessPattern.RANDOM)
+        .write(position, ByteBuffer.wrap(new byte[] {-1}));
   }
 
   private static ResultPage readAll(ResultStore store) throws IOException {
@@ -95,7 +104,10 @@ class ResultStoreTest {
   /** Returns ten ticks, each of which starts with its own number. */
   private static ResultBlock createBlock(long firstTick) {
     List<byte[]> ticks =
-        LongStream.range(firstTick, firstTick + 10).mapToObj(tick -> Arrays.copyOf(new byte[] {(byte) tick}, TICK_BYTES)).toList();
-    return new ResultBlock(GROUP_ID, firstTick, firstTick + 10, 1, 100_000, List.of("a"), List.of(), ticks);
+        LongStream.range(firstTick, firstTick + 10)
+            .mapToObj(tick -> Arrays.copyOf(new byte[] {(byte) tick}, TICK_BYTES))
+            .toList();
+    return new ResultBlock(
+        GROUP_ID, firstTick, firstTick + 10, 1, 100_000, List.of("a"), List.of(), ticks);
   }
 }

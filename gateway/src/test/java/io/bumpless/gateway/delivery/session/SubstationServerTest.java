@@ -1,29 +1,27 @@
 package io.bumpless.gateway.delivery.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.gateway.Gateway;
 import io.bumpless.gateway.GatewaySettings;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.gateway.delivery.log.ResultRetention;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.SubstationRequest.Binding;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
-import io.bumpless.runtime.simulation.MemoryStorage;
-import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.bumpless.protocol.SubstationRequest.Binding;
 
 class SubstationServerTest {
   private static final long SESSION_ID = 7;
@@ -37,15 +35,23 @@ class SubstationServerTest {
   void attachSubstations() {
     List<Environment> environments = new ArrayList<>();
     Simulation simulation = new Simulation(1);
-    simulation.addNode("gateway", environment -> {
-      environments.add(environment);
-      return new Gateway(environment, GatewaySettings.DEFAULT);
-    }).start();
+    simulation
+        .addNode(
+            "gateway",
+            environment -> {
+              environments.add(environment);
+              return new Gateway(environment, GatewaySettings.DEFAULT);
+            })
+        .start();
     simulation.runFor(Duration.ofMillis(1));
-    var log = new ResultLog(environments.getFirst(), new ResultRetention(Duration.ofHours(1), 1 << 20));
-    server = new SubstationServer(transport, new SessionTable(transport), log, new RecordingGroups());
+    var log =
+        new ResultLog(environments.getFirst(), new ResultRetention(Duration.ofHours(1), 1 << 20));
+    server =
+        new SubstationServer(transport, new SessionTable(transport), log, new RecordingGroups());
     for (String substation : List.of("a", "b")) {
-      server.handleRequest(substation, new SubstationRequest.Attach(SESSION_ID, 1, List.of(new Binding(0, 1, substation))));
+      server.handleRequest(
+          substation,
+          new SubstationRequest.Attach(SESSION_ID, 1, List.of(new Binding(0, 1, substation))));
     }
   }
 
@@ -63,7 +69,9 @@ class SubstationServerTest {
     requests.forEach(request -> server.handleRequest("a", request));
     server.handleRequest("a", createInputs(0, 1));
 
-    assertThat(getRejections()).hasSameSizeAs(requests).allMatch(reason -> reason.contains("does not authorize"));
+    assertThat(getRejections())
+        .hasSameSizeAs(requests)
+        .allMatch(reason -> reason.contains("does not authorize"));
     assertThat(submittedSubstations).containsExactly("a");
   }
 
@@ -71,11 +79,16 @@ class SubstationServerTest {
   void rejectsTruncatedAndOversizedInputs() {
     byte[] batch = createInputs(0, 8).batch();
     for (int length = 1; length < batch.length; length++) {
-      server.handleRequest("a", new SubstationRequest.Inputs(SESSION_ID, Arrays.copyOf(batch, length)));
+      server.handleRequest(
+          "a", new SubstationRequest.Inputs(SESSION_ID, Arrays.copyOf(batch, length)));
     }
     server.handleRequest("a", createInputs(0, SubstationRequest.MAX_INPUT_BYTES + 1));
 
-    assertThat(getRejections()).hasSize(batch.length).last().asString().contains("the limit is 65536");
+    assertThat(getRejections())
+        .hasSize(batch.length)
+        .last()
+        .asString()
+        .contains("the limit is 65536");
     assertThat(submittedSubstations).isEmpty();
   }
 
@@ -140,6 +153,7 @@ class SubstationServerTest {
     public void countLateCycle(int groupId) {}
 
     @Override
-    public void writePendingCycles(int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {}
+    public void writePendingCycles(
+        int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {}
   }
 }
