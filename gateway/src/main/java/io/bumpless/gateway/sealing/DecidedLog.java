@@ -28,7 +28,7 @@ final class DecidedLog {
   /** Logged with a fetched record. It is decided, so any later proposer may adopt it. */
   private static final Ballot DECIDED_BALLOT = new Ballot(Long.MAX_VALUE, 0, 0);
 
-  private static final int RECENT_RECORD_COUNT = 32;
+  private static final int RECENT_RECORD_COUNT = 16;
   private static final int RECORDS_PER_LOAD = 64;
   private static final int MAX_LOADED_RECORD_COUNT = 8 * RECORDS_PER_LOAD;
 

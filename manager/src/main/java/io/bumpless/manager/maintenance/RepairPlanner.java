@@ -27,6 +27,10 @@ import java.util.TreeMap;
  * up.
  */
 final class RepairPlanner {
+  /** Starting hundreds of replicas at once would make the cycles of a worker late. */
+  private static final int MAX_STARTS_PER_WORKER_AND_ROUND = 16;
+
+  private final Map<String, Integer> startCountsByWorker = new HashMap<>();
   private final Topology topology;
   private final Observation observation;
   private final Set<String> eligibleWorkers;
@@ -78,11 +82,22 @@ final class RepairPlanner {
       DeployedComponent component = components.get(index);
       Hosting hosting =
           isSettled(component) ? component.hosting() : planHosting(component, targets.get(index));
-      if (!hosting.equals(component.hosting())) {
+      if (!hosting.equals(component.hosting()) && reserveStarts(component.hosting(), hosting)) {
         hostings.put(component.streamId(), hosting);
       }
     }
     return hostings;
+  }
+
+  /** Returns false if the new replicas of {@code planned} must wait for a later round. */
+  private boolean reserveStarts(Hosting current, Hosting planned) {
+    boolean isWithinLimit = true;
+    for (String host : planned.hosts()) {
+      if (!current.hosts().contains(host)) {
+        isWithinLimit &= startCountsByWorker.merge(host, 1, Integer::sum) <= MAX_STARTS_PER_WORKER_AND_ROUND;
+      }
+    }
+    return isWithinLimit;
   }
 
   private boolean isSettled(DeployedComponent component) {

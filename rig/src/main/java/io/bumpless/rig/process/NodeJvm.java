@@ -33,12 +33,15 @@ public final class NodeJvm {
           "-XX:-UseAdaptiveSizePolicy",
           // What survives twice is a replica or a buffer, and copying it again only lengthens
           // pauses.
-          "-XX:InitialTenuringThreshold=1",
-          "-XX:MaxTenuringThreshold=1",
+          "-XX:InitialTenuringThreshold=2",
+          "-XX:MaxTenuringThreshold=2",
           "-XX:+UseTransparentHugePages",
-          "-Xmn24m",
-          // Growing the old generation or the metaspace would each take a full collection.
-          "-Xms144m",
+          "-Xmn42m",
+"-XX:SurvivorRatio=4",
+          // Growing the old generation, code cache or metaspace would each take a full collection.
+          "-Xms192m",
+"-XX:ReservedCodeCacheSize=240m",
+"-XX:SweeperThreshold=50",
           // The first touch of a page would otherwise happen during a collection.
           "-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=192m");

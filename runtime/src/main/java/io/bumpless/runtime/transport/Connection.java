@@ -66,6 +66,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean isAwaitingData = true;
   private boolean hasReceivedData;
   private int silentSweepCount;
+  private int failedAttemptCount;
 
   /** Takes over {@code channel}. {@code dialedMember} is null if the peer opened it. */
   Connection(
@@ -89,6 +90,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Nullable String getPeerName() {
     return peerName;
+  }
+
+  /** After failed attempts to reach a peer, this one waits longer, and its failure is rarely logged. */
+  void setFailedAttemptCount(int count) {
+    failedAttemptCount = count;
   }
 
   boolean hasShortQueue() {
@@ -123,6 +129,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void sweep(int maxSilentSweepCount) {
     // A handshake that times out on an overloaded machine would only be repeated, and add load.
     int limit = peerName == null && hasReceivedData ? MAX_HANDSHAKE_SWEEPS : maxSilentSweepCount;
+    if (peerName == null) {
+ limit += Math.min(failedAttemptCount, 2 * maxSilentSweepCount);
+}
     if (isAwaitingData && ++silentSweepCount > limit) {
       closeWithCause(new IOException("the peer does not respond"));
     } else if (owesReceipt && peerName != null) {
@@ -148,7 +157,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void closeWithCause(Throwable cause) {
     if (channel.isOpen()) {
       Object remote = dialedMember != null ? dialedMember.name() : channel.remoteAddress();
+if (Integer.bitCount(failedAttemptCount) <= 1) {
       pool.logFailure(peerName != null ? peerName : remote, cause);
+}
       // Closing below the TLS handler does not wait for the peer to take a close_notify.
       ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
       var _ = tls == null ? channel.close() : tls.close();

@@ -16,6 +16,7 @@ final class Dialer {
   private final Member member;
   private volatile @Nullable Connection connection;
   private volatile boolean hasFailed;
+  private int failedAttemptCount;
   private volatile long nextAttemptNs = System.nanoTime();
 
   Dialer(ConnectionPool pool, Endpoint endpoint, Member member) {
@@ -29,6 +30,7 @@ final class Dialer {
     if (isAttemptDue()) {
       Channel channel = new EpollSocketChannel();
       Connection opening = pool.addConnection(channel, member);
+      opening.setFailedAttemptCount(failedAttemptCount);
       connection = opening;
       nextAttemptNs = System.nanoTime() + RETRY_INTERVAL_NS;
       var _ = pool.eventLoop.register(channel);
@@ -37,6 +39,7 @@ final class Dialer {
           .addListener(
               _ -> {
                 hasFailed = true;
+ failedAttemptCount = opening.getPeerName() == null ? failedAttemptCount + 1 : 0;
                 connection = null;
               });
       endpoint.threads.connector().execute(() -> connectChannel(channel, opening));
