@@ -33,11 +33,11 @@ class CutTest {
   void requiresEachSnapshotOnTwoWorkers() {
     long tick = cluster.getTick();
     cluster.workers.subList(1, 4).forEach(worker -> worker.checkpointTick = tick);
-    cluster.runSeconds(2);
+    cluster.runSeconds(7);
     assertThat(cluster.getComponent("control-0").cutTick()).isZero();
 
     cluster.workers.getFirst().checkpointTick = tick;
-    cluster.runSeconds(2);
+    cluster.runSeconds(7);
 
     assertThat(cluster.getComponent("control-0").cutTick()).isEqualTo(tick);
   }

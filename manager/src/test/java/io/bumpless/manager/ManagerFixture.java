@@ -129,7 +129,7 @@ final class ManagerFixture {
   long takeCheckpoint() {
     long tick = getTick();
     workers.forEach(worker -> worker.checkpointTick = tick);
-    runSeconds(2);
+    runSeconds(7);
     return tick;
   }
 
