@@ -27,7 +27,9 @@ final class RunLog {
   }
 
   void incrementCounter(String name) {
-    counters.merge(name, 1L, Long::sum);
+    addToCounter(name, 1); }
+
+void addToCounter(String name, long count) { counters.merge(name, count, Long::sum);
   }
 
   SortedMap<String, Long> getCounters() {
@@ -38,14 +40,7 @@ final class RunLog {
     if (LOGGER.isTraceEnabled()) {
       LOGGER.trace("{}: {} > {}: {}", simulation.describeMoment(), sender, receiver, message);
     }
-    if (message instanceof GatewayPeerMessage.Batch batch) {
-      batch
-          .messages()
-          .forEach(
-              addressed ->
-                  incrementCounter(
-                      "group message " + addressed.message().getClass().getSimpleName()));
-    } else if (message instanceof WorkerPeerMessage) {
+    if (message instanceof WorkerPeerMessage) {
       incrementCounter("worker message " + message.getClass().getSimpleName());
     }
     return true;

@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import io.bumpless.gateway.sealing.SealingCounters;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.Gateway;
@@ -41,7 +42,9 @@ final class SimulatedCluster {
   private final Map<String, OperatorService> services = new HashMap<>();
   private final Set<String> isolatedNodes = new HashSet<>();
 
-  SimulatedCluster(Simulation simulation, int gatewayCount, int workerCount) {
+  private final List<SealingCounters> sealingCounters = new ArrayList<>();
+
+SimulatedCluster(Simulation simulation, int gatewayCount, int workerCount) {
     this.simulation = simulation;
     List<Topology.Node> nodes = new ArrayList<>();
     addNodes(nodes, NodeRole.MANAGER, MANAGER_COUNT);
@@ -61,7 +64,13 @@ final class SimulatedCluster {
     return topology;
   }
 
-  /** Cuts {@code node} off, also from the manager log, and returns the action that heals it. */
+  /** Adds the rare paths that every gateway process has taken to {@code log}. */
+void reportCounters(RunLog log) {
+for (SealingCounters counters : sealingCounters) {
+for (SealingCounters.Event event : SealingCounters.Event.values()) { log.addToCounter("gateway " + event, counters.getCount(event)); }
+}}
+
+/** Cuts {@code node} off, also from the manager log, and returns the action that heals it. */
   Runnable isolateNode(String node, boolean isOneWay) {
     isolatedNodes.add(node);
     Runnable healNetwork = simulation.getNetwork().partitionNodes(List.of(node), isOneWay);
@@ -82,7 +91,7 @@ final class SimulatedCluster {
 
   private Role createRole(NodeRole role, Environment environment, ConsensusModel consensus) {
     return switch (role) {
-      case GATEWAY -> new Gateway(environment, GATEWAY_SETTINGS);
+      case GATEWAY -> { Gateway gateway = new Gateway(environment, GATEWAY_SETTINGS); sealingCounters.add(gateway.getCounters()); yield gateway; }
       case WORKER -> new Worker(environment, topology);
       case MANAGER -> {
         Manager manager =

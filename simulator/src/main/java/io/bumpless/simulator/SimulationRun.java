@@ -40,7 +40,8 @@ public final class SimulationRun {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunLog log;
-  private final SubstationFeed feed;
+  private final SimulatedCluster cluster;
+private final SubstationFeed feed;
   private final SimulatedOperator operator;
   private final FaultInjector faults;
 
@@ -52,8 +53,7 @@ public final class SimulationRun {
     simulation = new Simulation(seed);
     random = simulation.splitRandom();
     log = new RunLog(simulation);
-    SimulatedCluster cluster =
-        new SimulatedCluster(simulation, random.nextInt(3, 5), random.nextInt(3, 6));
+    cluster = new SimulatedCluster(simulation, random.nextInt(3, 5), random.nextInt(3, 6));
     Topology topology = cluster.getTopology();
     feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY));
     int minReplicas = severity == Severity.SINGLE_FAULTS ? 2 : 1;
@@ -83,7 +83,8 @@ public final class SimulationRun {
     long recoveredTick = run.checkProgress();
     run.checkHistory();
     run.checkDeadlines(recoveredTick);
-    return new Result(run.simulation.getNetwork().getTrafficChecksum(), run.log.getCounters());
+    run.cluster.reportCounters(run.log);
+return new Result(run.simulation.getNetwork().getTrafficChecksum(), run.log.getCounters());
   }
 
   private void applyValidChange() {

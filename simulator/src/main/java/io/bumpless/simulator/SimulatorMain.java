@@ -24,7 +24,7 @@ public final class SimulatorMain {
         SimulationRun.runSeed(seed)
             .counters()
             .forEach((name, count) -> counters.merge(name, count, Long::sum));
-      } catch (AssertionError e) {
+      } catch (AssertionError | RuntimeException e) {
         failureCount++;
         System.out.println("seed " + seed + " failed: " + e.getMessage());
         LoggerFactory.getLogger(SimulatorMain.class).error("The run failed", e);

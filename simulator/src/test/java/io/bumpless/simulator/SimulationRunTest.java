@@ -1,0 +1,25 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulationRunTest {
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 6);
+  }
+
+  @ParameterizedTest(name = "scripts/simulate {0}")
+  @MethodSource("listSeeds")
+  void keepsEveryPromise(long seed) {
+    assertThat(SimulationRun.runSeed(seed).counters().get("change APPLIED")).isGreaterThan(1);
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    assertThat(SimulationRun.runSeed(4)).isEqualTo(SimulationRun.runSeed(4));
+  }
+}
