@@ -53,6 +53,7 @@ private final SubstationFeed feed;
     simulation = new Simulation(seed);
     random = simulation.splitRandom();
     log = new RunLog(simulation);
+    simulation.getNetwork().addFilter(new SealingMonitor(simulation));
     cluster = new SimulatedCluster(simulation, random.nextInt(3, 5), random.nextInt(3, 6));
     Topology topology = cluster.getTopology();
     feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY));

@@ -22,6 +22,7 @@ public final class MemoryStorage implements Storage {
 
   private final NavigableMap<String, FileContent> files = new TreeMap<>();
   private boolean isPowerFailing;
+  private long syncCount;
 
   /**
    * Returns the disk that a power loss at this moment could leave. It also serves as an old disk.
@@ -35,6 +36,10 @@ public final class MemoryStorage implements Storage {
           }
         });
     return copy;
+  }
+
+  public long getSyncCount() {
+    return syncCount;
   }
 
   public long getSizeBytes() {
@@ -106,6 +111,7 @@ public final class MemoryStorage implements Storage {
         throw new PowerLoss();
       }
       getOpenContent().sync();
+      syncCount++;
     }
 
     @Override
