@@ -18,7 +18,8 @@ import java.util.Map;
  * rare combination of faults, which the history alone would take thousands of seeds to show.
  */
 final class SealingMonitor implements SimulatedNetwork.Filter {
-  private record Acceptor(long incarnation, int groupId) {}
+  /** An acceptor as one peer hears it. The replies of a turn to different peers have no order. */
+  private record Acceptor(long incarnation, int groupId, String peer) {}
 
   private record Vote(String gateway, int groupId, Ballot ballot, long tick) {}
 
@@ -42,7 +43,7 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
   public boolean acceptMessage(String sender, String receiver, Message message) {
     if (message instanceof GatewayPeerMessage.Batch batch) {
       for (GatewayPeerMessage.Addressed addressed : batch.messages()) {
-        Acceptor acceptor = new Acceptor(batch.incarnation(), addressed.groupId());
+        Acceptor acceptor = new Acceptor(batch.incarnation(), addressed.groupId(), receiver);
         checkMessage(sender, receiver, acceptor, addressed.message());
       }
     }

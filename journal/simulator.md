@@ -1,0 +1,45 @@
+# Can the simulator's checks fail?
+
+## Design
+
+The production roles run on a simulated environment, and the history that the client saw is compared with the sequential
+interpreter. Running Apache Ratis too was rejected: it owns threads and clocks, so a seed would not replay. A model provides its
+guarantees instead. Messages pass through the real codec.
+
+50 seeds took 81 s of CPU in one JVM on a contended 2-core machine, so 100,000 seeds need about 45 core-hours. That run has not
+been made. The profile is flat: no method has more than 2% of the samples.
+
+Of seeds 20 to 69, 7 failed in the same way: reading the absent links of a removed group never finished. Gateways now keep
+serving and repairing the results of ended groups, and those seeds pass. The other 43 reached 443 ballot takeovers, 55 no-go
+outcomes, 46 ticks in doubt, 193 recovered promises, 25 old disks and 13 total outages. None of their 49,566 cycles under single
+faults was missed.
+
+## Planted bugs
+
+Each bug is a change of one statement, run on at most 8 seeds with overlapping faults.
+
+| bug | seed | check that caught it |
+| --- | --- | --- |
+| A gateway votes before its fsync | 4 | `SealingMonitor`: no sync between proposal and vote |
+| A gateway accepts below its promise | 7 | `SealingMonitor`: ballots descend |
+| One vote decides a tick | 4 | Progress: a valid change timed out |
+| A new proposer ignores accepted records | 4 | A command differs from the interpreter's |
+| Gateways tag an epoch one tick late | 4 | Progress: a valid change timed out |
+| Workers activate one tick early | 4 | Progress: a valid change timed out |
+| A worker steps an epoch whose plan it lacks | 9 | Copies of a result differ |
+| A snapshot is labelled with the previous tick | 4 | A command differs from the interpreter's |
+| A migration ignores writes behind its scan | 4 | A command differs from the interpreter's |
+| A cut does not wait for the result log | 4 | Progress: a cycle never gets its result |
+| A rehearsal ignores a failed step | 6 | A defective change is committed |
+
+Two more bugs have no verdict, because their runs were stopped: a restarted gateway that adopts no proposals, and a replica
+restored exactly at an activation tick that skips its migration.
+
+## What failed
+
+The first two bugs survived 8 seeds of history and progress checks. Breaking a Paxos rule changes a command only when several
+faults fall within one round trip. `SealingMonitor` therefore checks the rules themselves, on every message.
+
+Its ballot check was wrong twice. It first "caught" four unrelated bugs, because a gateway rightly repeats an old batch after a
+new token. It then failed seed 28 of the correct code, because it compared replies to different peers, which have no order within
+a turn. It now compares first transmissions to one peer. A catch counts only if the correct code passes the same seed.
