@@ -25,19 +25,31 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 
-/** One step of the estimator on a ring of 118 buses, with and without the execution budget. */
+/**
+ * One step of the estimator on a ring of 118 buses. The ratio of {@code TABLES_AND_BUDGET} to
+ * {@code PLAIN_ARRAYS} is the cost of state access plus the execution budget.
+ */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
-@Warmup(iterations = 3, time = 1)
-@Measurement(iterations = 3, time = 1)
-@Fork(1)
+@Warmup(iterations = 2, time = 1)
+@Measurement(iterations = 4, time = 500, timeUnit = TimeUnit.MILLISECONDS)
+@Fork(3)
 @SuppressWarnings("NullAway.Init") // JMH sets the parameters and calls the setup method.
 public class EstimatorBenchmark {
   private static final int BUS_COUNT = 118;
 
-  @Param({"false", "true"})
-  public boolean isInstrumented;
+  /** Every variant runs the same source code, on payloads in heap arrays. */
+  public enum Variant {
+    /** Uninstrumented classes, with state in a {@code long[]}. */
+    PLAIN_ARRAYS,
+    /** Uninstrumented classes, with state in off-heap tables with an undo log. */
+    TABLES,
+    /** As on a worker: off-heap tables, and instrumented classes, including EJML's. */
+    TABLES_AND_BUDGET
+  }
+
+  @Param public Variant variant;
 
   private final Value[] inputs = {new Value()};
   private final Value output = new Value();
@@ -60,9 +72,13 @@ public class EstimatorBenchmark {
             ComponentDefinition.FailedInputPolicy.FAIL,
             false);
     instance =
-        isInstrumented
-            ? new Instance(ComponentCode.getBuiltIn(), definition)
-            : Instance.createUninstrumented(new RobustEstimatorType(), definition);
+        switch (variant) {
+          case PLAIN_ARRAYS ->
+              Instance.createUninstrumented(
+                  new ArrayBackedType(new RobustEstimatorType()), definition);
+          case TABLES -> Instance.createUninstrumented(new RobustEstimatorType(), definition);
+          case TABLES_AND_BUDGET -> new Instance(ComponentCode.getBuiltIn(), definition);
+        };
     state = instance.createState().runToCompletion();
     // A flat profile: every voltage is 1 per unit, and no current flows.
     ByteBuffer frame =
