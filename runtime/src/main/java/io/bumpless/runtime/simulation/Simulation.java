@@ -73,10 +73,6 @@ public final class Simulation {
     return START_UNIX_US + nowNs / 1000;
   }
 
-  public long getEventCount() {
-    return eventCount;
-  }
-
   public void schedule(long delayNs, Runnable action) {
     events.add(new Event(nowNs + Math.max(delayNs, 0), eventCount++, action));
   }
