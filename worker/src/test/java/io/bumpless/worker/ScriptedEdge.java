@@ -37,7 +37,7 @@ final class ScriptedEdge implements Role, StreamReader {
   static final int UPSTREAM = 2;
   static final int DOWNSTREAM = 3;
   static final long FIRST_TICK = 1_001;
-  private static final long SNAPSHOT_INTERVAL_TICKS = 40;
+  static final int SNAPSHOT_INTERVAL_TICKS = 40;
 
   record Output(long epoch, long provenance, String payloadHex) {}
 
@@ -89,6 +89,10 @@ final class ScriptedEdge implements Role, StreamReader {
 
   void sendMessage(String worker, Message message) {
     environment.transport().send(worker, message);
+  }
+
+  void discardInputsBefore(long tick) {
+    inputs.discardBefore(tick);
   }
 
   void publishInput(long tick, Epoch epoch) {

@@ -45,6 +45,7 @@ final class WorkerFixture {
   final Simulation simulation = new Simulation(1);
   final List<String> upstreamHosts = new ArrayList<>(List.of("a"));
   final List<String> downstreamHosts = List.of("d");
+  int activationDelayTicks;
   private final List<Configuration> configurations = new ArrayList<>();
   private @Nullable ScriptedEdge edge;
   private long nextTick = FIRST_TICK;
@@ -84,11 +85,12 @@ final class WorkerFixture {
   }
 
   /**
-   * Prepares an epoch that activates at the next tick. Workers learn that tick from the entries.
+   * Prepares an epoch that activates after {@link #activationDelayTicks}. Workers learn that tick
+   * from the entries.
    */
   void prepareEpoch(ComponentDefinition upstream, ComponentDefinition downstream) {
-    configurations.add(
-        new Configuration(new Epoch(configurations.size() + 1L, nextTick), upstream, downstream));
+    Epoch epoch = new Epoch(configurations.size() + 1L, nextTick + activationDelayTicks);
+    configurations.add(new Configuration(epoch, upstream, downstream));
     sendAssignments();
     simulation.runFor(Duration.ofMillis(250));
   }
@@ -135,9 +137,9 @@ final class WorkerFixture {
   }
 
   void runTicks(int count) {
-    Epoch epoch = configurations.getLast().epoch();
     for (int index = 0; index < count; index++) {
       long tick = nextTick++;
+      Epoch epoch = findEpoch(tick);
       simulation.getNode(ScriptedEdge.NAME).execute(() -> getEdge().publishInput(tick, epoch));
       simulation.runFor(Duration.ofMillis(50));
     }
@@ -164,6 +166,14 @@ final class WorkerFixture {
           .as("output %d", index)
           .isEqualTo(expected.get(index));
     }
+  }
+
+  private Epoch findEpoch(long tick) {
+    return configurations.reversed().stream()
+        .map(Configuration::epoch)
+        .filter(epoch -> epoch.activationTick() <= tick)
+        .findFirst()
+        .orElseThrow();
   }
 
   private ScriptedEdge createEdge(Environment environment) {

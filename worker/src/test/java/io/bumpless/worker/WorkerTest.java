@@ -1,11 +1,13 @@
 package io.bumpless.worker;
 
 import static io.bumpless.worker.ScriptedEdge.DOWNSTREAM;
+import static io.bumpless.worker.ScriptedEdge.SNAPSHOT_INTERVAL_TICKS;
 import static io.bumpless.worker.ScriptedEdge.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.worker.ScriptedEdge.Output;
@@ -17,6 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class WorkerTest {
+  private static final long SLOW_TASK_NS = 300_000_000;
+
   private final WorkerFixture fixture = new WorkerFixture();
   private final SimulatedNetwork network = fixture.simulation.getNetwork();
   private int upstreamStateBytes = 4_096;
@@ -104,12 +108,126 @@ class WorkerTest {
     fixture.runTicks(400);
     List<String> rewoundWorkers = recordReceivers(StreamMessage.Replay.class);
 
-    fixture.simulation.getNode("d").start();
-    fixture.sendAssignments();
+    restartWorker("d");
     fixture.runTicks(100);
 
     assertThat(rewoundWorkers).containsOnly("a");
     fixture.assertSequentialOutputs();
+  }
+
+  @Test
+  void ignoresSnapshotInTheFormatOfARetiredRevision() {
+    fixture.upstreamHosts.add("b");
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS);
+    prepareProbes(2, 13);
+    fixture.runTicks(10);
+    fixture.simulation.getNode("a").crash();
+    prepareProbes(3, 13);
+    fixture.runTicks(10);
+    Runnable heal =
+        network.addFilter((sender, receiver, _) -> !(sender.equals("b") && receiver.equals("a")));
+
+    restartWorker("a");
+    fixture.runTicks(60);
+    heal.run();
+    fixture.runTicks(60);
+    fixture.simulation.getNode("b").crash();
+    fixture.runTicks(10);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
+  void discardsUnfinishedSnapshotOfOutvotedReplica() {
+    fixture.upstreamHosts.addAll(List.of("b", "c"));
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS - 1);
+    corruptNextInput("a");
+    fixture.sendAssignments();
+    fixture.runTicks(20);
+
+    fixture.upstreamHosts.forEach(host -> fixture.simulation.getNode(host).crash());
+    restartWorker("a");
+    fixture.runTicks(100);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
+  void restoresPreviousSnapshotAfterPowerLossDuringTheNext() {
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 10);
+    fixture.simulation.getNode("a").crashAtNextSync();
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS);
+    assertThat(fixture.simulation.getNode("a").isRunning()).isFalse();
+    fixture.getEdge().discardInputsBefore(ScriptedEdge.FIRST_TICK + SNAPSHOT_INTERVAL_TICKS);
+
+    restartWorker("a");
+    fixture.runTicks(20);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
+  void restartsInTheAppliedVersionWithoutAManager() {
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 10);
+    prepareProbes(2, 13);
+    fixture.runTicks(5);
+
+    fixture.simulation.getNode("a").crash();
+    fixture.simulation.getNode("a").start();
+    fixture.runTicks(20);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
+  void slowPreparationDelaysNoOutput() {
+    prepareProbes(1, 0);
+    fixture.runTicks(5);
+    fixture.simulation.getNode("a").setMaxTaskNs(SLOW_TASK_NS);
+    fixture.activationDelayTicks = 60;
+
+    prepareProbes(2, 13);
+
+    for (int index = 0; index <= fixture.activationDelayTicks; index++) {
+      fixture.runTicks(1);
+      fixture.assertSequentialOutputs();
+    }
+    assertThat(getOutputs(DOWNSTREAM).getLast().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void statusPollsAndSlowSnapshotReadsDelayNoOutput() {
+    prepareProbes(1, 0);
+    fixture.runTicks(5);
+    fixture.simulation.getNode("a").setMaxTaskNs(SLOW_TASK_NS);
+    List<String> destinations = recordReceivers(WorkerPeerMessage.SnapshotChunk.class);
+
+    for (int index = 0; index < 20; index++) {
+      fixture.getEdge().sendMessage("a", new WorkerCommand.Poll(index, List.of()));
+      fixture
+          .getEdge()
+          .sendMessage(
+              "a",
+              new WorkerPeerMessage.ReadSnapshot(
+                  index,
+                  UPSTREAM,
+                  WorkerPeerMessage.ReadSnapshot.CURRENT_TICK,
+                  0,
+                  upstreamStateBytes,
+                  0));
+      fixture.runTicks(1);
+      fixture.assertSequentialOutputs();
+    }
+    assertThat(destinations).isNotEmpty();
+  }
+
+  private void restartWorker(String worker) {
+    fixture.simulation.getNode(worker).start();
+    fixture.sendAssignments();
   }
 
   private void prepareProbes(int version, int stateFormat) {

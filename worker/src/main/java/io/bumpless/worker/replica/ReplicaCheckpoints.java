@@ -53,6 +53,7 @@ final class ReplicaCheckpoints {
 
   /** Deletes the snapshots that no cut depends on yet. */
   void deleteAfterCut() {
+    snapshots.getWriter().discardPendingImages(streamId);
     snapshots.getStore().deleteRange(streamId, cutTick + 1, Long.MAX_VALUE);
   }
 
@@ -60,7 +61,8 @@ final class ReplicaCheckpoints {
     NavigableSet<Long> storedTicks = snapshots.getStore().getTicks(streamId);
     int excessCount = Math.max(0, storedTicks.size() - MAX_REGULAR_SNAPSHOTS);
     if (Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount
-        && !storedTicks.contains(tick)) {
+        && !storedTicks.contains(tick)
+        && !snapshots.getWriter().isBacklogged(streamId)) {
       snapshots.getWriter().write(new LiveImage(streamId, tick, state.openSnapshot()));
     }
   }

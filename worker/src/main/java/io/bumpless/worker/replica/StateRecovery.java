@@ -146,7 +146,7 @@ final class StateRecovery {
   /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */
   private void recreateInitialState() {
     ReplicaCheckpoints checkpoints = replica.getCheckpoints();
-    if (replica.getRevisions().getFirst().getEpoch() == replica.getPlan().creationEpoch()
+    if (hasCreationRevision()
         && checkpoints.isCutKnown()
         && checkpoints.getCutTick() < replica.getFirstTick()) {
       createInitialState();
@@ -170,7 +170,7 @@ final class StateRecovery {
   private void finishLoad(@Nullable State state, long nextTick) {
     isBusy = false;
     load = null;
-    if (state != null && nextTick >= replica.getFirstTick()) {
+    if (state != null && nextTick > getOldestSteppableTick()) {
       // An initial state that is built before its activation steps every tick of the component.
       startTick = nextTick == Replica.UNKNOWN_TICK ? 0 : nextTick;
       replica.installState(state, nextTick);
@@ -206,7 +206,19 @@ final class StateRecovery {
   }
 
   private long getOldestUsefulTick() {
-    return Math.max(replica.getCheckpoints().getCutTick(), replica.getFirstTick() - 1);
+    return Math.max(replica.getCheckpoints().getCutTick(), getOldestSteppableTick());
+  }
+
+  /**
+   * Returns the tick of the oldest state on which the known revisions can run. The state just
+   * before the first of them has the format of a retired revision, unless it is the initial state.
+   */
+  private long getOldestSteppableTick() {
+    return replica.getFirstTick() - (hasCreationRevision() ? 1 : 0);
+  }
+
+  private boolean hasCreationRevision() {
+    return replica.getRevisions().getFirst().getEpoch() == replica.getPlan().creationEpoch();
   }
 
   private List<String> getHolders() {

@@ -5,8 +5,11 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Writes snapshots of running replicas to disk. Small ones share a file, and so one fsync. */
 public final class CheckpointWriter {
@@ -19,9 +22,13 @@ public final class CheckpointWriter {
   /** Caps the rate at 64 MiB/s, because a gateway's fsyncs may share the disk. */
   private static final long SLICE_INTERVAL_NS = 16_000_000;
 
+  /** Per component, because each unwritten image retains the data that later steps overwrite. */
+  private static final int MAX_PENDING_IMAGES = 4;
+
   private final Environment environment;
   private final CheckpointStore store;
   private final Pacer pacer;
+  private final Map<Integer, List<SnapshotImage>> pendingImagesByStream = new HashMap<>();
   private Deque<SnapshotImage> collected = new ArrayDeque<>();
 
   /** Confined to the disk lane. */
@@ -33,8 +40,19 @@ public final class CheckpointWriter {
     this.pacer = pacer;
   }
 
+  /** Returns true if the disk is too far behind to take another snapshot of the component. */
+  public boolean isBacklogged(int streamId) {
+    return pendingImagesByStream.getOrDefault(streamId, List.of()).size() >= MAX_PENDING_IMAGES;
+  }
+
+  /** Keeps the component's unfinished snapshots out of the store. */
+  public void discardPendingImages(int streamId) {
+    pendingImagesByStream.remove(streamId);
+  }
+
   /** Writes {@code image}, closes it, and adds it to the store. */
   public void write(SnapshotImage image) {
+    pendingImagesByStream.computeIfAbsent(image.getStreamId(), _ -> new ArrayList<>(1)).add(image);
     if (image.getSizeBytes() > MAX_SHARED_IMAGE_BYTES) {
       new FileJob(new ArrayDeque<>(List.of(image))).submitSlice();
       return;
@@ -50,14 +68,28 @@ public final class CheckpointWriter {
     collected = new ArrayDeque<>();
   }
 
+  /** Returns false if {@code image} was discarded while it was being written. */
+  private boolean removePendingImage(SnapshotImage image) {
+    List<SnapshotImage> pendingImages = pendingImagesByStream.get(image.getStreamId());
+    if (pendingImages == null || !pendingImages.remove(image)) {
+      return false;
+    }
+    if (pendingImages.isEmpty()) {
+      pendingImagesByStream.remove(image.getStreamId());
+    }
+    return true;
+  }
+
   /** Writes one file in slices, so that jobs and snapshot reads take turns on the lane. */
   private final class FileJob {
     private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
     private final Deque<SnapshotImage> images;
+    private final List<SnapshotImage> allImages;
     private long offset;
 
     FileJob(Deque<SnapshotImage> images) {
       this.images = images;
+      allImages = List.copyOf(images);
     }
 
     void submitSlice() {
@@ -66,11 +98,20 @@ public final class CheckpointWriter {
           this::writeSlice,
           isFinished -> {
             if (isFinished) {
-              environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, store::addFile);
+              environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, this::addToStore);
             } else {
               environment.scheduler().schedule(SLICE_INTERVAL_NS, this::submitSlice);
             }
           });
+    }
+
+    private void addToStore(CheckpointFile.Index index) {
+      store.addFile(index);
+      for (SnapshotImage image : allImages) {
+        if (!removePendingImage(image)) {
+          store.deleteRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
+        }
+      }
     }
 
     private boolean writeSlice() throws IOException {

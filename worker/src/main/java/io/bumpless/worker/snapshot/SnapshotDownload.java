@@ -113,10 +113,14 @@ public final class SnapshotDownload {
     }
     lastActivityNs = nowNs;
     if (++retryCount > MAX_RETRY_COUNT) {
-      fail();
+      downloader.failDownloadsFrom(source.worker());
     } else {
       requests.forEach(this::sendRequest);
     }
+  }
+
+  String getSourceWorker() {
+    return source.worker();
   }
 
   void fail() {

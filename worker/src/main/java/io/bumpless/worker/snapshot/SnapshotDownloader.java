@@ -75,6 +75,15 @@ public final class SnapshotDownloader {
     }
   }
 
+  /** Includes the queued transfers, which would otherwise time out one after another. */
+  void failDownloadsFrom(String worker) {
+    for (SnapshotDownload download : List.copyOf(downloads.values())) {
+      if (download.getSourceWorker().equals(worker)) {
+        download.fail();
+      }
+    }
+  }
+
   void removeDownload(long transferId) {
     downloads.remove(transferId);
     hasNewCapacity = true;
