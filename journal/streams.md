@@ -44,3 +44,8 @@ A request to replay stalls a healthy producer. A worker behind a 2 Mbit/s link s
 out, which looks exactly like the loss of all other replicas. The request therefore carries the newest tick that its sender has
 seen, and a publisher ignores it if that is more than six ticks old. This came from reading the design against the
 `slow_link` fault, before any run.
+
+That guard was not enough. In one of three runs of `degraded-nodes`, a gateway came back from a slow link with fresh connections to the
+workers but not yet to its peers, which had the results that it lacked. Its requests rewound 30 or more replicas and cost 164 cycles.
+Silence is no longer evidence: a gateway asks for a replay only after a peer has answered without the result, and a worker
+waits 5 s for silent peers.

@@ -87,6 +87,7 @@ final class GroupDelivery {
     }
     stalledSweepCount = firstTick == firstTickAtSweep ? stalledSweepCount + 1 : 0;
     if (stalledSweepCount >= REPLAY_DELAY_SWEEPS
+        && context.repairs().isMissingAtPeer(groupId, firstTick)
         && stalledSweepCount % Delivery.SWEEPS_PER_SECOND == 0) {
       window.requestReplay();
     }

@@ -75,6 +75,21 @@ class DeliveryTest {
   }
 
   @Test
+  void laggingGatewayRewindsNoWorkerWhileItsPeersAreSilent() {
+    fixture.runForSeconds(1);
+    var network = fixture.simulation.getNetwork();
+    network.addFilter(
+        (sender, receiver, _) -> receiver.equals("gateway-0") && sender.startsWith("gateway"));
+    Runnable healPartition = network.partitionNodes(List.of("gateway-0"), false);
+    fixture.runForSeconds(10);
+
+    healPartition.run();
+    fixture.runForSeconds(5);
+
+    assertThat(fixture.workers.getLast().replayCount).isZero();
+  }
+
+  @Test
   void answersInputsAndResolvesCommandsAcrossWorkerOutageLongerThanTheWindow() {
     fixture.runForSeconds(1);
     getNode("worker").crash();

@@ -20,6 +20,9 @@ public final class SnapshotFinder {
   /** After this many requests, a search ends without the workers that have not answered. */
   private static final int MAX_REQUEST_COUNT = 6;
 
+  /** A search that ends empty makes producers rewind, so it outlasts a reconnection. */
+  private static final int MAX_REQUEST_COUNT_WITHOUT_OFFER = 25;
+
   /** A snapshot that {@code worker} can supply. */
   public record Source(String worker, int streamId, SnapshotOffer offer) {}
 
@@ -70,7 +73,8 @@ public final class SnapshotFinder {
   /** Repeats unanswered queries, and ends the searches that have waited long enough. */
   public void retry() {
     for (Search search : List.copyOf(searches.values())) {
-      if (search.requestCount < MAX_REQUEST_COUNT) {
+      if (search.requestCount
+          < (search.best == null ? MAX_REQUEST_COUNT_WITHOUT_OFFER : MAX_REQUEST_COUNT)) {
         search.sendQueries();
       } else {
         search.finish();

@@ -28,6 +28,9 @@ final class ResultRepair {
   /** Results before this tick come only from peers; later ones are still being delivered. */
   long historyEndTick;
 
+  /** The last awaited tick of which a peer has said that it lacks the result too. */
+  private long tickMissingAtPeer = -1;
+
   private long gapTick = -1;
   private long gapEndTick;
   private int historyRequestCount;
@@ -44,6 +47,11 @@ final class ResultRepair {
   /** Asks the next peer for the results from {@code tick} on, which this gateway is waiting for. */
   void requestNewest(long tick) {
     sendRequest(newestRequestCount++, tick, Long.MAX_VALUE);
+  }
+
+  /** Returns false while no peer has answered, because each may well have the result. */
+  boolean isMissingAtPeer(long tick) {
+    return peers.isEmpty() || tick == tickMissingAtPeer;
   }
 
   /** Asks the next peer for the oldest gap in the history. Returns false if there is none. */
@@ -67,6 +75,10 @@ final class ResultRepair {
 
   /** Adds a peer's blocks to the log, and asks for more if this gateway is far behind that peer. */
   void handleReply(String peer, FetchedResults reply) {
+    if (reply.endTick() == Long.MAX_VALUE) {
+      // If the reply does contain that tick, nobody waits for it afterwards.
+      tickMissingAtPeer = reply.firstTick();
+    }
     if (reply.blocks().isEmpty()) {
       if (reply.firstTick() == gapTick && reply.endTick() == gapEndTick) {
         peersWithoutGap.add(peer);

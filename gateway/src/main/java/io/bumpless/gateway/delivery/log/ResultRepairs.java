@@ -53,6 +53,11 @@ public final class ResultRepairs {
     requireNonNull(repairsByGroupId.get(groupId)).requestNewest(tick);
   }
 
+  /** Returns true if a peer has answered the request for {@code tick} without supplying it. */
+  public boolean isMissingAtPeer(int groupId, long tick) {
+    return requireNonNull(repairsByGroupId.get(groupId)).isMissingAtPeer(tick);
+  }
+
   /** Requests a page for the next group that has a gap, and schedules itself again. */
   public void repairNextGap() {
     List<ResultRepair> repairs = List.copyOf(repairsByGroupId.values());
