@@ -82,6 +82,7 @@ class DeliveryTest {
         (sender, receiver, _) -> receiver.equals("gateway-0") && sender.startsWith("gateway"));
     Runnable healPartition = network.partitionNodes(List.of("gateway-0"), false);
     fixture.runForSeconds(10);
+    fixture.workers.getLast().discardOutputs();
 
     healPartition.run();
     fixture.runForSeconds(5);

@@ -73,6 +73,10 @@ final class ScriptedWorker implements Role, StreamListener {
     buffers.get(streamId).reset(tick);
   }
 
+  void discardOutputs() {
+    buffers.forEach(buffer -> buffer.reset(buffer.getEndTick()));
+  }
+
   private void publishEntries() {
     Entry entry = new Entry();
     for (int streamId = 0; streamId < STREAM_COUNT; streamId++) {
