@@ -51,6 +51,9 @@ On two cores, `smoke` missed 900 and 1,946 cycles with a 0.3 ms time slice for e
 flush. Event loops now have 4 ms and background threads 6 ms, so that the former preempt only the latter. Three later runs with that
 setting missed 1,935, 1,392 and 329 beside other clusters, so the gain is not established.
 
+Nice values mattered more. With background threads at 4 to 14 and managers at 5, dozens of them together took 40% of two cores during a
+change while cycles queued, and `smoke` missed 3,047 and 2,364 cycles. At 12 to 19 and managers at 12, the run between those two missed 34.
+
 ## Repairs
 
 Repairing a dead worker started about 160 replicas on each survivor in one assignment, and cost 223, 1,318 and 1,610 cycles in three

@@ -11,6 +11,8 @@ case "${1:-}" in
   rig | demo) options+=(-XX:+UseZGC -Xms256m -XX:SoftMaxHeapSize=512m -XX:MaxRAMPercentage=50) ;;
   *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:AOTCache="$cache") ;;
 esac
+# On a small machine, the rig's optimizing compiler would take its cores from the cluster.
+[ "$(nproc)" -gt 4 ] || options+=(-XX:TieredStopAtLevel=1)
 # shellcheck disable=SC2086,SC2154
 exec "$JAVA_HOME/bin/java" "${options[@]}" ${BUMPLESS_JAVA_OPTIONS:-} -cp "$class_path" \
   io.bumpless.cli.Main "$@"

@@ -79,7 +79,7 @@ class DeliveryTest {
     fixture.runForSeconds(1);
     var network = fixture.simulation.getNetwork();
     network.addFilter(
-        (sender, receiver, _) -> receiver.equals("gateway-0") && sender.startsWith("gateway"));
+        (sender, receiver, _) -> !(receiver.equals("gateway-0") && sender.startsWith("gateway")));
     Runnable healPartition = network.partitionNodes(List.of("gateway-0"), false);
     fixture.runForSeconds(10);
     fixture.workers.getLast().discardOutputs();

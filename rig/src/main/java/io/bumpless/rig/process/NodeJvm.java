@@ -37,11 +37,11 @@ public final class NodeJvm {
           "-XX:MaxTenuringThreshold=2",
           "-XX:+UseTransparentHugePages",
           "-Xmn42m",
-"-XX:SurvivorRatio=4",
+          "-XX:SurvivorRatio=4",
           // Growing the old generation, code cache or metaspace would each take a full collection.
           "-Xms192m",
-"-XX:ReservedCodeCacheSize=240m",
-"-XX:SweeperThreshold=50",
+          "-XX:ReservedCodeCacheSize=240m",
+          "-XX:SweeperThreshold=50",
           // The first touch of a page would otherwise happen during a collection.
           "-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=192m");
@@ -59,7 +59,7 @@ public final class NodeJvm {
     List<String> command = new ArrayList<>();
     if (node.role() == NodeRole.MANAGER) {
       // A manager that plans or restarts must not take a shared machine's cores from cycles.
-      command.addAll(List.of("nice", "-n", "5"));
+      command.addAll(List.of("nice", "-n", "12"));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getOptions());

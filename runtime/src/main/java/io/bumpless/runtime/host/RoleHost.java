@@ -36,7 +36,7 @@ public final class RoleHost implements Executor, AutoCloseable {
   private final EventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
   private final EventLoop bulkLoop = createEventLoop("bulk-loop", ThreadPriority.LOW);
   private final ScheduledExecutorService connector =
-      Executors.newSingleThreadScheduledExecutor(ThreadPriority.NORMAL.createFactory("connector"));
+      Executors.newSingleThreadScheduledExecutor(ThreadPriority.MEDIUM.createFactory("connector"));
   private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
   private final NettyTransport transport;
   private final Environment environment;

@@ -43,7 +43,7 @@ final class RoleLoop implements Scheduler {
       ThreadPriority priority =
           switch (lane) {
             case LOG -> ThreadPriority.CYCLE;
-            case CONTROL -> ThreadPriority.NORMAL;
+            case CONTROL -> ThreadPriority.MEDIUM;
             case COMPUTE -> ThreadPriority.LOW;
             case BULK, DISK -> ThreadPriority.LOWEST;
           };

@@ -25,9 +25,9 @@ enum ThreadPriority {
    * background work but not each other, which would split their batches.
    */
   CYCLE(0, 4_000_000),
-  NORMAL(4, 6_000_000),
-  LOW(8, 6_000_000),
-  LOWEST(14, 6_000_000);
+  MEDIUM(12, 6_000_000),
+  LOW(16, 6_000_000),
+  LOWEST(19, 6_000_000);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
   private static final int CALLING_THREAD = 0;
