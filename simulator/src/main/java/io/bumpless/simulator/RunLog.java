@@ -1,6 +1,5 @@
 package io.bumpless.simulator;
 
-import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.simulation.Simulation;
@@ -27,9 +26,11 @@ final class RunLog {
   }
 
   void incrementCounter(String name) {
-    addToCounter(name, 1); }
+    addToCounter(name, 1);
+  }
 
-void addToCounter(String name, long count) { counters.merge(name, count, Long::sum);
+  void addToCounter(String name, long count) {
+    counters.merge(name, count, Long::sum);
   }
 
   SortedMap<String, Long> getCounters() {

@@ -1,7 +1,5 @@
 package io.bumpless.simulator;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.bumpless.protocol.Ballot;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GroupMessage;
@@ -11,7 +9,9 @@ import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks the acceptor rules of Paxos on every message. Breaking one changes a command only after a
@@ -65,7 +65,8 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
           disksAtProposal.putIfAbsent(vote, new DiskVersion(new MemoryStorage(), 0));
         }
       }
-      case GroupMessage.Promise promise -> checkBallot(sender, new Reply(acceptor, promise.ballot(), 0));
+      case GroupMessage.Promise promise ->
+          checkBallot(sender, new Reply(acceptor, promise.ballot(), 0));
       case GroupMessage.Accepted accepted -> {
         checkBallot(sender, new Reply(acceptor, accepted.ballot(), accepted.endTick()));
         Vote vote = new Vote(sender, groupId, accepted.ballot(), accepted.endTick() - 1);

@@ -1,10 +1,10 @@
 package io.bumpless.simulator;
 
-import io.bumpless.gateway.sealing.SealingCounters;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.Gateway;
 import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.gateway.sealing.SealingCounters;
 import io.bumpless.manager.Manager;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.NodeRole;
@@ -44,7 +44,7 @@ final class SimulatedCluster {
 
   private final List<SealingCounters> sealingCounters = new ArrayList<>();
 
-SimulatedCluster(Simulation simulation, int gatewayCount, int workerCount) {
+  SimulatedCluster(Simulation simulation, int gatewayCount, int workerCount) {
     this.simulation = simulation;
     List<Topology.Node> nodes = new ArrayList<>();
     addNodes(nodes, NodeRole.MANAGER, MANAGER_COUNT);
@@ -65,12 +65,15 @@ SimulatedCluster(Simulation simulation, int gatewayCount, int workerCount) {
   }
 
   /** Adds the rare paths that every gateway process has taken to {@code log}. */
-void reportCounters(RunLog log) {
-for (SealingCounters counters : sealingCounters) {
-for (SealingCounters.Event event : SealingCounters.Event.values()) { log.addToCounter("gateway " + event, counters.getCount(event)); }
-}}
+  void reportCounters(RunLog log) {
+    for (SealingCounters counters : sealingCounters) {
+      for (SealingCounters.Event event : SealingCounters.Event.values()) {
+        log.addToCounter("gateway " + event, counters.getCount(event));
+      }
+    }
+  }
 
-/** Cuts {@code node} off, also from the manager log, and returns the action that heals it. */
+  /** Cuts {@code node} off, also from the manager log, and returns the action that heals it. */
   Runnable isolateNode(String node, boolean isOneWay) {
     isolatedNodes.add(node);
     Runnable healNetwork = simulation.getNetwork().partitionNodes(List.of(node), isOneWay);
@@ -91,7 +94,11 @@ for (SealingCounters.Event event : SealingCounters.Event.values()) { log.addToCo
 
   private Role createRole(NodeRole role, Environment environment, ConsensusModel consensus) {
     return switch (role) {
-      case GATEWAY -> { Gateway gateway = new Gateway(environment, GATEWAY_SETTINGS); sealingCounters.add(gateway.getCounters()); yield gateway; }
+      case GATEWAY -> {
+        Gateway gateway = new Gateway(environment, GATEWAY_SETTINGS);
+        sealingCounters.add(gateway.getCounters());
+        yield gateway;
+      }
       case WORKER -> new Worker(environment, topology);
       case MANAGER -> {
         Manager manager =

@@ -41,7 +41,7 @@ public final class SimulationRun {
   private final RandomGenerator random;
   private final RunLog log;
   private final SimulatedCluster cluster;
-private final SubstationFeed feed;
+  private final SubstationFeed feed;
   private final SimulatedOperator operator;
   private final FaultInjector faults;
 
@@ -85,7 +85,7 @@ private final SubstationFeed feed;
     run.checkHistory();
     run.checkDeadlines(recoveredTick);
     run.cluster.reportCounters(run.log);
-return new Result(run.simulation.getNetwork().getTrafficChecksum(), run.log.getCounters());
+    return new Result(run.simulation.getNetwork().getTrafficChecksum(), run.log.getCounters());
   }
 
   private void applyValidChange() {

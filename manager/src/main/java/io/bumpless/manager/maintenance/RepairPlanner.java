@@ -94,7 +94,8 @@ final class RepairPlanner {
     boolean isWithinLimit = true;
     for (String host : planned.hosts()) {
       if (!current.hosts().contains(host)) {
-        isWithinLimit &= startCountsByWorker.merge(host, 1, Integer::sum) <= MAX_STARTS_PER_WORKER_AND_ROUND;
+        isWithinLimit &=
+            startCountsByWorker.merge(host, 1, Integer::sum) <= MAX_STARTS_PER_WORKER_AND_ROUND;
       }
     }
     return isWithinLimit;

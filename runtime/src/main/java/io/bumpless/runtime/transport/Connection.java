@@ -92,7 +92,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return peerName;
   }
 
-  /** After failed attempts to reach a peer, this one waits longer, and its failure is rarely logged. */
+  /**
+   * After failed attempts to reach a peer, this one waits longer, and its failure is rarely logged.
+   */
   void setFailedAttemptCount(int count) {
     failedAttemptCount = count;
   }
@@ -130,8 +132,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     // A handshake that times out on an overloaded machine would only be repeated, and add load.
     int limit = peerName == null && hasReceivedData ? MAX_HANDSHAKE_SWEEPS : maxSilentSweepCount;
     if (peerName == null) {
- limit += Math.min(failedAttemptCount, 2 * maxSilentSweepCount);
-}
+      limit += Math.min(failedAttemptCount, 2 * maxSilentSweepCount);
+    }
     if (isAwaitingData && ++silentSweepCount > limit) {
       closeWithCause(new IOException("the peer does not respond"));
     } else if (owesReceipt && peerName != null) {
@@ -157,9 +159,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void closeWithCause(Throwable cause) {
     if (channel.isOpen()) {
       Object remote = dialedMember != null ? dialedMember.name() : channel.remoteAddress();
-if (Integer.bitCount(failedAttemptCount) <= 1) {
-      pool.logFailure(peerName != null ? peerName : remote, cause);
-}
+      if (Integer.bitCount(failedAttemptCount) <= 1) {
+        pool.logFailure(peerName != null ? peerName : remote, cause);
+      }
       // Closing below the TLS handler does not wait for the peer to take a close_notify.
       ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
       var _ = tls == null ? channel.close() : tls.close();

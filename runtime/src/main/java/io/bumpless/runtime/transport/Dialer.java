@@ -39,7 +39,7 @@ final class Dialer {
           .addListener(
               _ -> {
                 hasFailed = true;
- failedAttemptCount = opening.getPeerName() == null ? failedAttemptCount + 1 : 0;
+                failedAttemptCount = opening.getPeerName() == null ? failedAttemptCount + 1 : 0;
                 connection = null;
               });
       endpoint.threads.connector().execute(() -> connectChannel(channel, opening));
