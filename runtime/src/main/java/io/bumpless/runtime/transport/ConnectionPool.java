@@ -157,7 +157,8 @@ final class ConnectionPool {
 
   /** Logging formats text and may block, so it runs off the event loop. */
   void logFailure(@Nullable Object peer, Throwable cause) {
-    if (loggedFailureCount++ < MAX_LOGGED_FAILURES_PER_SWEEP) {
+    // Stopping the endpoint aborts pending connections, which is not a failure of the peer.
+    if (!eventLoop.isShuttingDown() && loggedFailureCount++ < MAX_LOGGED_FAILURES_PER_SWEEP) {
       endpoint
           .threads
           .connector()
