@@ -22,10 +22,14 @@ final class StateRecovery {
   /** Sweeps without progress after which an expired input is taken as final. */
   private static final int STALL_SWEEPS = 2;
 
+  /** A replay stalls producers, so a silent peer first gets the time that reconnecting takes. */
+  private static final int SILENT_PEER_SWEEPS = 25;
+
   private final Replica replica;
   private final ReplicaServices services;
   private boolean isBusy;
   private boolean isCancelled;
+  private boolean hasSilentPeers;
   private @Nullable StateLoad load;
 
   /** The first tick stepped from the current state. */
@@ -75,7 +79,7 @@ final class StateRecovery {
           getHolders(),
           Math.max(nextTick, getOldestUsefulTick()),
           Long.MAX_VALUE,
-          this::requestReplay);
+          this::requestReplayUnlessPeersMayReturn);
     }
   }
 
@@ -131,10 +135,11 @@ final class StateRecovery {
             offer ->
                 maximumTick != Long.MAX_VALUE
                     || (offer.isLive() && !services.stepScheduler().isOverdue(offer.tick())),
-            source -> {
+            result -> {
+              hasSilentPeers = result.hasSilentWorkers();
               isBusy = false;
               if (!isCancelled) {
-                source.ifPresentOrElse(this::download, onNoSnapshot);
+                result.source().ifPresentOrElse(this::download, onNoSnapshot);
               }
             });
   }
@@ -189,6 +194,12 @@ final class StateRecovery {
       replica.discardState(replica.getRemovalTick());
     }
     return isRemoved;
+  }
+
+  private void requestReplayUnlessPeersMayReturn() {
+    if (!hasSilentPeers || stalledSweepCount >= SILENT_PEER_SWEEPS) {
+      requestReplay();
+    }
   }
 
   private void requestReplay() {

@@ -51,9 +51,9 @@ public final class SnapshotArchiver {
             streamId,
             plan.hosts(),
             ticks.isEmpty() ? 0 : ticks.last() + 1,
-            source -> {
-              if (source.isPresent()) {
-                downloader.start(source.get(), new FileSink(streamId));
+            result -> {
+              if (result.source().isPresent()) {
+                downloader.start(result.source().get(), new FileSink(streamId));
               } else {
                 busyStreamIds.remove(streamId);
               }

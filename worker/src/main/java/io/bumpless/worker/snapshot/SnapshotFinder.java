@@ -20,11 +20,11 @@ public final class SnapshotFinder {
   /** After this many requests, a search ends without the workers that have not answered. */
   private static final int MAX_REQUEST_COUNT = 6;
 
-  /** A search that ends empty makes producers rewind, so it outlasts a reconnection. */
-  private static final int MAX_REQUEST_COUNT_WITHOUT_OFFER = 25;
-
   /** A snapshot that {@code worker} can supply. */
   public record Source(String worker, int streamId, SnapshotOffer offer) {}
+
+  /** The best offer, and whether a worker that has not answered may have a better one. */
+  public record Result(Optional<Source> source, boolean hasSilentWorkers) {}
 
   private final Environment environment;
   private final Map<Long, Search> searches = new LinkedHashMap<>();
@@ -45,7 +45,7 @@ public final class SnapshotFinder {
       long minimumTick,
       long maximumTick,
       Predicate<SnapshotOffer> isSufficient,
-      Consumer<Optional<Source>> onResult) {
+      Consumer<Result> onResult) {
     SnapshotQuery query =
         new SnapshotQuery(
             environment.random().nextLong(), streamId, minimumTick, maximumTick, true);
@@ -53,8 +53,7 @@ public final class SnapshotFinder {
   }
 
   /** Like {@link #find}, for snapshots on disk only. */
-  void findStored(
-      int streamId, List<String> workers, long minimumTick, Consumer<Optional<Source>> onResult) {
+  void findStored(int streamId, List<String> workers, long minimumTick, Consumer<Result> onResult) {
     SnapshotQuery query =
         new SnapshotQuery(
             environment.random().nextLong(), streamId, minimumTick, Long.MAX_VALUE, false);
@@ -73,8 +72,7 @@ public final class SnapshotFinder {
   /** Repeats unanswered queries, and ends the searches that have waited long enough. */
   public void retry() {
     for (Search search : List.copyOf(searches.values())) {
-      if (search.requestCount
-          < (search.best == null ? MAX_REQUEST_COUNT_WITHOUT_OFFER : MAX_REQUEST_COUNT)) {
+      if (search.requestCount < MAX_REQUEST_COUNT) {
         search.sendQueries();
       } else {
         search.finish();
@@ -96,7 +94,7 @@ public final class SnapshotFinder {
     private final SnapshotQuery query;
     private final List<String> silentWorkers;
     private final Predicate<SnapshotOffer> isSufficient;
-    private final Consumer<Optional<Source>> onResult;
+    private final Consumer<Result> onResult;
     private @Nullable Source best;
     private int requestCount;
 
@@ -104,7 +102,7 @@ public final class SnapshotFinder {
         SnapshotQuery query,
         List<String> workers,
         Predicate<SnapshotOffer> isSufficient,
-        Consumer<Optional<Source>> onResult) {
+        Consumer<Result> onResult) {
       this.query = query;
       this.silentWorkers = new ArrayList<>(workers);
       this.isSufficient = isSufficient;
@@ -135,7 +133,7 @@ public final class SnapshotFinder {
 
     void finish() {
       searches.remove(query.queryId());
-      onResult.accept(Optional.ofNullable(best));
+      onResult.accept(new Result(Optional.ofNullable(best), !silentWorkers.isEmpty()));
     }
 
     private boolean isBetter(String worker, SnapshotOffer offer) {
