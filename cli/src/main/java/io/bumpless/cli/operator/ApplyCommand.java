@@ -63,6 +63,7 @@ public final class ApplyCommand extends OperatorCommand {
     return ChangeProgress.followChange(client, submission.getId(), output);
   }
 
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
   private static void confirmDeletion(PlanReport plan) {
     String warning =
         "components whose state this change deletes: "
