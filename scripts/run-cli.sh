@@ -9,6 +9,8 @@ class_path="$(printf '%s\n' "$library_directory"/*.jar | LC_ALL=C sort | paste -
 case "${1:-}" in
   # A garbage collection pause in the load generator would count against the cycles.
   rig | demo) options+=(-XX:+UseZGC -Xms256m -XX:SoftMaxHeapSize=512m -XX:MaxRAMPercentage=50) ;;
+  # These load so few classes that linking the whole cache would take longer.
+  "" | -* | validate) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:AOTCache="$cache") ;;
 esac
 # On a small machine, the rig's optimizing compiler would take its cores from the cluster.
