@@ -59,3 +59,11 @@ Loading `probe` took 126 to 165 ms, once per process.
 
 Clocks are allowed. `probe` needs one for `busy_us` and for its `nondeterministic` fault, and gets no exemption. A calibrated
 loop would have burnt a different time in the interpreter than in compiled code.
+
+## Cost to the estimator
+
+The goal was under 20% for state access and the budget together. Charging counted loops on entry brought dense kernels to between 0 and 20%.
+The 118-bus estimator is far from that: tables add 27% and the budget brings it to 124% under the optimizing compiler, and the two
+figures are 75% and 190% under the baseline compiler. Its sparse solver has short loops and many small calls, and each metered call
+reads a thread-local. That is the likely cause; it has not been profiled. Caching the meter in a static field was considered and
+rejected, because a migration beside live steps would contend for it. Passing the meter as an extra parameter has not been tried.

@@ -36,3 +36,13 @@ start, and a run was stopped after 260 s. The build was 2f7a389; later fixes wer
 ## Not covered
 
 Timeliness, large states, a total outage together with lost disks, a wiped manager, five managers, revert, and real power loss.
+
+## Reruns after the fixes
+
+These were run by an author of the code, so they are not independent. Handshakes now get more time after each failed attempt, and repeated
+failures are logged at powers of two.
+
+- The partition scenario passes the checker, this time including its total outage with lost disks. Refusals stayed at the feeds' own rate
+  through both partitions, and no cycle was silent. The machine was idle, so this does not show that finding 1 is fixed under starvation.
+- The clocks scenario finishes, with no wrong command. The checker reports `tick_sequence` twice: while the whole network is replaced, no
+  substation is fed, and it expects a row for every tick.
