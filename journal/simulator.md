@@ -14,6 +14,11 @@ serving and repairing the results of ended groups, and those seeds pass. The oth
 outcomes, 46 ticks in doubt, 193 recovered promises, 25 old disks and 13 total outages. None of their 49,566 cycles under single
 faults was missed.
 
+Of seeds 100 to 1699, one failed. In seed 1377, a worker restarted on an old disk and loaded a snapshot under its outdated assignment. The
+current assignment then added revisions that the snapshot had already passed, and the only replica waited for ever for a handoff to one of
+them. A replica now skips such revisions, and the seed is a test. The range reached 11,267 ballot takeovers, 1,258 no-go outcomes, 12,663
+ticks in doubt, 1,147 old disks and 325 total outages. None of its 1.8 million cycles under single faults was missed.
+
 ## Planted bugs
 
 Each bug is a change of one statement, run on at most 8 seeds with overlapping faults.

@@ -156,6 +156,7 @@ final class Replica implements Steppable {
       revision.setTicks(epochs.getActivationTick(revision.getEpoch()), endTick);
       endTick = revision.getActivationTick();
     }
+    skipRevisionsBefore(nextTick);
     continueAt(state != null && nextTick == UNKNOWN_TICK ? getFirstTick() : nextTick);
   }
 
@@ -163,12 +164,24 @@ final class Replica implements Steppable {
   void installState(State newState, long tick) {
     state = newState;
     current = revisions.getFirst();
+    skipRevisionsBefore(tick);
+    continueAt(tick);
+  }
+
+  /**
+   * Gives the state to the revision that computed it. A worker with an outdated assignment can load
+   * a snapshot from beyond revisions that it learns of only afterwards.
+   */
+  private void skipRevisionsBefore(long tick) {
     for (ReplicaRevision revision : revisions) {
-      if (revision.getActivationTick() < tick) {
+      if (current != null
+          && revision.getEpoch() > current.getEpoch()
+          && revision.getActivationTick() < tick
+          && tick != UNKNOWN_TICK) {
+        cancelHandoff();
         current = revision;
       }
     }
-    continueAt(tick);
   }
 
   /** Frees the state. Inputs from {@code tick} on are kept for the state that replaces it. */
