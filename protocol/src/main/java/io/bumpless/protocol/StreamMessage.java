@@ -34,4 +34,7 @@ public sealed interface StreamMessage extends Message {
 
   /** Tells a publisher that its entry at {@code position} differs from its peers' entries. */
   record Outvoted(Position position) implements StreamMessage {}
+
+  /** Tells a publisher to recompute: the entries at {@code position} differ, with no majority. */
+  record Disputed(Position position) implements StreamMessage {}
 }

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * Decides which entries of a subscription's buffer readers may see, and finds the publisher whose
  * copies are wrong.
  *
- * <p>The buffer holds the first copy of each tick. Under voting, an entry is confirmed by an equal
- * copy from a second publisher. A copy from this node needs no second one: a faulty machine can
- * spoil only its own replicas that way, and those are outvoted where their outputs leave it.
+ * <p>The buffer holds the first copy of each tick. Under voting, entries are confirmed in tick
+ * order, each by an equal copy from a second publisher. A copy from this node needs no second one:
+ * a faulty machine can spoil only its own replicas that way, and those are outvoted where their
+ * outputs leave it.
  */
 final class CopyVote {
   /** A copy that differs from the buffered one, until a third copy settles it. */
@@ -30,6 +31,17 @@ final class CopyVote {
   private long confirmedEndTick;
   private long endTickAtLastSweep;
   private @Nullable Dispute dispute;
+
+  /** The publisher of all unconfirmed entries. */
+  private @Nullable Upstream proposer;
+
+  /** The last tick with differing unconfirmed copies. A single copy never confirms it. */
+  private long disputedTick = -1;
+
+  /**
+   * Whether a publisher that can still send the awaited copy has delivered since the last sweep.
+   */
+  private boolean isRetransmissionExpected;
 
   CopyVote(int streamId, StreamBuffer buffer, Supplier<List<Upstream>> upstreams) {
     this.streamId = streamId;
@@ -57,9 +69,32 @@ final class CopyVote {
 
   /** Counts the copy that was just appended to the buffer. */
   void addFirstCopy(Upstream upstream) {
-    if (!isEnabled || isSuspended || (upstream.peer.isLocal() && dispute == null)) {
+    boolean isTrusted =
+        upstream.peer.isLocal() && dispute == null && confirmedEndTick + 1 == buffer.getEndTick();
+    if ((!isEnabled || isSuspended || isTrusted) && disputedTick != confirmedEndTick) {
       confirmedEndTick = buffer.getEndTick();
+    } else {
+      proposer = upstream;
     }
+  }
+
+  /** Returns true if a copy cannot count yet, because an earlier tick still awaits its vote. */
+  boolean isOutOfOrder(Upstream upstream, long tick) {
+    return tick > confirmedEndTick
+        && confirmedEndTick < buffer.getEndTick()
+        && upstream != proposer;
+  }
+
+  /** Notes a copy that {@link #isOutOfOrder}: its publisher is alive, so the vote waits for it. */
+  void addOutOfOrderCopy(Upstream upstream) {
+    isRetransmissionExpected |= upstream.retainedTick <= confirmedEndTick;
+  }
+
+  /** Drops the entries before {@code tick}, which no reader requires, without a vote. */
+  void skipTo(long tick) {
+    confirmedEndTick = Math.min(tick, buffer.getEndTick());
+    buffer.discardBefore(confirmedEndTick);
+    dispute = null;
   }
 
   /** Counts another publisher's copy that equals the buffered entry at {@code tick}. */
@@ -68,8 +103,8 @@ final class CopyVote {
       reportOutvoted(dispute.upstream, tick);
       dispute = null;
     }
-    if (dispute == null || tick < dispute.entry.tick()) {
-      confirmedEndTick = Math.max(confirmedEndTick, tick + 1);
+    if (tick == confirmedEndTick) {
+      confirmedEndTick++;
     }
   }
 
@@ -85,7 +120,10 @@ final class CopyVote {
         upstreams.get().stream()
             .filter(other -> other != upstream && other.endTick > tick)
             .toList();
-    if (upstreams.get().size() < 3) {
+    if (tick == confirmedEndTick && (dispute == null || dispute.entry.tick() != tick)) {
+      dispute = new Dispute(upstream, entry.copy());
+      disputedTick = tick;
+    } else if (upstreams.get().size() < 3) {
       // Two copies have no majority. Every subscriber picks the same one, so that one replica
       // survives.
       reportOutvoted(upstreams.get().getLast(), tick);
@@ -110,12 +148,19 @@ final class CopyVote {
     return false;
   }
 
-  /** Confirms the entries that have waited a whole sweep for a second copy. */
+  /**
+   * Handles entries that have waited a whole sweep for an equal copy: differing copies are
+   * recomputed, and the copies of the only running publisher are confirmed.
+   */
   void sweep() {
-    if (confirmedEndTick < endTickAtLastSweep) {
+    boolean isStalled = confirmedEndTick < endTickAtLastSweep;
+    if (isStalled && disputedTick == confirmedEndTick) {
+      requestRecomputation();
+    } else if (isStalled && !isRetransmissionExpected) {
       isSuspended = true;
       confirmedEndTick = buffer.getEndTick();
     }
+    isRetransmissionExpected = false;
     endTickAtLastSweep = buffer.getEndTick();
     if (dispute != null && dispute.entry.tick() < buffer.getFirstTick()) {
       dispute = null;
@@ -125,6 +170,20 @@ final class CopyVote {
   /** Resumes voting, because a second publisher is up to date again. */
   void resume() {
     isSuspended = false;
+  }
+
+  private void requestRecomputation() {
+    if (dispute == null) {
+      return;
+    }
+    for (Upstream upstream : upstreams.get()) {
+      if (upstream.endTick > disputedTick) {
+        upstream.peer.send(
+            new StreamMessage.Disputed(new StreamMessage.Position(streamId, disputedTick)));
+      }
+    }
+    buffer.discardFrom(disputedTick);
+    restartAt(disputedTick);
   }
 
   private void reportOutvoted(Upstream upstream, long tick) {

@@ -119,6 +119,8 @@ public final class StreamHub {
       }
       case StreamMessage.Outvoted(var position) ->
           listener.handleOutvoted(position.streamId(), position.tick());
+      case StreamMessage.Disputed(var position) ->
+          listener.handleDisputed(position.streamId(), position.tick());
     }
   }
 

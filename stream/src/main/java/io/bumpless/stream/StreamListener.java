@@ -12,4 +12,7 @@ public interface StreamListener {
 
   /** Reports that the entry published at {@code tick} differs from other publishers' entries. */
   default void handleOutvoted(int streamId, long tick) {}
+
+  /** Reports that the publishers' entries at {@code tick} differ, and no two of them are equal. */
+  default void handleDisputed(int streamId, long tick) {}
 }

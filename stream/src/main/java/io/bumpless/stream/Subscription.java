@@ -146,6 +146,14 @@ public final class Subscription implements StreamSource {
     if (upstream == null) {
       return false;
     }
+    if (vote.isOutOfOrder(upstream, entry.tick())) {
+      if (entry.tick() > getRequiredTick()) {
+        vote.addOutOfOrderCopy(upstream);
+        repairGap(upstream);
+        return true;
+      }
+      vote.skipTo(entry.tick());
+    }
     long previousEndTick = getEndTick();
     if (entry.tick() < buffer.getEndTick()) {
       compareCopy(upstream, entry);

@@ -79,6 +79,37 @@ class StreamHubTest {
   }
 
   @Test
+  void votingMasksCorruptCopyWhenOtherCopiesOfItsTickAreLost() {
+    startNodes(true);
+    publishTicks(5, "");
+
+    Runnable heal = simulation.getNetwork().partitionNodes(List.of("b", "c"), false);
+    publishTicks(1, "a");
+    heal.run();
+    publishTicks(5, "");
+
+    assertAllTicksReceived();
+    assertThat(events).containsOnly("outvoted a");
+  }
+
+  @Test
+  void votingWaitsUntilTwoDifferingPublishersHaveRecomputed() {
+    startNodes(true);
+    publishTicks(5, "");
+    simulation.getNode("c").crash();
+
+    publishTicks(1, "a");
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(receivedProvenances).hasSize(5);
+    assertThat(events).containsOnly("disputed a", "disputed b");
+
+    getRole("a").buffer.discardFrom(endTick - 1);
+    simulation.getNode("a").execute(() -> getRole("a").publishEntry(endTick - 1, endTick - 1));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertAllTicksReceived();
+  }
+
+  @Test
   void votingWaitsForSecondCopyAndThenContinuesWithOne() {
     startNodes(true);
     publishTicks(5, "");
@@ -200,6 +231,11 @@ class StreamHubTest {
     @Override
     public void handleOutvoted(int streamId, long tick) {
       events.add("outvoted " + name);
+    }
+
+    @Override
+    public void handleDisputed(int streamId, long tick) {
+      events.add("disputed " + name);
     }
   }
 }
