@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "rig",
     description = "Test a cluster with load, changes and faults.",
-    subcommands = {RigRunCommand.class, RigVerifyCommand.class})
+    subcommands = {RigRunCommand.class, RigVerifyCommand.class, RigMonitorCommand.class})
 public final class RigCommand {}

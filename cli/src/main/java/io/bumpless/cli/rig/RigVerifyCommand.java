@@ -4,15 +4,19 @@ import com.fasterxml.jackson.core.JacksonException;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.rig.history.History;
 import io.bumpless.rig.history.HistoryDirectory;
 import io.bumpless.rig.history.HistoryMerger;
+import io.bumpless.rig.history.HostRecords;
 import io.bumpless.rig.run.Rig;
 import io.bumpless.rig.verify.Verdict;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,13 +38,35 @@ final class RigVerifyCommand implements Callable<Integer> {
           "First merge these shards' histories into DIRECTORY, which must not hold a history.")
   private List<Path> shardDirectories = new ArrayList<>();
 
+  @Option(
+      names = "--usage",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Add the nodes' usage, from these outputs of `rig monitor`, to the history.")
+  private List<Path> usageFiles = new ArrayList<>();
+
+  @Option(
+      names = "--faults",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description =
+          "Add faults that the rig did not cause, in the format of faults.jsonl, to the history.")
+  private List<Path> faultFiles = new ArrayList<>();
+
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     RigConsole console = new RigConsole(output);
     Rig rig = console.createRig(scenarioFile, historyDirectory);
+    List<Path> hostFiles = Stream.concat(usageFiles.stream(), faultFiles.stream()).toList();
+    for (Path file : hostFiles) {
+      if (!Files.isRegularFile(file)) {
+        throw new CommandException(ExitCode.INVALID_INPUT, file + " is not a file");
+      }
+    }
     try {
+      HostRecords records = HostRecords.readFiles(usageFiles, faultFiles);
       if (shardDirectories.isEmpty()) {
         openHistory(historyDirectory);
       } else if (rig.output().isComplete()) {
@@ -49,6 +75,10 @@ final class RigVerifyCommand implements Callable<Integer> {
       } else {
         HistoryMerger.mergeShards(
             shardDirectories.stream().map(RigVerifyCommand::openHistory).toList(), rig.output());
+      }
+      if (!hostFiles.isEmpty()) {
+        History history = rig.output().readHistory();
+        rig.output().writeHistory(records.addToHistory(history, rig.scenario().getTiming()));
       }
       return console.printVerdict(rig) == Verdict.Outcome.PASS
           ? ExitCode.SUCCESS

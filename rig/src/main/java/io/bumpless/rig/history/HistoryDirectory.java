@@ -1,6 +1,9 @@
 package io.bumpless.rig.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,6 +18,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,8 +73,8 @@ public record HistoryDirectory(Path path) {
     try (SequenceWriter writer = writeCsv(ABSENT_LINKS, AbsentLinkRow.class)) {
       writer.writeAll(history.absentLinks());
     }
-    writeJsonLines(CHANGES, history.changes());
-    writeJsonLines(FAULTS, history.faults());
+    writeJsonLines(path.resolve(CHANGES), history.changes());
+    writeJsonLines(path.resolve(FAULTS), history.faults());
     writeJson(RUN, history.run());
   }
 
@@ -103,12 +107,28 @@ public record HistoryDirectory(Path path) {
         path.resolve(name), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
   }
 
-  private void writeJsonLines(String name, List<?> values) throws IOException {
+  /** Reads JSON lines that were written outside this run, so it requires every key. */
+  static <T> List<T> readCompleteRecords(Path file, Class<T> type) throws IOException {
+    try (MappingIterator<T> values =
+        JSON.readerFor(type)
+            .with(
+                DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+                DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .readValues(file.toFile())) {
+      return values.readAll();
+    } catch (JacksonException e) {
+      throw new JsonMappingException(null, file + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Writes one JSON line per value, with the key names of the history files. */
+  public static void writeJsonLines(Path file, List<?> values, OpenOption... options)
+      throws IOException {
     List<String> lines = new ArrayList<>();
     for (Object value : values) {
       lines.add(JSON.writeValueAsString(value));
     }
-    Files.write(path.resolve(name), lines);
+    Files.write(file, lines, options);
   }
 
   private <T> List<T> readJsonLines(String name, Class<T> type) throws IOException {

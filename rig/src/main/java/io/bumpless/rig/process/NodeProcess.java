@@ -1,8 +1,6 @@
 package io.bumpless.rig.process;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +10,6 @@ import java.util.List;
  * runs again only when the last of several overlapping faults ends. Thread-safe.
  */
 public final class NodeProcess {
-  private static final String PEAK_RSS_KEY = "VmHWM:";
 
   private final Watchdog watchdog;
   private final ProcessBuilder builder;
@@ -99,15 +96,11 @@ public final class NodeProcess {
     if (killCount > 0 || !process.isAlive()) {
       return;
     }
-    currentCpuTime = process.info().totalCpuDuration().orElse(currentCpuTime);
-    try {
-      for (String line : Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"))) {
-        if (line.startsWith(PEAK_RSS_KEY)) {
-          peakRssBytes = Math.max(peakRssBytes, 1024 * Long.parseLong(line.replaceAll("\\D", "")));
-        }
-      }
-    } catch (IOException _) {
-      // The process has just exited, so the previous sample stands.
-    }
+    ProcessUsage.readUsage(process.toHandle())
+        .ifPresent(
+            usage -> {
+              currentCpuTime = usage.cpuTime();
+              peakRssBytes = Math.max(peakRssBytes, usage.peakRssBytes());
+            });
   }
 }

@@ -15,6 +15,8 @@ import io.bumpless.rig.scenario.Action;
 import io.bumpless.rig.scenario.Scenario;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
@@ -124,6 +126,7 @@ final class ScenarioRun {
     progress.accept(
         "warm-up started: %d substations at %d Hz"
             .formatted(roster.getSubstations().size(), timing.rateHz()));
+    progress.accept("events count from " + Instant.EPOCH.plus(warmupEndUs, ChronoUnit.MICROS));
     tasks.runConcurrently("writing cycles.csv", this::writeCycles);
     faults.prepareFaults(startUs + scenario.warmupUs() / 3);
     tasks.runAt(warmupEndUs, "measuring CPU time", nodes::startMeasurement);
