@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>bumpless-benchmarks</artifactId>
-  <description>Microbenchmarks and measured alternatives; not shipped</description>
+  <description>Cluster benchmarks, microbenchmarks and measured alternatives; not shipped</description>
 
   <properties>
     <jmh.version>1.37</jmh.version>
@@ -26,6 +26,15 @@
       <groupId>io.bumpless</groupId>
       <artifactId>bumpless-engine</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-rig</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.openjdk.jmh</groupId>

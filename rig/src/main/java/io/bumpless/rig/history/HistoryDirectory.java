@@ -92,6 +92,10 @@ public record HistoryDirectory(Path path) {
     writeJson(VERDICT, verdict);
   }
 
+  public <T extends Record> T readVerdict(Class<T> type) throws IOException {
+    return JSON.readValue(path.resolve(VERDICT).toFile(), type);
+  }
+
   private SequenceWriter writeCsv(String name, Class<?> type) throws IOException {
     return CSV.writerFor(type)
         .with(CSV.schemaFor(type).withHeader())

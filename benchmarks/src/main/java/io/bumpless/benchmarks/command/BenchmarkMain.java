@@ -1,0 +1,47 @@
+package io.bumpless.benchmarks.command;
+
+import io.bumpless.model.file.InvalidFileException;
+import java.io.IOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of scripts/benchmark. */
+@Command(
+    name = "benchmark",
+    description = "Benchmarks of whole clusters. Without arguments, runs `changes`.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      ChangesCommand.class,
+      GenerateCommand.class,
+      RooflineCommand.class,
+    })
+public final class BenchmarkMain {
+  private BenchmarkMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        createCommandLine().execute(arguments.length == 0 ? new String[] {"changes"} : arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new BenchmarkMain())
+        .setExecutionExceptionHandler(BenchmarkMain::reportError);
+  }
+
+  private static int reportError(Exception error, CommandLine command, ParseResult parseResult)
+      throws Exception {
+    int exitCode =
+        switch (error) {
+          case IllegalArgumentException _, InvalidFileException _ -> ExitCode.USAGE;
+          case IOException _ -> ExitCode.SOFTWARE;
+          default -> throw error;
+        };
+    command.getErr().println("error: " + (exitCode == ExitCode.USAGE ? error.getMessage() : error));
+    return exitCode;
+  }
+}

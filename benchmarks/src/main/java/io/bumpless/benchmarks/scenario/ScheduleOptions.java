@@ -1,0 +1,49 @@
+package io.bumpless.benchmarks.scenario;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The timeline of a generated scenario: warm-up, steady load, then one change after another. */
+public final class ScheduleOptions {
+  @Option(names = "--warmup-s", description = "Load before the measurement.")
+  public int warmupS = 15;
+
+  @Option(names = "--steady-s", description = "Measured load before the first change.")
+  public int steadyS = 5;
+
+  @Option(
+      names = "--changes",
+      split = ",",
+      arity = "0..*",
+      description = "Any of ${COMPLETION-CANDIDATES}; none if no value follows.")
+  public List<StandardChange> changes =
+      List.of(
+          StandardChange.SWAP_50,
+          StandardChange.ADD_25,
+          StandardChange.REMOVE_20,
+          StandardChange.SWAP_LARGEST,
+          StandardChange.MOVE_LARGEST);
+
+  /** Writes a scenario and its networks to {@code directory}, and returns the scenario file. */
+  public Path writeScenario(GridOptions options, Path directory) throws IOException {
+    if (warmupS < 0 || steadyS < 1) {
+      throw new IllegalArgumentException(
+          "--warmup-s=%d must be at least 0, and --steady-s=%d at least 1"
+              .formatted(warmupS, steadyS));
+    }
+    Grid grid = new Grid(options);
+    ScenarioWriter writer = new ScenarioWriter(grid, directory);
+    int atS = steadyS;
+    for (int index = 0; index < changes.size(); index++) {
+      StandardChange change = changes.get(index);
+      int occurrence = Collections.frequency(changes.subList(0, index + 1), change);
+      change.editGrid(grid);
+      writer.addChange(occurrence == 1 ? change.toString() : change + "-" + occurrence, atS);
+      atS += change.getIntervalS(options);
+    }
+    return writer.writeScenario(warmupS, atS);
+  }
+}

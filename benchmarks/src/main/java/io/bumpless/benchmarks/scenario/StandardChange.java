@@ -1,0 +1,46 @@
+package io.bumpless.benchmarks.scenario;
+
+import java.util.Locale;
+
+/** The changes that a generated scenario can contain. */
+public enum StandardChange {
+  SWAP_50,
+  ADD_25,
+  REMOVE_20,
+  SWAP_ALL,
+  SWAP_LARGEST,
+  MOVE_LARGEST,
+  MIGRATE_LARGEST;
+
+  private static final int BASE_INTERVAL_S = 6;
+
+  /** Slow enough for a small machine to finish a move or migration before the next change. */
+  private static final int ASSUMED_STATE_MIB_PER_S = 64;
+
+  /** Returns the change's id in scenarios and on the command line, such as {@code swap-50}. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  void editGrid(Grid grid) {
+    switch (this) {
+      case SWAP_50 -> grid.upgradeComponents(50);
+      case ADD_25 -> grid.addProtectionStages(25);
+      case REMOVE_20 -> grid.removeAggregators(20);
+      case SWAP_ALL -> grid.getComponentNames().forEach(grid::upgradeComponent);
+      case SWAP_LARGEST -> grid.upgradeComponent(Grid.LARGEST_COMPONENT);
+      case MOVE_LARGEST -> {
+        grid.upgradeComponent(Grid.LARGEST_COMPONENT);
+        grid.moveComponent(Grid.LARGEST_COMPONENT);
+      }
+      case MIGRATE_LARGEST -> grid.migrateComponent(Grid.LARGEST_COMPONENT);
+    }
+  }
+
+  /** Returns the time from this change's submission to the next one's. */
+  int getIntervalS(GridOptions options) {
+    boolean copiesState = this == MOVE_LARGEST || this == MIGRATE_LARGEST;
+    return BASE_INTERVAL_S + (copiesState ? options.largestStateMib / ASSUMED_STATE_MIB_PER_S : 0);
+  }
+}
