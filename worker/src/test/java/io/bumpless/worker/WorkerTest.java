@@ -9,6 +9,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.worker.ScriptedEdge.Output;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerTest {
   private static final long SLOW_TASK_NS = 300_000_000;
@@ -151,6 +154,52 @@ class WorkerTest {
     restartWorker("a");
     fixture.runTicks(100);
 
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
+  void snapshotOfOutvotedReplicaStaysDeletedAfterRestartAlthoughItsFileIsShared() {
+    fixture.upstreamHosts.addAll(List.of("b", "d"));
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 10);
+    var position = new StreamMessage.Position(UPSTREAM, ScriptedEdge.FIRST_TICK + 5);
+    fixture.getEdge().sendMessage("d", new StreamMessage.Outvoted(position));
+    fixture.runTicks(5);
+    fixture.simulation.getNode("d").crash();
+    List<WorkerReport.Checkpoint> reported = new ArrayList<>();
+    network.addFilter(
+        (sender, _, message) -> {
+          if (sender.equals("d") && message instanceof WorkerReport.Status status) {
+            reported.addAll(status.checkpoints());
+          }
+          return true;
+        });
+
+    restartWorker("d");
+    fixture.runTicks(5);
+
+    assertThat(reported)
+        .isNotEmpty()
+        .allSatisfy(checkpoint -> assertThat(checkpoint.streamIds()).containsOnly(DOWNSTREAM));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void twoDifferingReplicasRecomputeWhileTheThirdIsDead(String corruptWorker) {
+    fixture.upstreamHosts.addAll(List.of("b", "c"));
+    prepareProbes(1, 0);
+    fixture.runTicks(10);
+    fixture.simulation.getNode("c").crash();
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS - 12);
+
+    corruptNextInput(corruptWorker);
+    fixture.runTicks(35);
+    fixture.assertSequentialOutputs();
+
+    // The snapshot that was written from the wrong state must have been replaced.
+    fixture.upstreamHosts.forEach(host -> fixture.simulation.getNode(host).crash());
+    restartWorker(corruptWorker);
+    fixture.runTicks(100);
     fixture.assertSequentialOutputs();
   }
 

@@ -22,6 +22,9 @@ final class ReplicaCheckpoints {
   private long intervalTicks;
   private long phaseTicks;
 
+  /** Stored snapshots before this tick may be wrong, so they are written again. */
+  private long rewriteEndTick;
+
   ReplicaCheckpoints(int streamId, SnapshotService snapshots) {
     this.streamId = streamId;
     this.snapshots = snapshots;
@@ -54,15 +57,22 @@ final class ReplicaCheckpoints {
   /** Deletes the snapshots that no cut depends on yet. */
   void deleteAfterCut() {
     snapshots.getWriter().discardPendingImages(streamId);
-    snapshots.getStore().deleteRange(streamId, cutTick + 1, Long.MAX_VALUE);
+    snapshots.getStore().revokeRange(streamId, cutTick + 1, Long.MAX_VALUE);
+  }
+
+  /** Replaces each snapshot before {@code endTick} when its tick is computed again. */
+  void rewriteBefore(long endTick) {
+    rewriteEndTick = Math.max(rewriteEndTick, endTick);
   }
 
   private void write(long tick, State state) {
     NavigableSet<Long> storedTicks = snapshots.getStore().getTicks(streamId);
     int excessCount = Math.max(0, storedTicks.size() - MAX_REGULAR_SNAPSHOTS);
-    if (Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount
-        && !storedTicks.contains(tick)
-        && !snapshots.getWriter().isBacklogged(streamId)) {
+    boolean isDue =
+        storedTicks.contains(tick)
+            ? tick < rewriteEndTick
+            : Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount;
+    if (isDue && !snapshots.getWriter().isBacklogged(streamId)) {
       snapshots.getWriter().write(new LiveImage(streamId, tick, state.openSnapshot()));
     }
   }

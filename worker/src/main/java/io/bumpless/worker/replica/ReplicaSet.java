@@ -142,6 +142,14 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   }
 
   @Override
+  public void handleDisputed(int streamId, long tick) {
+    Replica replica = replicas.get(streamId);
+    if (replica != null) {
+      replica.getRecovery().recomputeFromCut(tick);
+    }
+  }
+
+  @Override
   public WorkerPeerMessage.@Nullable SnapshotOffer getOffer(int streamId) {
     Replica replica = replicas.get(streamId);
     if (replica == null

@@ -110,6 +110,28 @@ final class StateRecovery {
     }
   }
 
+  /**
+   * Computes {@code disputedTick} again from the last cut, whose outputs have passed the vote.
+   * Either replica may be the wrong one, so neither takes the other's state or deletes a snapshot.
+   */
+  void recomputeFromCut(long disputedTick) {
+    long nextTick = replica.getNextTick();
+    long cutTick = getOldestUsefulTick();
+    if (!isBusy
+        && replica.getCheckpoints().isCutKnown()
+        && cutTick < disputedTick
+        && disputedTick < nextTick
+        && nextTick != Replica.UNKNOWN_TICK) {
+      LOGGER.warn(
+          "Recomputing a disputed output: streamId={} tick={}",
+          replica.getPlan().streamId(),
+          disputedTick);
+      replayEndTick = Math.max(replayEndTick, nextTick);
+      replica.getCheckpoints().rewriteBefore(nextTick);
+      findSnapshot(getHolders(), cutTick, cutTick, this::recreateInitialState);
+    }
+  }
+
   WorkerReport.@Nullable Transfer getProgress() {
     return load == null ? null : load.getProgress();
   }

@@ -4,6 +4,7 @@ import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
@@ -24,12 +27,20 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
-  private record Stored(String fileName, CheckpointFile.Extent extent) {}
+  /** An empty file with this prefix revokes one snapshot of a file that others still use. */
+  private static final String TOMBSTONE_PREFIX = "revoked-";
+
+  private record Stored(String fileName, CheckpointFile.Extent extent) {
+    String getTombstoneName() {
+      return TOMBSTONE_PREFIX + fileName + "-" + extent.streamId() + "-" + extent.tick();
+    }
+  }
 
   private final Environment environment;
   private final Int2ObjectHashMap<NavigableMap<Long, Stored>> snapshotsByStream =
       new Int2ObjectHashMap<>();
   private final Map<String, Integer> snapshotCountsByFile = new HashMap<>();
+  private final NavigableSet<String> tombstoneNames = new TreeSet<>();
   private @Nullable List<WorkerReport.Checkpoint> report;
 
   public CheckpointStore(Environment environment) {
@@ -42,6 +53,7 @@ public final class CheckpointStore {
     for (String name : storage.list(CheckpointFile.PARTIAL_PREFIX)) {
       deleteFile(name);
     }
+    tombstoneNames.addAll(storage.list(TOMBSTONE_PREFIX));
     for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
       CheckpointFile.Index index = CheckpointFile.readIndex(storage, name);
       if (index == null) {
@@ -67,6 +79,12 @@ public final class CheckpointStore {
       snapshots.remove(entry.getKey());
       releaseFile(entry.getValue().fileName());
     }
+  }
+
+  /** Like {@link #deleteRange}, for wrong snapshots, which must stay deleted after a restart. */
+  public void revokeRange(int streamId, long firstTick, long endTick) {
+    getSnapshots(streamId).subMap(firstTick, endTick).values().forEach(this::writeTombstone);
+    deleteRange(streamId, firstTick, endTick);
   }
 
   /** Deletes the snapshots of every component that {@code isAssigned} rejects. */
@@ -111,11 +129,17 @@ public final class CheckpointStore {
     report = null;
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (CheckpointFile.Extent extent : index.extents()) {
+      Stored stored = new Stored(index.name(), extent);
+      if (!tombstoneNames.isEmpty() && tombstoneNames.contains(stored.getTombstoneName())) {
+        releaseFile(index.name());
+        continue;
+      }
       Stored replaced =
           snapshotsByStream
               .computeIfAbsent(extent.streamId(), _ -> new TreeMap<>())
-              .put(extent.tick(), new Stored(index.name(), extent));
+              .put(extent.tick(), stored);
       if (replaced != null) {
+        writeTombstone(replaced);
         releaseFile(replaced.fileName());
       }
     }
@@ -130,6 +154,22 @@ public final class CheckpointStore {
     if (snapshotCountsByFile.merge(name, -1, Integer::sum) == 0) {
       snapshotCountsByFile.remove(name);
       deleteFile(name);
+      String prefix = TOMBSTONE_PREFIX + name + "-";
+      Set<String> obsoleteNames = tombstoneNames.subSet(prefix, prefix + Character.MAX_VALUE);
+      obsoleteNames.forEach(this::deleteFile);
+      obsoleteNames.clear();
+    }
+  }
+
+  private void writeTombstone(Stored stored) {
+    String name = stored.getTombstoneName();
+    tombstoneNames.add(name);
+    environment.scheduler().execute(Scheduler.Lane.DISK, () -> createEmptyFile(name), () -> {});
+  }
+
+  private void createEmptyFile(String name) throws IOException {
+    try (StorageFile file = environment.storage().open(name, Storage.AccessPattern.RANDOM)) {
+      file.sync();
     }
   }
 

@@ -109,7 +109,7 @@ public final class CheckpointWriter {
       store.addFile(index);
       for (SnapshotImage image : allImages) {
         if (!removePendingImage(image)) {
-          store.deleteRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
+          store.revokeRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
         }
       }
     }
