@@ -134,6 +134,7 @@ public final class Gateway implements Role {
                 statuses,
                 sealer.getRetainedBytes(),
                 settings.sealLogLimitBytes(),
-                hub.getDivergenceCount()));
+                hub.getDivergenceCount(),
+                environment.transport().getClusterRevision()));
   }
 }

@@ -75,9 +75,14 @@ public final class Leader {
     context.environment().scheduler().schedule(TIMER_INTERVAL_NS, this::handleTimer);
   }
 
+  /**
+   * A leader with an outdated cluster file waits, because it would take new nodes for lost ones.
+   */
   private Optional<Layout> findCurrentLayout() {
     Layout layout =
         context.monitor().updateLayout(context.getState().getDesired(), this::requestAdvance);
-    return context.monitor().isInGracePeriod() ? Optional.empty() : Optional.ofNullable(layout);
+    return context.monitor().isInGracePeriod()
+        ? Optional.empty()
+        : Optional.ofNullable(layout).filter(built -> !built.hasUnknownNodes());
   }
 }

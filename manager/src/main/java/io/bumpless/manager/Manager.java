@@ -30,7 +30,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(Manager.class);
 
   private final Environment environment;
-  private final Topology topology;
+  private Topology topology;
   private final ReplicatedLog log;
   private final ManagerSettings settings;
   private final StateWatchers watchers;
@@ -117,12 +117,22 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   public void changeLeader(@Nullable String newLeader, long term) {
     LOGGER.info("The leader of term {} is {}", term, newLeader);
     leaderName = newLeader;
+    restartLeader();
+  }
+
+  /** Adopts added and replaced nodes. */
+  public void updateTopology(Topology newTopology) {
+    topology = newTopology;
+    restartLeader();
+  }
+
+  private void restartLeader() {
     if (leader != null) {
       leader.stop();
       leader = null;
       watchers.failAll(createNotLeaderException());
     }
-    if (environment.nodeName().equals(newLeader)) {
+    if (environment.nodeName().equals(leaderName)) {
       leader =
           new Leader(
               new LeaderContext(

@@ -18,6 +18,7 @@ final class FakeGateway implements Role {
   private static final int ACTIVATION_LEAD_TICKS = 4;
 
   boolean activates = true;
+  long clusterRevision;
   long maxResultTick = Long.MAX_VALUE;
   GatewayAssignment assignment =
       new GatewayAssignment(0, List.of(), List.of(), List.of(), List.of());
@@ -61,7 +62,8 @@ final class FakeGateway implements Role {
             .transport()
             .send(
                 sender,
-                new GatewayReport.Status(poll.sequence(), unixUs, version, groups, 0, 1, 0));
+                new GatewayReport.Status(
+                    poll.sequence(), unixUs, version, groups, 0, 1, 0, clusterRevision));
       }
       default -> {}
     }

@@ -26,6 +26,7 @@ final class FakeWorker implements Role {
   boolean storesAssignments = true;
   boolean answersInspections = true;
   long checkpointTick;
+  long clusterRevision;
   WorkerAssignment assignment;
 
   private Environment environment;
@@ -98,7 +99,8 @@ final class FakeWorker implements Role {
             : List.of(new WorkerReport.Checkpoint(checkpointTick, findStreamIds(_ -> true))),
         List.of(),
         0,
-        0);
+        0,
+        clusterRevision);
   }
 
   private boolean isPending(ComponentPlan plan) {

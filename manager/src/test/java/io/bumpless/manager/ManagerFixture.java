@@ -38,10 +38,11 @@ final class ManagerFixture {
   final Map<Long, Epoch> decisions = new HashMap<>();
   final TestNetwork network = new TestNetwork(2);
   OperatorService service;
+  private final List<Topology.Node> nodes = new ArrayList<>();
+  private Manager manager;
 
   /** Starts the nodes. Worker N is in zone N % 2. */
   ManagerFixture(int workerCount) {
-    List<Topology.Node> nodes = new ArrayList<>();
     nodes.add(new Topology.Node(MANAGER, NodeRole.MANAGER, "zone-0", 0));
     for (int index = 0; index < 3; index++) {
       gateways.add(new FakeGateway(decisions));
@@ -54,7 +55,7 @@ final class ManagerFixture {
           new Topology.Node("worker-" + index, NodeRole.WORKER, "zone-" + index % 2, 1L << 30));
       simulation.addNode("worker-" + index, workers.getLast()::attachTo).start();
     }
-    Topology topology = new Topology(nodes, List.of());
+    Topology topology = new Topology(List.copyOf(nodes), List.of());
     simulation.addNode(MANAGER, environment -> createManager(environment, topology)).start();
   }
 
@@ -119,6 +120,20 @@ final class ManagerFixture {
     Stream.of(names).forEach(name -> simulation.getNode(name).start());
   }
 
+  /** Adds a worker in revision 1. A restarted manager has the initial topology again. */
+  void addWorker(String name) {
+    FakeWorker worker = new FakeWorker();
+    worker.clusterRevision = 1;
+    workers.add(worker);
+    simulation.addNode(name, worker::attachTo).start();
+    nodes.add(new Topology.Node(name, NodeRole.WORKER, name, 1L << 30, 1));
+    updateTopology();
+  }
+
+  void updateTopology() {
+    manager.updateTopology(new Topology(List.copyOf(nodes), List.of()));
+  }
+
   void replaceLeader() {
     crashNodes(MANAGER);
     startNodes(MANAGER);
@@ -153,7 +168,7 @@ final class ManagerFixture {
   }
 
   private Manager createManager(Environment environment, Topology topology) {
-    Manager manager =
+    manager =
         new Manager(environment, topology, log.attachTo(environment), ManagerSettings.DEFAULT);
     service = manager.createOperatorService(action -> environment.scheduler().schedule(0, action));
     return manager;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements Closeable {
   private final RoleHost host;
   private @Nullable RatisLog log;
+  private @Nullable Manager manager;
   private @Nullable ApiServer apiServer;
 
   private Node(RoleHost host) {
@@ -46,6 +47,7 @@ public final class Node implements Closeable {
         case WORKER -> host.start(new Worker(host.getEnvironment(), cluster.getTopology()));
         case MANAGER -> node.startManager(cluster, credential, dataDirectory);
       }
+      host.followClusterFile(directory.getClusterFile(), node::updateCluster);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -70,11 +72,18 @@ public final class Node implements Closeable {
     }
   }
 
+  private void updateCluster(Cluster cluster) {
+    if (log != null && manager != null) {
+      log.updateCluster(cluster);
+      manager.updateTopology(cluster.getTopology());
+    }
+  }
+
   private void startManager(Cluster cluster, Credential credential, Path dataDirectory)
       throws IOException {
     Environment environment = host.getEnvironment();
     log = new RatisLog(environment, host, cluster, credential, dataDirectory);
-    Manager manager = new Manager(environment, cluster.getTopology(), log, ManagerSettings.DEFAULT);
+    manager = new Manager(environment, cluster.getTopology(), log, ManagerSettings.DEFAULT);
     host.start(new RaftRole(manager, log));
     Member self = cluster.getMember(environment.nodeName());
     InetSocketAddress address = new InetSocketAddress(self.host(), self.httpPort());

@@ -10,6 +10,7 @@ public sealed interface GatewayReport extends Message {
    *
    * @param assignmentVersion the assignment that is in effect and fsynced, or 0
    * @param retainedBytes disk space of the seal log
+   * @param clusterRevision the revision of this gateway's cluster file
    */
   record Status(
       long sequence,
@@ -18,7 +19,8 @@ public sealed interface GatewayReport extends Message {
       List<GroupStatus> groups,
       long retainedBytes,
       long retentionLimitBytes,
-      long divergenceCount)
+      long divergenceCount,
+      long clusterRevision)
       implements GatewayReport {}
 
   /**

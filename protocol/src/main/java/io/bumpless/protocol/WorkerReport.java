@@ -20,6 +20,7 @@ public sealed interface WorkerReport extends Message {
    * @param checkpoints every snapshot on this worker's disk
    * @param stateSizes the replicas with at least 1 MiB of state
    * @param divergenceCount entries, since the restart, whose copies differed
+   * @param clusterRevision the revision of this worker's cluster file
    */
   record Status(
       long sequence,
@@ -34,7 +35,8 @@ public sealed interface WorkerReport extends Message {
       List<Checkpoint> checkpoints,
       List<StateSize> stateSizes,
       long divergenceCount,
-      long failedStepCount)
+      long failedStepCount,
+      long clusterRevision)
       implements WorkerReport {}
 
   /** A component whose revision of {@code epoch} cannot run. */

@@ -39,4 +39,9 @@ public interface Transport {
   default boolean mayReadResults(String peer) {
     return false;
   }
+
+  /** Returns the revision of the cluster file from which this transport knows its peers. */
+  default long getClusterRevision() {
+    return 0;
+  }
 }

@@ -1,5 +1,7 @@
 package io.bumpless.cli.cluster;
 
+import io.bumpless.cli.deployment.NodeAddCommand;
+import io.bumpless.cli.deployment.NodeReplaceCommand;
 import io.bumpless.cli.operator.DrainCommand;
 import io.bumpless.cli.operator.SafeToStopCommand;
 import picocli.CommandLine.Command;
@@ -8,5 +10,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "node",
     description = "Run and manage single nodes.",
-    subcommands = {NodeStartCommand.class, DrainCommand.class, SafeToStopCommand.class})
+    subcommands = {
+      NodeStartCommand.class,
+      NodeAddCommand.class,
+      NodeReplaceCommand.class,
+      DrainCommand.class,
+      SafeToStopCommand.class
+    })
 public final class NodeCommand {}

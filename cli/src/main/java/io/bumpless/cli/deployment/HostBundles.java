@@ -47,7 +47,7 @@ final class HostBundles {
 
   /** Returns the directory that has one subdirectory per host. */
   static Path writeBundles(ClusterDirectory directory, Cluster cluster) throws IOException {
-    Path hostsDirectory = directory.path().resolve("hosts");
+    Path hostsDirectory = getHostsDirectory(directory);
     for (Member node : cluster.members()) {
       ClusterDirectory bundle = new ClusterDirectory(hostsDirectory.resolve(node.host()));
       copyCredential(
@@ -56,10 +56,35 @@ final class HostBundles {
       cluster.writeFile(bundle.getClusterFile());
       String options = String.join(" \\\n  ", NodeJvm.getOptions());
       Files.writeString(
-          bundle.path().resolve("bumpless-" + node.name() + ".service"),
-          UNIT.formatted(node.name(), options, NodeJvm.MAIN_CLASS));
+          getUnitFile(bundle, node), UNIT.formatted(node.name(), options, NodeJvm.MAIN_CLASS));
     }
     return hostsDirectory;
+  }
+
+  /**
+   * Deletes the credential and unit of a replaced {@code node} from the bundle of its former host.
+   */
+  static void deleteNode(ClusterDirectory directory, Member node) throws IOException {
+    ClusterDirectory bundle =
+        new ClusterDirectory(getHostsDirectory(directory).resolve(node.host()));
+    Files.deleteIfExists(getUnitFile(bundle, node));
+    Path credentialDirectory = bundle.getCredentialDirectory(node.name());
+    if (Files.isDirectory(credentialDirectory)) {
+      try (Stream<Path> files = Files.list(credentialDirectory)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(credentialDirectory);
+    }
+  }
+
+  static Path getHostsDirectory(ClusterDirectory directory) {
+    return directory.path().resolve("hosts");
+  }
+
+  private static Path getUnitFile(ClusterDirectory bundle, Member node) {
+    return bundle.path().resolve("bumpless-" + node.name() + ".service");
   }
 
   private static void copyCredential(Path source, Path target) throws IOException {
@@ -67,7 +92,10 @@ final class HostBundles {
     try (Stream<Path> files = Files.list(source)) {
       for (Path file : files.toList()) {
         Files.copy(
-            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+            file,
+            target.resolve(source.relativize(file)),
+            StandardCopyOption.COPY_ATTRIBUTES,
+            StandardCopyOption.REPLACE_EXISTING);
       }
     }
   }

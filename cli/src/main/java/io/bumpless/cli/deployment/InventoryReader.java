@@ -21,13 +21,15 @@ import java.util.stream.Collectors;
 
 /** Reads an inventory file: the hosts, roles, zones, memory and link delays of a cluster. */
 final class InventoryReader {
-  private static final int FIRST_DEFAULT_PORT = 7400;
+  static final int FIRST_DEFAULT_PORT = 7400;
+  static final String HOST_PATTERN = "[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}";
+  static final String ZONE_PATTERN = "[\\p{L}\\p{N}._-]{1,63}";
 
   /** A manager also uses the next two ports, for Raft and HTTPS. */
   private static final int MANAGER_PORT_COUNT = 3;
 
-  private static final long DEFAULT_MEMORY_MIB = 1024;
-  private static final long MAX_MEMORY_MIB = 1L << 30;
+  static final long DEFAULT_MEMORY_MIB = 1024;
+  static final long MAX_MEMORY_MIB = 1L << 30;
   private static final double MAX_DELAY_MS = 10_000;
 
   private final Set<String> names =
@@ -68,14 +70,12 @@ final class InventoryReader {
       entry.get("name").addError("the name is taken");
     }
     NodeRole role = entry.get("role").getEnum(NodeRole.class);
-    String host =
-        readToken(
-            entry.get("host"), "[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}", "a host name or an IP address");
+    String host = readToken(entry.get("host"), HOST_PATTERN, "a host name or an IP address");
     String zone =
         entry.get("zone").isPresent()
             ? readToken(
                 entry.get("zone"),
-                "[\\p{L}\\p{N}._-]{1,63}",
+                ZONE_PATTERN,
                 "a name of up to 63 letters, digits, '.', '_' and '-'")
             : host;
     long memoryBytes = entry.get("memory_mib").getLong(0, MAX_MEMORY_MIB, DEFAULT_MEMORY_MIB) << 20;

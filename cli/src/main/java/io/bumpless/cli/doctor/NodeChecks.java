@@ -20,7 +20,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Checks the certificates and ports of a cluster's nodes. */
-final class NodeChecks {
+public final class NodeChecks {
   private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
   private static final int CONNECT_TIMEOUT_MS = 2000;
   private static final int MAX_CONCURRENT_CONNECTIONS = 256;
@@ -78,7 +78,8 @@ final class NodeChecks {
         : new Finding(Level.WARNING, "peers", "no connection to " + String.join(", ", unreachable));
   }
 
-  private static boolean isReachable(Member node) {
+  /** Returns true if the port of {@code node} accepts a connection. */
+  public static boolean isReachable(Member node) {
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_TIMEOUT_MS);
       return true;

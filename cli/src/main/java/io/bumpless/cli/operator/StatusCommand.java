@@ -42,18 +42,26 @@ public final class StatusCommand extends OperatorCommand {
   private static String describeNodes(List<ClusterStatus.Node> nodes) {
     List<List<Object>> rows = new ArrayList<>();
     rows.add(List.of("NODE", "ROLE", "ZONE", "STATE", "REPLICAS", "CLOCK OFFSET"));
+    long newestRevision =
+        nodes.stream().mapToLong(ClusterStatus.Node::clusterRevision).max().orElse(0);
     for (ClusterStatus.Node node : nodes) {
-      String state = (node.isUp() ? "up" : "down") + (node.isDrained() ? ", drained" : "");
       rows.add(
           List.of(
               node.name(),
               Text.formatEnum(node.role()),
               node.zone(),
-              state,
+              describeState(node, newestRevision),
               node.replicaCount(),
               Text.formatDuration(node.clockOffsetUs())));
     }
     return Text.formatTable(rows);
+  }
+
+  private static String describeState(ClusterStatus.Node node, long newestRevision) {
+    boolean isAnswering = node.clusterRevision() >= 0;
+    return (node.isUp() ? "up" : isAnswering ? "joining" : "down")
+        + (node.isDrained() ? ", drained" : "")
+        + (isAnswering && node.clusterRevision() < newestRevision ? ", outdated cluster file" : "");
   }
 
   private static String describeRegions(List<ClusterStatus.Region> regions) {

@@ -92,6 +92,7 @@ final class PmuForwardCommand implements Callable<Integer> {
     TickSampler sampler = new TickSampler(substation, timing);
     try (SubstationClient client = connectClient(timing);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      client.followClusterFile(clusterOptions.openDirectory().getClusterFile());
       PmuReceiver receiver =
           new PmuReceiver(
               new PmuReceiver.Source(protocol, host, port, idCode),

@@ -5,6 +5,7 @@ import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,11 @@ public final class SubstationClient implements AutoCloseable {
     SubstationRole role = new SubstationRole(host.getEnvironment(), options, listener);
     host.start(role);
     return new SubstationClient(host, role);
+  }
+
+  /** Rereads the cluster file every second, to reach gateways that are added or replaced. */
+  public void followClusterFile(Path file) {
+    host.followClusterFile(file, _ -> {});
   }
 
   /** See {@link SubstationRole#addSubstation}. */

@@ -75,7 +75,8 @@ final class SealerRole implements Role {
         long version = assignments.getAppliedVersion();
         environment
             .transport()
-            .send(sender, new GatewayReport.Status(poll.sequence(), 0, version, groups, 0, 0, 0));
+            .send(
+                sender, new GatewayReport.Status(poll.sequence(), 0, version, groups, 0, 0, 0, 0));
       }
       default -> throw new IllegalArgumentException("unexpected " + message);
     }

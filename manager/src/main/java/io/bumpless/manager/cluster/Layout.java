@@ -43,6 +43,8 @@ public final class Layout {
   private final List<Region> regions;
   private final Map<Integer, Publishers> publishersByStream = new HashMap<>();
   private final Map<String, byte[]> assignments = new HashMap<>();
+  private final Set<String> usedNodes = new HashSet<>();
+  private final boolean hasUnknownNodes;
 
   /** Takes time in proportion to the network, so it runs off the event loop. */
   Layout(DesiredState desired, Topology topology) {
@@ -66,7 +68,12 @@ public final class Layout {
             .forEach(streamId -> publishersByStream.put(streamId, gateways));
       }
       directory.add(locateGroup(group));
+      usedNodes.addAll(group.gateways());
     }
+    usedNodes.addAll(componentsByWorker.keySet());
+    hasUnknownNodes =
+        topology.nodes().stream().filter(node -> usedNodes.contains(node.name())).count()
+            < usedNodes.size();
     Set<Integer> rehearsedIds =
         new HashSet<>(
             desired.transition() == null ? List.of() : desired.transition().rehearsedStreamIds());
@@ -93,6 +100,16 @@ public final class Layout {
 
   public List<Region> getRegions() {
     return regions;
+  }
+
+  /** Returns true if the cluster uses a node that this manager's cluster file does not list yet. */
+  public boolean hasUnknownNodes() {
+    return hasUnknownNodes;
+  }
+
+  /** Returns the workers that hold a component and the gateways that host a group. */
+  Set<String> getUsedNodes() {
+    return usedNodes;
   }
 
   byte[] getAssignment(String node) {

@@ -45,6 +45,7 @@ public final class NodeMonitor {
     long resendIntervalNs;
     long answeredPollNs = Long.MIN_VALUE / 2;
     long clockOffsetUs;
+    long clusterRevision;
     WorkerReport.@Nullable Status workerStatus;
     GatewayReport.@Nullable Status gatewayStatus;
 
@@ -131,6 +132,7 @@ public final class NodeMonitor {
       Arrays.sort(status.laggingStreamIds());
       Arrays.sort(status.unpreparedStreamIds());
       state.workerStatus = status;
+      state.clusterRevision = status.clusterRevision();
     }
   }
 
@@ -139,6 +141,7 @@ public final class NodeMonitor {
         recordAnswer(gateway, status.sequence(), status.assignmentVersion(), status.unixUs());
     if (state != null) {
       state.gatewayStatus = status;
+      state.clusterRevision = status.clusterRevision();
     }
   }
 
@@ -159,9 +162,15 @@ public final class NodeMonitor {
     Observation observation =
         new Observation(
             new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
+    long commonRevision =
+        nodes.values().stream()
+            .filter(this::isUp)
+            .mapToLong(state -> state.clusterRevision)
+            .min()
+            .orElse(0);
     nodes.forEach(
         (name, state) -> {
-          if (isUp(state)) {
+          if (isUp(state) && !isJoining(state, commonRevision)) {
             Optional.ofNullable(state.workerStatus)
                 .ifPresent(status -> observation.workers().put(name, status));
             Optional.ofNullable(state.gatewayStatus)
@@ -174,6 +183,15 @@ public final class NodeMonitor {
           }
         });
     return observation;
+  }
+
+  /** Returns the revision of a node's cluster file, or -1 if it is down or another manager. */
+  public long getClusterRevision(String node) {
+    if (node.equals(environment.nodeName())) {
+      return topology.getRevision();
+    }
+    NodeState state = nodes.get(node);
+    return state != null && isUp(state) ? state.clusterRevision : -1;
   }
 
   /** Returns a node's wall clock minus this one's, at the middle of its last poll. */
@@ -229,6 +247,12 @@ public final class NodeMonitor {
                   ? new WorkerCommand.Assign(state.assignmentVersion, state.assignment)
                   : new GatewayCommand.Assign(state.assignmentVersion, state.assignment));
     }
+  }
+
+  /** A new machine gets no work while a node that would have to connect to it does not know it. */
+  private boolean isJoining(NodeState state, long commonRevision) {
+    return state.node.revision() > commonRevision
+        && (layout == null || !layout.getUsedNodes().contains(state.node.name()));
   }
 
   /** The repair delay starts again after an outage, because its nodes return one by one. */

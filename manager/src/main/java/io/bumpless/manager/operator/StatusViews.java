@@ -201,7 +201,8 @@ final class StatusViews {
         divergenceCount,
         worker == null ? 0 : worker.failedStepCount(),
         gateway == null ? 0 : gateway.retainedBytes(),
-        gateway == null ? 0 : gateway.retentionLimitBytes());
+        gateway == null ? 0 : gateway.retentionLimitBytes(),
+        context.monitor().getClusterRevision(node.name()));
   }
 
   private ClusterStatus.Region describeRegion(Region region) {

@@ -13,6 +13,7 @@ import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,7 +38,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private final Environment environment;
   private final Executor eventLoop;
-  private final Cluster cluster;
+  private volatile Cluster cluster;
+  private final PeerResolverProvider peerResolver;
   private final Credential credential;
   private final RaftDirectory directory;
   private final ImageServer imageServer;
@@ -61,6 +63,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     this.credential = credential;
     directory = new RaftDirectory(dataDirectory.toAbsolutePath());
     imageServer = new ImageServer(environment);
+    peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
   }
 
   @Override
@@ -84,6 +87,22 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return server == null ? List.of() : server.getActiveVoters();
   }
 
+  /** Adopts a newer cluster file, and reconnects to each manager that it replaces. */
+  public void updateCluster(Cluster newCluster) {
+    List<Member> replaced = new ArrayList<>(newCluster.getMembers(NodeRole.MANAGER));
+    replaced.removeAll(cluster.members());
+    cluster = newCluster;
+    environment
+        .scheduler()
+        .execute(
+            Scheduler.Lane.CONTROL,
+            () ->
+                Optional.ofNullable(server)
+                    .ifPresent(
+                        running -> replaced.forEach(peer -> running.reconnectPeer(peer.name()))),
+            () -> {});
+  }
+
   /** Answers peers even while this manager recovers, so that a total outage ends unattended. */
   public void handleMessage(String sender, ManagerPeerMessage message) {
     if (source == null) {
@@ -104,6 +123,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   public synchronized void close() throws IOException {
     isClosed = true;
+    peerResolver.close();
     if (server != null) {
       server.close();
     }
@@ -161,7 +181,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (!isClosed) {
       server =
           new RunningServer(
-              RatisSettings.createBuilder(cluster, credential, directory.getRoot()),
+              RatisSettings.createBuilder(cluster, peerResolver, credential, directory.getRoot()),
               new StateMachineAdapter(
                   requireNonNull(stateMachine), eventLoop, this::reportLeadership));
     }

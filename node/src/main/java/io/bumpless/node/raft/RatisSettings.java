@@ -48,7 +48,8 @@ final class RatisSettings {
   private RatisSettings() {}
 
   /** Returns a builder that lacks only the state machine. */
-  static RaftServer.Builder createBuilder(Cluster cluster, Credential credential, Path directory)
+  static RaftServer.Builder createBuilder(
+      Cluster cluster, PeerResolverProvider peerResolver, Credential credential, Path directory)
       throws IOException {
     Member self = cluster.getMember(credential.identity().name());
     RaftProperties properties = new RaftProperties();
@@ -72,7 +73,9 @@ final class RatisSettings {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters, (builder, _) -> builder.intercept(new CertificateInterceptor(credential)));
     List<RaftPeer> peers =
-        cluster.getMembers(NodeRole.MANAGER).stream().map(RatisSettings::createPeer).toList();
+        cluster.getMembers(NodeRole.MANAGER).stream()
+            .map(manager -> peerResolver.createPeer(manager.name()))
+            .toList();
     return RaftServer.newBuilder()
         .setServerId(RaftPeerId.valueOf(self.name()))
         .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
@@ -108,14 +111,6 @@ final class RatisSettings {
     Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
     Snapshot.setTriggerWhenStopEnabled(properties, false);
     Snapshot.setRetentionFileNum(properties, 2);
-  }
-
-  private static RaftPeer createPeer(Member manager) {
-    String host = manager.host().contains(":") ? "[" + manager.host() + "]" : manager.host();
-    return RaftPeer.newBuilder()
-        .setId(manager.name())
-        .setAddress(host + ":" + manager.raftPort())
-        .build();
   }
 
   private static TimeDuration toDuration(long durationMs) {

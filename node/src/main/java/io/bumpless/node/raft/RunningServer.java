@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -82,6 +83,13 @@ final class RunningServer implements RaftSource, Closeable {
     } catch (IOException e) {
       LOG.warn("dropped a proposal of {} bytes", entry.length, e);
     }
+  }
+
+  /** Closes the connections to {@code peer}, which blocks. The next request opens new ones. */
+  void reconnectPeer(String peer) {
+    server
+        .getServerRpc()
+        .handleException(RaftPeerId.valueOf(peer), new IOException(peer + " was replaced"), true);
   }
 
   @Override

@@ -71,6 +71,7 @@ final class FakeManager {
                         0,
                         0,
                         0,
+                        0,
                         0))
             .toList();
     List<ClusterStatus.Region> regions =

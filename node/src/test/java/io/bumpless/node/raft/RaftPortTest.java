@@ -44,7 +44,11 @@ class RaftPortTest {
     Cluster cluster = directory.readCluster();
     serverCredential = directory.readCredential(cluster.members().getFirst().name());
     server =
-        RatisSettings.createBuilder(cluster, serverCredential, path.resolve("raft"))
+        RatisSettings.createBuilder(
+                cluster,
+                new PeerResolverProvider(cluster::getMember),
+                serverCredential,
+                path.resolve("raft"))
             .setStateMachine(new BaseStateMachine())
             .build();
     server.start();

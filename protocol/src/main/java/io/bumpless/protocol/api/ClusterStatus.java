@@ -26,6 +26,7 @@ public record ClusterStatus(
    * @param replicaCount the component replicas of a worker, or the input groups of a gateway
    * @param clockOffsetUs its wall clock minus the leader's
    * @param retainedBytes the size of a gateway's logs; it refuses inputs at the limit
+   * @param clusterRevision the revision of its cluster file, or -1 if the leader does not know it
    */
   public record Node(
       String name,
@@ -38,7 +39,8 @@ public record ClusterStatus(
       long divergenceCount,
       long failedStepCount,
       long retainedBytes,
-      long retentionLimitBytes) {}
+      long retentionLimitBytes,
+      long clusterRevision) {}
 
   /**
    * One region. Counts of cycles start again when a gateway restarts.

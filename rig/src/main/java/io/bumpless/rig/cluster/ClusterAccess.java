@@ -21,7 +21,10 @@ public record ClusterAccess(Cluster addresses, ClusterDirectory directory) {
 
   public SubstationClient connectSubstations(SubstationOptions options, SubstationListener listener)
       throws IOException {
-    return SubstationClient.connect(
-        addresses, directory.readCredential(ClusterDirectory.CONCENTRATOR), options, listener);
+    SubstationClient client =
+        SubstationClient.connect(
+            addresses, directory.readCredential(ClusterDirectory.CONCENTRATOR), options, listener);
+    client.followClusterFile(directory.getClusterFile());
+    return client;
   }
 }

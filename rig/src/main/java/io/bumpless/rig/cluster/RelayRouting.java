@@ -16,8 +16,7 @@ import java.util.stream.Collectors;
 
 /**
  * Routes through the relay the connections that a scenario's link faults can hit, and no others.
- * Nodes know each other by host name, and each JVM gets its own hosts file. That covers Raft, whose
- * log must hold the same peer addresses on every manager.
+ * Nodes know each other by host name, and each JVM gets its own hosts file. That covers Raft too.
  */
 final class RelayRouting {
   /** The rig's clients, which are outside every partition. */

@@ -4,16 +4,22 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import java.io.IOException;
 import java.io.StringReader;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nodes of a cluster and their addresses: the content of the cluster file. */
 public record Cluster(List<Member> members, List<Topology.Link> links) {
@@ -69,6 +75,16 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
       String prefix = "node." + member.name();
       lines.add("");
       lines.add(prefix + ".role=" + member.role().name().toLowerCase(Locale.ROOT));
+      if (member.revision() != 0) {
+        // These optional keys precede required ones, so a truncated copy cannot lack only them.
+        lines.add(prefix + ".revision=" + member.revision());
+        lines.add(
+            prefix
+                + ".revoked_serials="
+                + member.revokedSerials().stream()
+                    .map(serial -> serial.toString(16))
+                    .collect(Collectors.joining(" ")));
+      }
       lines.add(prefix + ".zone=" + member.zone());
       lines.add(prefix + ".memory_bytes=" + member.memoryBytes());
       lines.add(prefix + ".host=" + member.host());
@@ -84,7 +100,14 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
       lines.add("link." + index + ".second_zone=" + links.get(index).secondZone());
       lines.add("link." + index + ".delay_us=" + links.get(index).delayUs());
     }
-    Files.write(file, lines);
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(
+        temporaryFile,
+        lines,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   public Member getMember(String name) {
@@ -98,12 +121,26 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
     return members.stream().filter(member -> member.role() == role).toList();
   }
 
+  /** Returns a number that grows with each added or replaced node. */
+  public long getRevision() {
+    return getTopology().getRevision();
+  }
+
+  /** Returns this cluster with {@code member} added, or in place of the node with its name. */
+  public Cluster withMember(Member member) {
+    Map<String, Member> membersByName = new LinkedHashMap<>();
+    members.forEach(each -> membersByName.put(each.name(), each));
+    membersByName.put(member.name(), member);
+    return new Cluster(List.copyOf(membersByName.values()), links);
+  }
+
   public Topology getTopology() {
     return new Topology(
         members.stream()
             .map(
                 each ->
-                    new Topology.Node(each.name(), each.role(), each.zone(), each.memoryBytes()))
+                    new Topology.Node(
+                        each.name(), each.role(), each.zone(), each.memoryBytes(), each.revision()))
             .toList(),
         links);
   }
@@ -128,7 +165,23 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
         getText(properties, prefix + ".host"),
         getPort(properties, prefix + ".port"),
         isManager ? getPort(properties, prefix + ".raft_port") : 0,
-        isManager ? getPort(properties, prefix + ".http_port") : 0);
+        isManager ? getPort(properties, prefix + ".http_port") : 0,
+        properties.containsKey(prefix + ".revision")
+            ? getNumber(properties, prefix + ".revision")
+            : 0,
+        getSerials(properties, prefix + ".revoked_serials"));
+  }
+
+  private static List<BigInteger> getSerials(Properties properties, String key) {
+    String text = properties.getProperty(key, "");
+    if (!text.matches("[0-9a-fA-F\\s]*")) {
+      throw new IllegalArgumentException(
+          key + "=" + text + " is not a list of hexadecimal numbers");
+    }
+    return Stream.of(text.split("\\s+", -1))
+        .filter(serial -> !serial.isEmpty())
+        .map(serial -> new BigInteger(serial, 16))
+        .toList();
   }
 
   private static String getText(Properties properties, String key) {

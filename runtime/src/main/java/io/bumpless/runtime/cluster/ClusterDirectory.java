@@ -64,6 +64,20 @@ public record ClusterDirectory(Path path) {
     return issueCredential(readAuthority(), readCluster(), identity, lifetime);
   }
 
+  /**
+   * Adds or replaces a node: issues its credential, revokes those of its predecessors, and writes
+   * the cluster file last, so that running processes never see an incomplete replacement.
+   */
+  public void writeMember(Member member) throws IOException {
+    Cluster cluster = readCluster().withMember(member);
+    Identity identity = new Identity(Identity.Kind.fromRole(member.role()), member.name());
+    issueCredential(readAuthority(), cluster, identity, CertificateAuthority.CREDENTIAL_LIFETIME);
+    for (BigInteger serial : member.revokedSerials()) {
+      revokeCertificate(serial);
+    }
+    cluster.writeFile(getClusterFile());
+  }
+
   /** Revokes a certificate for every process that uses a credential of this directory. */
   public void revokeCertificate(BigInteger serial) throws IOException {
     readAuthority().revokeCertificate(serial, getRevocationFile());

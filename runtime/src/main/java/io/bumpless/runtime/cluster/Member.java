@@ -1,6 +1,8 @@
 package io.bumpless.runtime.cluster;
 
 import io.bumpless.model.NodeRole;
+import java.math.BigInteger;
+import java.util.List;
 
 /**
  * One node of a {@link Cluster}.
@@ -9,6 +11,9 @@ import io.bumpless.model.NodeRole;
  * @param host the name or address that peers connect to, and on which the node listens
  * @param port for other nodes and substation clients
  * @param raftPort like {@code httpPort}, 0 unless the node is a manager
+ * @param revision the revision of the cluster file that added or last replaced the node
+ * @param revokedSerials the certificates of the machines that this one replaces. They are in the
+ *     cluster file, so that no process accepts both the old machine and the new one.
  */
 public record Member(
     String name,
@@ -18,12 +23,33 @@ public record Member(
     String host,
     int port,
     int raftPort,
-    int httpPort) {
+    int httpPort,
+    long revision,
+    List<BigInteger> revokedSerials) {
 
   public Member {
+    revokedSerials = List.copyOf(revokedSerials);
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
       throw new IllegalArgumentException(
           "node name '" + name + "' is not 1 to 63 letters, digits, '.', '_' or '-'");
     }
+  }
+
+  /** Creates a node of the initial cluster file. */
+  public Member(
+      String name,
+      NodeRole role,
+      String zone,
+      long memoryBytes,
+      String host,
+      int port,
+      int raftPort,
+      int httpPort) {
+    this(name, role, zone, memoryBytes, host, port, raftPort, httpPort, 0, List.of());
+  }
+
+  /** Returns the ports on which the node listens. */
+  public List<Integer> getPorts() {
+    return role == NodeRole.MANAGER ? List.of(port, raftPort, httpPort) : List.of(port);
   }
 }

@@ -4,6 +4,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterFileWatcher;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
@@ -24,13 +25,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Runs one {@link Role} on real threads, sockets and files. */
 public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final long CREDENTIAL_RELOAD_SECONDS = 1;
+  private static final long FILE_RELOAD_SECONDS = 1;
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final EventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
@@ -40,8 +42,10 @@ public final class RoleHost implements Executor, AutoCloseable {
   private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
   private final NettyTransport transport;
   private final Environment environment;
+  private final Cluster initialCluster;
 
   private RoleHost(Cluster cluster, Credential credential, Storage storage) throws IOException {
+    initialCluster = cluster;
     ThreadPriority.lowerCompilerThreads();
     // A restarted process must never repeat a random identifier, whatever its clock says.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -54,10 +58,7 @@ public final class RoleHost implements Executor, AutoCloseable {
             credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
     var _ =
         connector.scheduleWithFixedDelay(
-            credential::reloadFiles,
-            CREDENTIAL_RELOAD_SECONDS,
-            CREDENTIAL_RELOAD_SECONDS,
-            TimeUnit.SECONDS);
+            credential::reloadFiles, FILE_RELOAD_SECONDS, FILE_RELOAD_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Creates the host of the node that {@code credential} names, and locks its data directory. */
@@ -84,6 +85,22 @@ public final class RoleHost implements Executor, AutoCloseable {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  /**
+   * Rereads the cluster file every second, and adopts added and replaced nodes. A node that has
+   * been replaced stops.
+   *
+   * @param listener takes each newer revision, on the role's event loop
+   */
+  public void followClusterFile(Path file, Consumer<Cluster> listener) {
+    var watcher = new ClusterFileWatcher(file, initialCluster);
+    var _ =
+        connector.scheduleWithFixedDelay(
+            () -> watcher.readNewerRevision().ifPresent(cluster -> adoptCluster(cluster, listener)),
+            FILE_RELOAD_SECONDS,
+            FILE_RELOAD_SECONDS,
+            TimeUnit.SECONDS);
   }
 
   /** Starts {@code role}, and returns once a node's port is open. */
@@ -139,6 +156,23 @@ public final class RoleHost implements Executor, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void adoptCluster(Cluster cluster, Consumer<Cluster> listener) {
+    for (Member initial : initialCluster.members()) {
+      if (initial.name().equals(environment.nodeName())
+          && cluster.getMember(initial.name()).revision() != initial.revision()) {
+        termination.completeExceptionally(
+            new IllegalStateException(
+                "revision "
+                    + cluster.getRevision()
+                    + " of the cluster file has replaced "
+                    + initial.name()));
+        return;
+      }
+    }
+    transport.updateCluster(cluster);
+    execute(() -> listener.accept(cluster));
   }
 
   private static EventLoop createEventLoop(String name, ThreadPriority priority) {

@@ -11,6 +11,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,6 +109,11 @@ public final class Credential {
     if (expiry.isBefore(Instant.now())) {
       throw new CertificateExpiredException("the certificate expired at " + expiry);
     }
+  }
+
+  /** Refuses these certificates too, in addition to those of the revocation list. */
+  public void addRevocations(List<BigInteger> serials) {
+    revokedSerials.addAll(serials);
   }
 
   /**

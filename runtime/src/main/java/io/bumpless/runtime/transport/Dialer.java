@@ -1,5 +1,7 @@
 package io.bumpless.runtime.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.runtime.cluster.Member;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -65,8 +67,10 @@ final class Dialer {
 
   /** Resolving the host name blocks, so this runs off the event loop. */
   private void connectChannel(Channel channel, Connection opening) {
+    // A replacement machine may have another address.
+    Member current = requireNonNull(endpoint.findMember(member.name()));
     channel
-        .connect(new InetSocketAddress(member.host(), member.port()))
+        .connect(new InetSocketAddress(current.host(), current.port()))
         .addListener(
             attempt -> {
               if (attempt.isSuccess()) {

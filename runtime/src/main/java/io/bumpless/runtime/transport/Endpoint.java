@@ -13,8 +13,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ final class Endpoint {
 
   final Codec<Message> codec = Codec.of(Message.class);
   final ClientLimits clientLimits = new ClientLimits(codec);
-  private final Map<String, Member> membersByName = new HashMap<>();
+  private final Map<String, Member> membersByName = new ConcurrentHashMap<>();
+  private volatile long clusterRevision;
   private final SslContext clientContext;
   private final SslContext serverContext;
 
@@ -49,12 +50,22 @@ final class Endpoint {
     this.instanceId = instanceId;
     this.threads = threads;
     this.receiver = receiver;
-    for (Member member : cluster.members()) {
-      membersByName.put(member.name(), member);
-    }
+    updateCluster(cluster);
     var keys = credential.getKeyManager();
     this.clientContext = buildContext(SslContextBuilder.forClient().keyManager(keys), credential);
     this.serverContext = buildContext(SslContextBuilder.forServer(keys), credential);
+  }
+
+  void updateCluster(Cluster cluster) {
+    for (Member member : cluster.members()) {
+      credential.addRevocations(member.revokedSerials());
+      membersByName.put(member.name(), member);
+    }
+    clusterRevision = cluster.getRevision();
+  }
+
+  long getClusterRevision() {
+    return clusterRevision;
   }
 
   @Nullable Member findMember(String name) {

@@ -66,6 +66,16 @@ public final class NettyTransport implements Transport {
     }
   }
 
+  /** Adopts a newer revision of the cluster file. Any thread may call it. */
+  public void updateCluster(Cluster cluster) {
+    endpoint.updateCluster(cluster);
+  }
+
+  @Override
+  public long getClusterRevision() {
+    return endpoint.getClusterRevision();
+  }
+
   /** Writes the cycle messages of this turn. */
   public void flush() {
     cyclePool.flushConnections();

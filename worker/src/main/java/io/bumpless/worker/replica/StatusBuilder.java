@@ -37,7 +37,8 @@ public final class StatusBuilder {
         services.snapshots().getStore().getReport(),
         stateSizes,
         services.hub().getDivergenceCount(),
-        failedStepCount);
+        failedStepCount,
+        services.environment().transport().getClusterRevision());
   }
 
   void addReplica(Replica replica) {

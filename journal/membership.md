@@ -1,0 +1,36 @@
+# Adding and replacing nodes
+
+## Problem
+
+Every process read the cluster file once. A new worker, or a replacement machine at another address, needed a restart of every
+other node. The choices below rest on reading Ratis 3.2.2's source and on functional tests.
+
+## Where membership lives
+
+| option | verdict |
+| --- | --- |
+| In the managers' log, sent with assignments | No copying, but a manager cannot be replaced while the log has no majority, which is when it is needed. Substation clients get no assignments. |
+| A signed file that nodes gossip | No copying. But a node would have to accept a TLS peer that it does not know yet, and `/etc/bumpless` is read-only for it. Not built. |
+| Revisions of the cluster file, reread every second | Chosen. It works like the revocation list, and needs no running service. The operator must copy one file. |
+
+Copying is not atomic across machines, which gave three hazards:
+
+| hazard | guard |
+| --- | --- |
+| The leader moves a component to a new worker that a consumer cannot dial yet, and stops the old replica | Nodes report their revision. A node without work gets none until all running nodes know it. |
+| A manager with the old file becomes leader and takes the new worker for lost | A leader whose file lacks a node in use starts nothing. |
+| A peer has the new address but not the new revocation list. The old and the new manager could then each win one term with one other vote | The revoked serial numbers are in the cluster file itself. |
+
+## The address of a Raft peer
+
+| option | verdict |
+| --- | --- |
+| `setConfiguration` with the same peer id | Does not work: Ratis's `PeerProxyMap` keeps the first address that it gets for an id. |
+| Remove the peer and add one with a new id | Needs a majority, and a second recovery path beside the one for an empty disk. |
+| Restart Ratis inside each manager | Costs an election, and replays entries into a live state machine. |
+| A gRPC name resolver that reads the cluster file | Chosen. Ratis sees names only, and a replaced manager is just one with an empty disk. |
+
+## Gateways
+
+A group's members are fixed for its life, since each tick is a Paxos instance over those three names. So an added gateway serves
+new groups only, while a replacement keeps the name and recovers like any restarted voter.
