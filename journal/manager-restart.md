@@ -22,12 +22,31 @@ A running peer answers from Ratis's memory, because a leader sends entries befor
 
 A corrupt log is cut at the first bad entry, and then treated as an old disk. A manager without peers stops instead.
 
-## Remaining assumption with five or more managers
+## A silent peer, with five or more managers
 
 Ratis messages carry no incarnation, so peers cannot discard what the previous process sent. With three managers that is
 harmless: whoever could count such an acknowledgement or vote is one of the two peers that answer, so its log and term are adopted. With five,
-one peer need not answer. If the answers name it as the current leader, the node waits for it. One case stays open: a candidate that
-is paused throughout the restart, holding a vote of the previous process, while that process also loses its disk.
+one peer X need not answer. The first version waited for X only if an answer named it as the leader. That left two unsafe cases:
+
+- X is a paused candidate of a term that no answering peer knows, and holds the previous process's vote. The new process votes again
+  in that term, which then has two leaders.
+- X is a paused leader and holds the previous process's acknowledgement. Ratis forgets the leader when it starts a pre-vote, so no
+  answer names X. X resumes and commits with one more acknowledgement, and only two disks have the entry.
+
+| option | verdict |
+| --- | --- |
+| Wait for all peers | Safe, but one dead manager would block every restart. Not built |
+| Wait for an election timeout | Does not help: Ratis counts the collected votes after a pause of any length. Not built |
+| Incarnation numbers in every Ratis message | Needs durable state on the path of each append. Not built |
+| Bound the term of X, and fence it | Chosen |
+
+Ratis grants a pre-vote whatever the terms are, so a candidate can be any number of terms ahead. `PreVoteInterceptor` withholds
+the pre-vote of a voter in an earlier term than the candidate. Term T then starts only after a majority has stored T - 1, so X is at most
+one term ahead of the answers. If a peer stays silent for 2 s, the recovering manager moves three peers to that next term, reads their
+logs after that, and abstains in it. It cannot vote twice, and every quorum of an earlier term is in the logs that it read.
+
+The cost is one election per restart, and only while a peer is silent. The argument is checked by `VoterRecoveryTest`,
+`PreVoteInterceptorTest` and `RatisLogTest`, not by a model.
 
 ## A wrong guess
 

@@ -1,21 +1,23 @@
 package io.bumpless.protocol;
 
-import org.jspecify.annotations.Nullable;
 
 /** Between managers, outside the Raft protocol: how a restarted one catches up before it votes. */
 public sealed interface ManagerPeerMessage extends Message {
 
-  /** Asks for the receiver's {@link Position}. */
-  record Recover(long requestId) implements ManagerPeerMessage {}
+  /** Asks the receiver to raise its term to {@code minimumTerm}, and for its {@link Position}. */
+  record Recover(long requestId, long minimumTerm) implements ManagerPeerMessage {}
 
   /**
    * The sender's Raft term and the end of its log.
    *
-   * @param leader the leader of {@code term}, if the sender knows one
    * @param lastIndex -1 for an empty log
    */
-  record Position(long requestId, long term, @Nullable String leader, long lastTerm, long lastIndex)
-      implements ManagerPeerMessage {}
+  record Position(long requestId, long term, long lastTerm, long lastIndex)
+      implements ManagerPeerMessage {
+    public Position withTerm(long newTerm) {
+      return new Position(requestId, newTerm, lastTerm, lastIndex);
+    }
+  }
 
   /** Asks for the {@link ImageChunk} at {@code offset}. */
   record FetchImage(long requestId, int offset) implements ManagerPeerMessage {}

@@ -17,11 +17,7 @@ interface RaftSource {
       @Override
       public Position getPosition(long requestId) {
         return new Position(
-            requestId,
-            image.term(),
-            null,
-            image.getLogEnd().getTerm(),
-            image.getLogEnd().getIndex());
+            requestId, image.term(), image.getLogEnd().getTerm(), image.getLogEnd().getIndex());
       }
 
       @Override

@@ -109,8 +109,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       return;
     }
     switch (message) {
-      case Recover(long requestId) ->
-          environment.transport().send(sender, source.getPosition(requestId));
+      case Recover request ->
+          handleRecover(sender, request, source.getPosition(request.requestId()));
       case FetchImage request -> imageServer.handleFetch(sender, request, source);
       case Position position ->
           Optional.ofNullable(recovery)
@@ -127,6 +127,21 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (server != null) {
       server.close();
     }
+  }
+
+  private void handleRecover(String sender, Recover request, Position position) {
+    RunningServer running = server;
+    if (recovery != null) {
+      position = position.withTerm(recovery.raiseTerm(request.minimumTerm()));
+    } else if (running != null && position.term() < request.minimumTerm()) {
+      environment
+          .scheduler()
+          .execute(
+              Scheduler.Lane.CONTROL,
+              () -> running.raiseTerm(sender, request.minimumTerm()),
+              () -> {});
+    }
+    environment.transport().send(sender, position);
   }
 
   private void startRecovery(RaftDirectory.Content content) {
@@ -154,6 +169,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       throw new IllegalStateException(
           directory.getRoot() + " is unreadable, and no peer has a log", content.corruption());
     }
+    source = RaftSource.ofImage(new RaftImage(result.term(), image.snapshot(), image.entries()));
     LOG.info("recovered Raft term {} and a log that ends at {}", result.term(), image.getLogEnd());
     environment
         .scheduler()

@@ -59,6 +59,7 @@ final class RatisSettings {
     // Heartbeats that queue behind a large entry would start an election.
     GrpcConfigKeys.Server.setHeartbeatChannel(properties, true);
     GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf(2 * MAX_ENTRY_SIZE.getSize()));
+    RaftServerConfigKeys.LeaderElection.setPreVote(properties, true);
     configureTimeouts(properties);
     configureLog(properties);
 
@@ -71,7 +72,11 @@ final class RatisSettings {
             credential.createTrustManager(peer -> peer.kind() == Identity.Kind.MANAGER),
             true));
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, _) -> builder.intercept(new CertificateInterceptor(credential)));
+        parameters,
+        (builder, _) ->
+            builder
+                .intercept(new CertificateInterceptor(credential))
+                .intercept(new PreVoteInterceptor()));
     List<RaftPeer> peers =
         cluster.getMembers(NodeRole.MANAGER).stream()
             .map(manager -> peerResolver.createPeer(manager.name()))

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -19,6 +21,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,10 +97,32 @@ final class RunningServer implements RaftSource, Closeable {
 
   @Override
   public Position getPosition(long requestId) {
+    // The term is read first, so that the log has every entry acknowledged in an earlier term.
+    long term = division.getInfo().getCurrentTerm();
     TermIndex end = getLogEnd();
-    DivisionInfo info = division.getInfo();
-    String leader = Objects.toString(info.getLeaderId(), null);
-    return new Position(requestId, info.getCurrentTerm(), leader, end.getTerm(), end.getIndex());
+    return new Position(requestId, Math.max(term, end.getTerm()), end.getTerm(), end.getIndex());
+  }
+
+  /**
+   * Raises the term durably, which blocks. Ratis has no call for that, so it gets a vote request
+   * from {@code recoveringPeer}, whose reply nobody counts.
+   */
+  void raiseTerm(String recoveringPeer, long term) {
+    RaftRpcRequestProto.Builder header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(RaftPeerId.valueOf(recoveringPeer).toByteString())
+            .setReplyId(server.getId().toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP_ID));
+    try {
+      server.requestVote(
+          RequestVoteRequestProto.newBuilder()
+              .setServerRequest(header)
+              .setCandidateTerm(term)
+              .setCandidateLastEntry(TermIndex.INITIAL_VALUE.toProto())
+              .build());
+    } catch (IOException e) {
+      LOG.warn("cannot raise the Raft term to {} for {}", term, recoveringPeer, e);
+    }
   }
 
   /** Reads through Ratis, because a leader sends entries to peers before they are in its files. */

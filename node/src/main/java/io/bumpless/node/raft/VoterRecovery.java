@@ -21,13 +21,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the term and log with which a restarted manager may vote again. Its disk may be empty or
  * old, which it cannot detect, so it always asks enough peers to intersect every quorum that it was
- * part of, and adopts the highest term and the most recent log. See journal/manager-restart.md.
+ * part of, and adopts the highest term and the most recent log.
+ *
+ * <p>A peer that does not answer may still hold a vote or an acknowledgement of the previous
+ * process. The answering peers are then first moved to the next term, in which this manager
+ * abstains, so that neither can complete a quorum that it misses. See journal/manager-restart.md.
  */
 final class VoterRecovery {
   /** An attempt without progress starts again, so that it never depends on one dead peer. */
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long CHUNK_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A fence costs an election, so all peers first get this time to connect and answer. */
+  private static final long FENCE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Environment environment;
   private final List<String> peers;
@@ -38,6 +45,13 @@ final class VoterRecovery {
   private long requestId;
   private long lastProgressNs;
   private long lastFetchNs;
+
+  /** The term that answers must have reached if a peer is silent, or 0 before it is chosen. */
+  private long fenceTerm;
+
+  /** The highest fence of this manager or a peer. Ratis starts in no earlier term. */
+  private long minimumTerm;
+
   private @Nullable String imageSource;
 
   /** The term to adopt, and a peer's image if that is more recent than the local one. */
@@ -52,6 +66,7 @@ final class VoterRecovery {
     this.peers = peers;
     this.localImage = localImage;
     this.onCompletion = onCompletion;
+    minimumTerm = localImage.term();
     startAttempt();
   }
 
@@ -64,18 +79,32 @@ final class VoterRecovery {
     if (peers.isEmpty()) {
       onCompletion.accept(new Result(localImage.term(), null));
     } else if (imageSource == null) {
-      peers.forEach(peer -> environment.transport().send(peer, new Recover(requestId)));
+      if (fenceTerm == 0 && hasQuorumInTerm(0) && nowNs - lastProgressNs >= FENCE_DELAY_NS) {
+        // PreVoteInterceptor ensures that no manager is in a later term than this.
+        fenceTerm = getHighestTerm() + 1;
+        raiseTerm(fenceTerm);
+        lastProgressNs = nowNs;
+      }
+      peers.forEach(peer -> environment.transport().send(peer, new Recover(requestId, fenceTerm)));
     } else if (nowNs - lastFetchNs > CHUNK_RETRY_NS) {
       fetchChunk(imageSource);
     }
+  }
+
+  /** Promises that the result has at least {@code term}. Returns the highest such promise. */
+  long raiseTerm(long term) {
+    minimumTerm = Math.max(minimumTerm, term);
+    return minimumTerm;
   }
 
   void handlePosition(String peer, Position position) {
     if (position.requestId() != requestId || imageSource != null || !peers.contains(peer)) {
       return;
     }
-    positions.put(peer, position);
-    if (!hasEnoughPositions()) {
+    if (positions.put(peer, position) == null) {
+      lastProgressNs = environment.clock().getMonotonicNs();
+    }
+    if (positions.size() < peers.size() && (fenceTerm == 0 || !hasQuorumInTerm(fenceTerm))) {
       return;
     }
     Map.Entry<String, Position> mostRecent =
@@ -118,26 +147,16 @@ final class VoterRecovery {
     imageSource = null;
   }
 
-  /** The current leader must answer too: it may still count acknowledgements from before. */
-  private boolean hasEnoughPositions() {
+  /** Returns true if the peers that have reached {@code term} intersect every majority. */
+  private boolean hasQuorumInTerm(long term) {
     int managerCount = peers.size() + 1;
     int majority = managerCount / 2 + 1;
-    long highestTerm = getHighestTerm();
-    return positions.size() >= managerCount - majority + 1
-        && positions.values().stream()
-            .filter(position -> position.term() == highestTerm)
-            .map(Position::leader)
-            .allMatch(
-                leader ->
-                    leader == null
-                        || leader.equals(environment.nodeName())
-                        || positions.containsKey(leader));
+    return positions.values().stream().filter(position -> position.term() >= term).count()
+        > managerCount - majority;
   }
 
   private long getHighestTerm() {
-    return positions.values().stream()
-        .mapToLong(Position::term)
-        .reduce(localImage.term(), Math::max);
+    return positions.values().stream().mapToLong(Position::term).reduce(minimumTerm, Math::max);
   }
 
   private void fetchChunk(String peer) {

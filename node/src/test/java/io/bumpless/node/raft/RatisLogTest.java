@@ -95,6 +95,30 @@ class RatisLogTest {
     commitEntries(1, 1);
   }
 
+  @Test
+  void recoversFromEmptyDiskAndTotalOutageWhileOneOfFiveManagersStaysDown() throws Exception {
+    startCluster(5);
+    commitEntries(2, 1);
+    stopManager(awaitLeader().name);
+    String wiped = awaitLeader().name;
+    stopManager(wiped);
+    commitEntries(1, 1);
+    List<String> survivors = List.copyOf(managers.keySet());
+
+    FileUtils.deleteFully(directory.getDataDirectory(wiped));
+    startManager(wiped);
+    awaitReplication();
+    stopManager(survivors.getFirst());
+    commitEntries(1, 1);
+
+    stopManagers();
+    startManager(wiped);
+    for (String name : survivors) {
+      startManager(name);
+    }
+    commitEntries(1, 1);
+  }
+
   private static void injectFault(DiskFault fault, Path root, Map<Path, byte[]> oldFiles)
       throws IOException {
     Map<Path, byte[]> files =

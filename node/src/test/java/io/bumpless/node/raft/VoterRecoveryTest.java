@@ -41,43 +41,80 @@ class VoterRecoveryTest implements Transport, Clock {
   }
 
   @Test
-  void needsThreeFreshAnswersAndAdoptsTheHighestTerm() {
-    recovery.handlePosition("a", new Position(requestId, 3, null, 0, -1));
-    recovery.handlePosition("b", new Position(requestId, 9, null, 0, -1));
-    recovery.handlePosition("c", new Position(requestId + 1, 3, null, 0, -1));
+  void adoptsTheHighestTermIfEveryPeerGivesAFreshAnswer() {
+    addEmptyPositions(3, "a", "b");
+    addEmptyPositions(9, "c");
+    recovery.handlePosition("d", new Position(requestId + 1, 3, 0, -1));
     assertThat(results).isEmpty();
 
-    recovery.handlePosition("c", new Position(requestId, 3, null, 0, -1));
+    addEmptyPositions(3, "d");
     assertThat(results).containsExactly(new VoterRecovery.Result(9, null));
   }
 
+  /** The silent peer may be a candidate of term 4 that holds the previous process's vote. */
   @Test
-  void waitsForTheLeaderAndAdoptsItsLog() {
-    for (String peer : List.of("a", "b", "c")) {
-      recovery.handlePosition(peer, new Position(requestId, 6, "d", 0, -1));
-    }
-    recovery.handlePosition("d", new Position(requestId, 6, "d", 6, 0));
+  void abstainsInTheNextTermIfAPeerIsSilent() {
+    startFenceAfterTerm(3);
+    addEmptyPositions(4, "a", "b");
+    addEmptyPositions(3, "c");
+    assertThat(results).isEmpty();
+
+    addEmptyPositions(4, "c");
+    assertThat(results).containsExactly(new VoterRecovery.Result(4, null));
+  }
+
+  @Test
+  void startsInTheTermOfAPeersFence() {
+    recovery.raiseTerm(5);
+    addEmptyPositions(3, "a", "b", "c", "d");
+
+    assertThat(results).containsExactly(new VoterRecovery.Result(5, null));
+  }
+
+  /**
+   * The silent peer leads term 6, and commits with c's and the previous process's acknowledgements.
+   */
+  @Test
+  void adoptsAnEntryThatAPeerAcknowledgedAfterItsFirstAnswer() {
+    startFenceAfterTerm(6);
+    addEmptyPositions(7, "a", "b");
+    recovery.handlePosition("c", new Position(requestId, 7, 6, 0));
     assertThat(results).isEmpty();
 
     byte[] image = ImageServer.CODEC.encode(PEER_IMAGE);
-    recovery.handleChunk("d", new ImageChunk(requestId, image.length, 0, image));
+    recovery.handleChunk("c", new ImageChunk(requestId, image.length, 0, image));
     assertThat(results.getFirst().term()).isEqualTo(7);
     assertThat(results.getFirst().peerImage().getLogEnd()).isEqualTo(PEER_IMAGE.getLogEnd());
   }
 
   @Test
   void prefersANewerTermToALongerLogAndRestartsIfItsSourceIsSilent() {
-    recovery.handlePosition("a", new Position(requestId, 6, null, 5, 100));
-    recovery.handlePosition("b", new Position(requestId, 6, null, 6, 50));
-    recovery.handlePosition("c", new Position(requestId, 6, null, 5, 40));
+    recovery.handlePosition("a", new Position(requestId, 6, 5, 100));
+    recovery.handlePosition("b", new Position(requestId, 6, 6, 50));
+    recovery.handlePosition("c", new Position(requestId, 6, 5, 40));
+    addEmptyPositions(6, "d");
     assertThat(lastMessages.get("b")).isEqualTo(new FetchImage(requestId, 0));
 
     nowNs += TimeUnit.MINUTES.toNanos(1);
     recovery.sendRequests();
     assertThat(lastMessages.get("b"))
         .isInstanceOf(Recover.class)
-        .isNotEqualTo(new Recover(requestId));
+        .isNotEqualTo(new Recover(requestId, 0));
     assertThat(results).isEmpty();
+  }
+
+  private void addEmptyPositions(long term, String... peers) {
+    for (String peer : peers) {
+      recovery.handlePosition(peer, new Position(requestId, term, 0, -1));
+    }
+  }
+
+  private void startFenceAfterTerm(long term) {
+    addEmptyPositions(term, "a", "b", "c");
+    nowNs += TimeUnit.SECONDS.toNanos(3);
+    recovery.sendRequests();
+    assertThat(results).isEmpty();
+    assertThat(lastMessages.get("a")).isEqualTo(new Recover(requestId, term + 1));
   }
 
   @Override
