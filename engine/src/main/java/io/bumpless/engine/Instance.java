@@ -44,14 +44,6 @@ public final class Instance {
     this(() -> code.getType(definition.type()), definition);
   }
 
-  /**
-   * Reads the objects that a step on {@code state} will use into the cache. The result has no
-   * meaning.
-   */
-  public long prefetch(State state) {
-    return component.prefetch() + state.getTables().prefetch();
-  }
-
   private Instance(Supplier<ComponentType> type, ComponentDefinition definition) {
     this.type = type;
     this.definition = definition;
@@ -131,6 +123,12 @@ public final class Instance {
     } else {
       runStep(state, tick, inputs, output);
     }
+  }
+
+  /** Adds the objects that {@link #step} uses to {@code objects}. */
+  public void collectWorkingSet(List<Object> objects) {
+    objects.add(this);
+    component.collectWorkingSet(objects);
   }
 
   /** Returns why a step of this instance last failed by itself, or null if none has. */

@@ -2,73 +2,111 @@ package io.bumpless.stream;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import java.nio.ByteBuffer;
+import io.bumpless.protocol.StreamMessage;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The packed form of {@link StreamMessage.Entries}, in little-endian order. Each entry is a flags
- * byte; the tick, epoch and activation tick if they differ from the previous entry's; then the
- * stream identifier, provenance, payload length and payload.
+ * byte, the stream identifier, the payload length and the provenance; the tick, epoch and
+ * activation tick if they differ from the previous entry's; then the payload.
  */
 final class EntryBatch {
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int KIND_MASK = 3;
   private static final int HAS_TICK = 4;
-  private static final int MAX_HEADER_BYTES = 1 + 4 * Long.BYTES + 2 * Integer.BYTES;
+  private static final int STREAM_ID_OFFSET = 1;
+  private static final int LENGTH_OFFSET = 5;
+  private static final int PROVENANCE_OFFSET = 9;
+  private static final int TICK_OFFSET = 17;
+  private static final int EPOCH_OFFSET = 25;
+  private static final int ACTIVATION_TICK_OFFSET = 33;
+  private static final int MAX_HEADER_BYTES = 41;
   private static final ValueKind[] KINDS = ValueKind.values();
 
-  private ByteBuffer buffer = wrap(new byte[256]);
+  private byte[] bytes = new byte[256];
+  private int sizeBytes;
   private long lastTick;
   private long lastEpoch;
 
-  static ByteBuffer wrap(byte[] batch) {
-    return ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN);
+  static int readStreamId(byte[] batch, int offset) {
+    return (int) INTS.get(batch, offset + STREAM_ID_OFFSET);
+  }
+
+  /** Returns the offset of the entry after the one at {@code offset}. */
+  static int skipEntry(byte[] batch, int offset) {
+    int payloadOffset = offset + ((batch[offset] & HAS_TICK) == 0 ? TICK_OFFSET : MAX_HEADER_BYTES);
+    int length = (int) INTS.get(batch, offset + LENGTH_OFFSET);
+    return Objects.checkFromIndexSize(payloadOffset, length, batch.length) + length;
   }
 
   /**
-   * Reads the next entry of {@code batch} into {@code target}, which still holds the previous one.
-   *
-   * @return the stream identifier
+   * Reads the entry from {@code offset} to {@code endOffset} into {@code target}, which still holds
+   * the previous one.
    */
-  static int readEntry(ByteBuffer batch, Entry target) {
-    int flags = batch.get();
-    boolean hasTick = (flags & HAS_TICK) != 0;
-    long tick = hasTick ? batch.getLong() : target.tick();
-    long epoch = hasTick ? batch.getLong() : target.epoch();
-    long activationTick = hasTick ? batch.getLong() : target.activationTick();
-    int streamId = batch.getInt();
-    target.setHeader(tick, epoch, activationTick, batch.getLong());
-    int length = batch.getInt();
-    int offset = batch.arrayOffset() + batch.position();
-    target.value().wrap(KINDS[flags & KIND_MASK], batch.array(), offset, length);
-    batch.position(batch.position() + length);
-    return streamId;
+  static void readEntry(byte[] batch, int offset, int endOffset, Entry target) {
+    int flags = batch[offset];
+    long provenance = readLong(batch, offset + PROVENANCE_OFFSET);
+    int payloadOffset = offset + TICK_OFFSET;
+    if ((flags & HAS_TICK) == 0) {
+      target.setHeader(target.tick(), target.epoch(), target.activationTick(), provenance);
+    } else {
+      payloadOffset = offset + MAX_HEADER_BYTES;
+      target.setHeader(
+          readLong(batch, offset + TICK_OFFSET),
+          readLong(batch, offset + EPOCH_OFFSET),
+          readLong(batch, offset + ACTIVATION_TICK_OFFSET),
+          provenance);
+    }
+    target.value().wrap(KINDS[flags & KIND_MASK], batch, payloadOffset, endOffset - payloadOffset);
   }
 
   void addEntry(int streamId, Entry entry) {
     Value value = entry.value();
-    if (buffer.remaining() < MAX_HEADER_BYTES + value.length()) {
-      buffer = wrap(new byte[buffer.capacity() * 2 + value.length()]).put(buffer.flip());
+    if (bytes.length - sizeBytes < MAX_HEADER_BYTES + value.length()) {
+      bytes = Arrays.copyOf(bytes, bytes.length * 2 + value.length());
     }
-    if (buffer.position() > 0 && entry.tick() == lastTick && entry.epoch() == lastEpoch) {
-      buffer.put((byte) value.kind().ordinal());
-    } else {
+    int flags = value.kind().ordinal();
+    int payloadOffset = sizeBytes + TICK_OFFSET;
+    if (sizeBytes == 0 || entry.tick() != lastTick || entry.epoch() != lastEpoch) {
       lastTick = entry.tick();
       lastEpoch = entry.epoch();
-      buffer.put((byte) (value.kind().ordinal() | HAS_TICK));
-      buffer.putLong(lastTick).putLong(lastEpoch).putLong(entry.activationTick());
+      flags |= HAS_TICK;
+      payloadOffset = sizeBytes + MAX_HEADER_BYTES;
+      writeLong(TICK_OFFSET, lastTick);
+      writeLong(EPOCH_OFFSET, lastEpoch);
+      writeLong(ACTIVATION_TICK_OFFSET, entry.activationTick());
     }
-    buffer.putInt(streamId).putLong(entry.provenance()).putInt(value.length());
-    buffer.put(value.array(), value.offset(), value.length());
+    bytes[sizeBytes] = (byte) flags;
+    INTS.set(bytes, sizeBytes + STREAM_ID_OFFSET, streamId);
+    INTS.set(bytes, sizeBytes + LENGTH_OFFSET, value.length());
+    writeLong(PROVENANCE_OFFSET, entry.provenance());
+    System.arraycopy(value.array(), value.offset(), bytes, payloadOffset, value.length());
+    sizeBytes = payloadOffset + value.length();
   }
 
   int getSizeBytes() {
-    return buffer.position();
+    return sizeBytes;
   }
 
   /** Returns the entries added so far, and starts a new batch. */
   byte[] takeBytes() {
-    byte[] bytes = new byte[buffer.position()];
-    buffer.get(0, bytes).clear();
-    return bytes;
+    byte[] batch = Arrays.copyOf(bytes, sizeBytes);
+    sizeBytes = 0;
+    return batch;
+  }
+
+  private static long readLong(byte[] batch, int offset) {
+    return (long) LONGS.get(batch, offset);
+  }
+
+  private void writeLong(int fieldOffset, long value) {
+    LONGS.set(bytes, sizeBytes + fieldOffset, value);
   }
 }

@@ -1,6 +1,8 @@
 package io.bumpless.stream;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public final class Publication {
   private Cursor[] cursors = {};
   private @Nullable StreamSource source;
   private int unattachedSweepCount;
+  private boolean hasNewSubscriber;
 
   Publication(int streamId, StreamHub hub) {
     this.streamId = streamId;
@@ -62,6 +65,7 @@ public final class Publication {
     Cursor cursor = findCursor(peer);
     if (cursor == null) {
       cursor = new Cursor(peer);
+      hasNewSubscriber = true;
       cursors = Arrays.copyOf(cursors, cursors.length + 1);
       cursors[cursors.length - 1] = cursor;
     }
@@ -78,13 +82,17 @@ public final class Publication {
     return source == null && ++unattachedSweepCount > MAX_UNATTACHED_SWEEPS;
   }
 
-  /** Reads the memory that {@link #publish} will use into the cache. The result has no meaning. */
-  public long prefetch() {
-    long sum = 0;
-    for (Cursor cursor : cursors) {
-      sum += cursor.nextTick;
-    }
-    return sum;
+  /** Adds the objects that {@link #publish} uses to {@code objects}. */
+  public void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, cursors);
+    objects.addAll(Arrays.asList(cursors));
+  }
+
+  /** Returns true once after a subscriber was added, which changes the working set. */
+  public boolean takeSubscriberChange() {
+    boolean hadNewSubscriber = hasNewSubscriber;
+    hasNewSubscriber = false;
+    return hadNewSubscriber;
   }
 
   private @Nullable Cursor findCursor(PeerOutbox peer) {

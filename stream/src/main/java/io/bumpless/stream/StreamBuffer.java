@@ -17,12 +17,19 @@ public final class StreamBuffer implements StreamSource {
   private static final int INITIAL_ENTRY_CAPACITY = 1;
   private static final int MAX_ANTICIPATED_BYTES = 64 * 1024;
   private static final int INITIAL_PAYLOAD_CAPACITY = 32;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final ValueKind[] KINDS = ValueKind.values();
 
   private final int usualEntryCapacity;
   private int entryCapacity = INITIAL_ENTRY_CAPACITY;
   private long[] headers = new long[INITIAL_ENTRY_CAPACITY * FIELD_COUNT];
   private byte[] payloads = new byte[INITIAL_PAYLOAD_CAPACITY];
+
+  /**
+   * Duplicates the array's length, whose cache miss would otherwise precede that of each access.
+   */
+  private int payloadMask = INITIAL_PAYLOAD_CAPACITY - 1;
+
   private long firstTick;
   private long endTick;
 
@@ -131,9 +138,18 @@ public final class StreamBuffer implements StreamSource {
     }
   }
 
-  /** Reads the memory of the next append into the cache. The result has no meaning. */
-  public long prefetch() {
-    return headers[getHeaderIndex(endTick) + KIND_AND_LENGTH] + payloads[getOffset(endPosition)];
+  /** Starts to load the memory of the next append. The result has no meaning. */
+  public int prefetchEnd() {
+    int index = getHeaderIndex(endTick);
+    return (int) (headers[index] + headers[index + FIELD_COUNT - 1])
+        + payloads[getOffset(endPosition)]
+        + payloads[getOffset(endPosition + CACHE_LINE_BYTES - 1)];
+  }
+
+  /** Starts to load the newest entry, for comparing a later copy. The result has no meaning. */
+  int prefetchNewest() {
+    return (int) headers[getHeaderIndex(endTick - 1)]
+        + payloads[getOffset(endPosition - CACHE_LINE_BYTES)];
   }
 
   /** Returns the next position at which {@code length} bytes do not wrap around the ring. */
@@ -149,6 +165,7 @@ public final class StreamBuffer implements StreamSource {
     resized.entryCapacity = minimumEntryCapacity;
     resized.headers = new long[minimumEntryCapacity * FIELD_COUNT];
     resized.payloads = new byte[minimumPayloadCapacity];
+    resized.payloadMask = minimumPayloadCapacity - 1;
     resized.reset(firstTick);
     Entry entry = new Entry();
     while (read(resized.endTick, entry)) {
@@ -157,6 +174,7 @@ public final class StreamBuffer implements StreamSource {
     entryCapacity = resized.entryCapacity;
     headers = resized.headers;
     payloads = resized.payloads;
+    payloadMask = resized.payloadMask;
     firstPosition = resized.firstPosition;
     endPosition = resized.endPosition;
   }
@@ -166,6 +184,6 @@ public final class StreamBuffer implements StreamSource {
   }
 
   private int getOffset(long position) {
-    return (int) (position & (payloads.length - 1));
+    return (int) (position & payloadMask);
   }
 }

@@ -1,15 +1,14 @@
 package io.bumpless.stream;
 
+import io.bumpless.model.Prefetcher;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +33,9 @@ public final class StreamHub {
   private final Entry receivedEntry = new Entry();
   private final Entry comparisonEntry = new Entry();
   private final Entry backlogEntry = new Entry();
-  private final IntArrayList batchStreamIds = new IntArrayList();
+  private final Prefetcher prefetcher = new Prefetcher();
+  private final int[] endOffsets = new int[Prefetcher.MAX_TARGET_COUNT];
+  private final Subscription[] prefetchedSubscriptions = new Subscription[endOffsets.length];
   private long newestTick;
   private long divergenceCount;
 
@@ -93,7 +94,7 @@ public final class StreamHub {
   public void handleMessage(String sender, StreamMessage message) {
     PeerOutbox peer = getOutbox(sender);
     switch (message) {
-      case StreamMessage.Entries(byte[] batch) -> handleEntries(peer, EntryBatch.wrap(batch));
+      case StreamMessage.Entries(byte[] batch) -> handleEntries(peer, batch);
       case StreamMessage.Subscribe(var positions) -> {
         for (StreamMessage.Position position : positions) {
           getPublication(position.streamId()).addSubscriber(peer, position.tick());
@@ -185,35 +186,36 @@ public final class StreamHub {
     return environment.clock().getMonotonicNs();
   }
 
-  private void handleEntries(PeerOutbox peer, ByteBuffer batch) {
-    prefetchSubscriptions(batch);
+  private void handleEntries(PeerOutbox peer, byte[] batch) {
     long epoch = -1;
-    while (batch.hasRemaining()) {
-      int streamId = EntryBatch.readEntry(batch, receivedEntry);
-      newestTick = Math.max(newestTick, receivedEntry.tick());
-      if (receivedEntry.epoch() != epoch) {
-        epoch = receivedEntry.epoch();
-        listener.handleEpoch(epoch, receivedEntry.activationTick());
+    for (int offset = 0; offset < batch.length; ) {
+      int entryCount = prefetchEntries(batch, offset);
+      for (int index = 0; index < entryCount; offset = endOffsets[index++]) {
+        EntryBatch.readEntry(batch, offset, endOffsets[index], receivedEntry);
+        newestTick = Math.max(newestTick, receivedEntry.tick());
+        if (receivedEntry.epoch() != epoch) {
+          epoch = receivedEntry.epoch();
+          listener.handleEpoch(epoch, receivedEntry.activationTick());
+        }
+        deliverEntry(peer, EntryBatch.readStreamId(batch, offset), receivedEntry);
       }
-      deliverEntry(peer, streamId, receivedEntry);
     }
   }
 
-  /**
-   * Subscriptions leave the cache between ticks. In a loop that only reads them, the misses of
-   * several overlap; in the loop that delivers, each would wait for the one before.
-   */
-  private void prefetchSubscriptions(ByteBuffer batch) {
-    batchStreamIds.clear();
-    while (batch.hasRemaining()) {
-      batchStreamIds.addInt(EntryBatch.readEntry(batch, receivedEntry));
+  /** Finds the next entries of {@code batch} and their subscriptions. Returns their count. */
+  private int prefetchEntries(byte[] batch, int firstOffset) {
+    int entryCount = 0;
+    int subscribedCount = 0;
+    for (int offset = firstOffset; offset < batch.length && entryCount < endOffsets.length; ) {
+      Subscription subscription = subscriptions.get(EntryBatch.readStreamId(batch, offset));
+      if (subscription != null) {
+        prefetchedSubscriptions[subscribedCount++] = subscription;
+      }
+      offset = EntryBatch.skipEntry(batch, offset);
+      endOffsets[entryCount++] = offset;
     }
-    batch.rewind();
-    for (int index = 0; index < batchStreamIds.size(); index++) {
-      Subscription subscription = subscriptions.get(batchStreamIds.getInt(index));
-      // Storing the result keeps the compiler from removing the reads.
-      batchStreamIds.setInt(index, subscription == null ? 0 : (int) subscription.prefetch());
-    }
+    prefetcher.prefetch(prefetchedSubscriptions, subscribedCount);
+    return entryCount;
   }
 
   private Publication getPublication(int streamId) {

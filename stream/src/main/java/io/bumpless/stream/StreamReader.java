@@ -1,5 +1,7 @@
 package io.bumpless.stream;
 
+import java.util.List;
+
 /** A local consumer of a {@link Subscription}. */
 public interface StreamReader {
 
@@ -18,11 +20,8 @@ public interface StreamReader {
    */
   void handleEntries(Subscription subscription);
 
-  /**
-   * Reads the memory that {@link #handleEntries} will use into the cache. The result has no
-   * meaning.
-   */
-  default long prefetch() {
-    return 0;
+  /** Adds the objects that {@link #handleEntries} uses to {@code objects}. */
+  default void collectWorkingSet(List<Object> objects) {
+    objects.add(this);
   }
 }

@@ -1,9 +1,12 @@
 package io.bumpless.stream;
 
+import io.bumpless.model.Prefetcher;
+import io.bumpless.model.WorkingSet;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The receiving side of one stream on one node. It merges the copies of all publishers into one
  * gapless sequence that its readers share, and asks again for whatever was lost.
  */
-public final class Subscription implements StreamSource {
+public final class Subscription implements StreamSource, Prefetcher.Target {
   /** Entries kept after every reader has passed them, to compare late copies and to rehearse on. */
   public static final int RECENT_TICKS = 8;
 
@@ -37,6 +40,8 @@ public final class Subscription implements StreamSource {
   private StreamReader[] readers = {};
   private Upstream[] upstreams = {};
   private final CopyVote vote;
+  private final WorkingSet workingSet = new WorkingSet();
+  private boolean isWorkingSetStale;
   private List<String> publishers = List.of();
 
   Subscription(int streamId, StreamHub hub) {
@@ -110,6 +115,7 @@ public final class Subscription implements StreamSource {
     List<StreamReader> remaining = new ArrayList<>(Arrays.asList(readers));
     remaining.remove(reader);
     readers = remaining.toArray(new StreamReader[0]);
+    isWorkingSetStale = true;
     if (remaining.isEmpty()) {
       hub.removeSubscription(streamId);
     }
@@ -118,6 +124,7 @@ public final class Subscription implements StreamSource {
   void addReader(StreamReader reader) {
     readers = Arrays.copyOf(readers, readers.length + 1);
     readers[readers.length - 1] = reader;
+    isWorkingSetStale = true;
     refresh();
   }
 
@@ -138,6 +145,7 @@ public final class Subscription implements StreamSource {
       }
     }
     publishers = route.publishers();
+    isWorkingSetStale = true;
   }
 
   /** Takes one copy. Returns false if {@code peer} is not a publisher of this stream. */
@@ -189,13 +197,26 @@ public final class Subscription implements StreamSource {
     }
   }
 
-  /** Reads the memory that the next entry will use into the cache. */
-  long prefetch() {
-    long sum = buffer.prefetch() + getEndTick();
-    for (Upstream upstream : upstreams) {
-      sum += upstream.endTick;
+  @Override
+  public WorkingSet getWorkingSet() {
+    if (isWorkingSetStale) {
+      isWorkingSetStale = false;
+      workingSet.rebuild(this::collectWorkingSet);
     }
-    return sum + readers[0].prefetch();
+    return workingSet;
+  }
+
+  @Override
+  public int prefetchData() {
+    return buffer.prefetchNewest() + buffer.prefetchEnd();
+  }
+
+  private void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, buffer, vote, readers, upstreams);
+    objects.addAll(Arrays.asList(upstreams));
+    for (StreamReader reader : readers) {
+      reader.collectWorkingSet(objects);
+    }
   }
 
   private void appendCopy(Upstream upstream, Entry entry) {

@@ -13,6 +13,7 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Parameters;
 import io.bumpless.sdk.Predecessor;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Supplier;
@@ -160,9 +161,11 @@ public final class BoundComponent {
     }
   }
 
-  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
-  public long prefetch() {
-    return definition.wcetUs() + context.prefetch() + (component instanceof Record ? 1 : 0);
+  /** Adds the objects that a step uses to {@code objects}. */
+  public void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, definition, component);
+    objects.addAll(declarations.getTableHandles());
+    context.collectWorkingSet(objects);
   }
 
   private static void runWithSetupBudget(String failurePrefix, Runnable call) {

@@ -6,11 +6,15 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Output;
 import io.bumpless.sdk.WritableBytes;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /** A reusable payload that a component writes. */
 final class OutputBuffer implements Output {
+  private static final int INITIAL_CAPACITY_BYTES = 64;
+
   private final WritableByteView view = new WritableByteView();
-  private byte[] array = new byte[0];
+  private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
 
   @Override
   public WritableBytes allocate(int sizeBytes) {
@@ -37,8 +41,7 @@ final class OutputBuffer implements Output {
     value.wrap(ValueKind.PRESENT, array, 0, view.getSizeBytes());
   }
 
-  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
-  long prefetch() {
-    return (long) view.getSizeBytes() + array.length;
+  void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, view, array);
   }
 }

@@ -6,6 +6,8 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Input;
 import io.bumpless.sdk.Step;
+import java.util.Collections;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,8 +86,11 @@ final class StepContext implements Step {
     }
   }
 
-  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
-  long prefetch() {
-    return output.prefetch() + (inputs.length > 0 && inputs[0].isPresent() ? 1 : 0);
+  void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, inputs);
+    for (ByteView input : inputs) {
+      input.collectWorkingSet(objects);
+    }
+    output.collectWorkingSet(objects);
   }
 }

@@ -10,12 +10,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Meter {
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(() -> new Meter(null));
+  private static final int CACHE_SIZE = 256;
+
+  /**
+   * Caches {@link #CURRENT}, whose lookup is a native call without the optimizing compiler. A
+   * thread uses only entries that it wrote itself, so races between threads are harmless.
+   */
+  private static final @Nullable Meter[] CACHE = new Meter[CACHE_SIZE];
+
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int COPIED_ELEMENTS_PER_ITERATION = 16;
 
   /** The meter of the call that triggered the running class initializer. */
   private final @Nullable Meter suspended;
 
+  private final long threadId = Thread.currentThread().threadId();
   private long iterationLimit = Long.MAX_VALUE;
   private long remainingIterations = Long.MAX_VALUE;
   private long allocationLimitBytes = Long.MAX_VALUE;
@@ -27,7 +36,15 @@ public final class Meter {
   }
 
   static Meter getCurrent() {
-    return CURRENT.get();
+    long threadId = Thread.currentThread().threadId();
+    Meter cached = CACHE[(int) threadId & (CACHE_SIZE - 1)];
+    return cached != null && cached.threadId == threadId ? cached : setCurrent(CURRENT.get());
+  }
+
+  private static Meter setCurrent(Meter meter) {
+    CURRENT.set(meter);
+    CACHE[(int) meter.threadId & (CACHE_SIZE - 1)] = meter;
+    return meter;
   }
 
   void reset(long iterationLimit, long allocationLimitBytes) {
@@ -43,7 +60,7 @@ public final class Meter {
   }
 
   public static Meter enterMethod() {
-    Meter meter = CURRENT.get();
+    Meter meter = getCurrent();
     if (++meter.callDepth > ExecutionBudget.MAX_CALL_DEPTH) {
       throw createError("call depth exceeds " + ExecutionBudget.MAX_CALL_DEPTH);
     }
@@ -67,14 +84,14 @@ public final class Meter {
    * machines, so its work must not count against that call.
    */
   public static Meter enterInitializer() {
-    Meter meter = new Meter(CURRENT.get());
-    CURRENT.set(meter);
+    Meter meter = new Meter(getCurrent());
+    setCurrent(meter);
     ExecutionBudget.arm(ExecutionBudget.SETUP_US);
     return meter;
   }
 
   public void exitInitializer() {
-    CURRENT.set(requireNonNull(suspended));
+    setCurrent(requireNonNull(suspended));
   }
 
   public int getCallDepth() {
@@ -115,7 +132,7 @@ public final class Meter {
   }
 
   public static void chargeCopy(int elementCount) {
-    CURRENT.get().chargeIterations(Math.max(elementCount, 0) / COPIED_ELEMENTS_PER_ITERATION);
+    getCurrent().chargeIterations(Math.max(elementCount, 0) / COPIED_ELEMENTS_PER_ITERATION);
   }
 
   public static void chargeArray(int length, int elementBytes) {
@@ -128,7 +145,7 @@ public final class Meter {
   }
 
   public static void chargeAllocation(int sizeBytes) {
-    Meter meter = CURRENT.get();
+    Meter meter = getCurrent();
     meter.remainingBytes -= sizeBytes;
     if (meter.remainingBytes < 0) {
       throw createError("more than " + meter.allocationLimitBytes + " bytes allocated");

@@ -1,5 +1,7 @@
 package io.bumpless.engine.memory;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -55,6 +57,11 @@ public abstract class ReferenceCounted implements AutoCloseable {
         return;
       }
     }
+  }
+
+  /** Adds the objects that a step uses to {@code objects}. */
+  public void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, references);
   }
 
   /** Runs once, on the thread that drops the last reference. */

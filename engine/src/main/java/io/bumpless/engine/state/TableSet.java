@@ -2,6 +2,7 @@ package io.bumpless.engine.state;
 
 import io.bumpless.engine.memory.ReferenceCounted;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -118,12 +119,21 @@ public final class TableSet extends ReferenceCounted {
     dropReference();
   }
 
-  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
-  public long prefetch() {
-    long sum =
-        undoLog.prefetch() + snapshots.size() + observers.size() + recordCountsBeforeStep.length;
+  @Override
+  public void collectWorkingSet(List<Object> objects) {
+    super.collectWorkingSet(objects);
+    Collections.addAll(objects, tables, recordCountsBeforeStep, snapshots, observers);
+    undoLog.collectWorkingSet(objects);
     for (StoredTable table : tables) {
-      sum += table.getSizeBytes() == 0 ? 0 : table.getWords().get(0);
+      Collections.addAll(objects, table, table.getWords(), table.getNativeWords().getSegment());
+    }
+  }
+
+  /** Starts to load the first word of each table. The result has no meaning. */
+  public int prefetchData() {
+    int sum = 0;
+    for (StoredTable table : tables) {
+      sum += table.getRecordCount() == 0 ? 0 : (int) table.getWords().get(0);
     }
     return sum;
   }

@@ -2,6 +2,8 @@ package io.bumpless.engine.state;
 
 import io.bumpless.engine.memory.Words;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The words that one step overwrote. It undoes a failed step, and tells migration and rehearsal
@@ -71,9 +73,8 @@ public final class UndoLog {
     return (int) (log[entry] & MAX_ENTRY_WORDS);
   }
 
-  /** Part of {@link io.bumpless.engine.Instance#prefetch}. */
-  long prefetch() {
-    return log[0];
+  void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, log);
   }
 
   private void grow(int minLength) {

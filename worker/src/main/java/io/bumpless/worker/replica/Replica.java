@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
 import io.bumpless.model.ValueKind;
+import io.bumpless.model.WorkingSet;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.stream.Entry;
 import io.bumpless.stream.StreamReader;
-import io.bumpless.worker.scheduling.StepScheduler;
 import io.bumpless.worker.scheduling.Steppable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +31,7 @@ final class Replica implements Steppable {
 
   private final ReplicaServices services;
   private final EpochTable epochs;
-  private final StepScheduler.Job job = new StepScheduler.Job(this);
+  private final WorkingSet workingSet = new WorkingSet();
   private final Runnable reconcileAction = this::reconcile;
   private final List<ReplicaRevision> revisions = new ArrayList<>(2);
   private final Entry outputEntry = new Entry();
@@ -41,6 +42,7 @@ final class Replica implements Steppable {
   private long nextTick = UNKNOWN_TICK;
   private long failedStepCount;
   private boolean isClosed;
+  private boolean isQueued;
 
   /** The state after the tick before {@link #nextTick}. */
   private @Nullable State state;
@@ -62,6 +64,7 @@ final class Replica implements Steppable {
 
   @Override
   public void step() {
+    isQueued = false;
     if (current != null && nextTick >= current.getEndTick() && nextTick != UNKNOWN_TICK) {
       switchRevision();
     }
@@ -87,21 +90,35 @@ final class Replica implements Steppable {
   }
 
   @Override
-  public long prefetch() {
-    long sum = output.prefetch() + checkpoints.getCutTick();
-    return state == null || current == null ? sum : sum + current.prefetchStep(state);
+  public WorkingSet getWorkingSet() {
+    return workingSet;
   }
 
   @Override
-  public long getNextTick() {
+  public int prefetchData() {
+    return output.prefetchData() + (state == null ? 0 : state.prefetchData());
+  }
+
+  private void collectWorkingSet(List<Object> objects) {
+    if (state != null && current != null) {
+      Collections.addAll(objects, checkpoints, outputEntry, outputEntry.value());
+      current.collectStepWorkingSet(objects);
+      state.collectWorkingSet(objects);
+      output.collectWorkingSet(objects);
+    }
+  }
+
+  long getNextTick() {
     return nextTick;
   }
 
   void enqueueIfReady() {
-    if (current != null
+    if (!isQueued
+        && current != null
         && nextTick != UNKNOWN_TICK
         && (nextTick >= current.getEndTick() || current.hasInputs(nextTick))) {
-      services.stepScheduler().enqueue(job);
+      isQueued = true;
+      services.stepScheduler().enqueue(this, nextTick);
     }
   }
 
@@ -210,6 +227,9 @@ final class Replica implements Steppable {
 
   void sweep() {
     output.sweep();
+    if (output.takeSubscriberChange()) {
+      requestReconcile();
+    }
     recovery.sweep();
     enqueueIfReady();
   }
@@ -221,6 +241,7 @@ final class Replica implements Steppable {
     discardState(UNKNOWN_TICK);
     revisions.forEach(ReplicaRevision::close);
     output.close();
+    workingSet.rebuild(this::collectWorkingSet);
   }
 
   /**
@@ -250,6 +271,7 @@ final class Replica implements Steppable {
     if (rehearsal != null && state != null && isNewestRevisionPrepared()) {
       rehearsal.startIfReady(revisions.getLast());
     }
+    workingSet.rebuild(this::collectWorkingSet);
     enqueueIfReady();
   }
 

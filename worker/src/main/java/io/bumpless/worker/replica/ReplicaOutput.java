@@ -5,6 +5,8 @@ import io.bumpless.stream.Publication;
 import io.bumpless.stream.StreamBuffer;
 import io.bumpless.stream.StreamHub;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * A replica's published outputs. They are retained for some seconds after they were computed, which
@@ -63,7 +65,16 @@ final class ReplicaOutput {
     publication.close();
   }
 
-  long prefetch() {
-    return buffer.prefetch() + publication.prefetch();
+  boolean takeSubscriberChange() {
+    return publication.takeSubscriberChange();
+  }
+
+  void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, buffer);
+    publication.collectWorkingSet(objects);
+  }
+
+  int prefetchData() {
+    return buffer.prefetchEnd();
   }
 }

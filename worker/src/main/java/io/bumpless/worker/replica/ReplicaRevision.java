@@ -3,7 +3,6 @@ package io.bumpless.worker.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
-import io.bumpless.engine.State;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.Epoch;
@@ -11,6 +10,8 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.stream.StreamReader;
 import io.bumpless.stream.Subscription;
 import io.bumpless.worker.code.Outcome;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,12 +58,20 @@ final class ReplicaRevision implements StreamReader {
   }
 
   @Override
-  public long prefetch() {
-    return replica.getNextTick() + (inputs == null ? 0 : inputs.prefetch());
+  public void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, replica);
+    if (inputs != null) {
+      inputs.collectWorkingSet(objects);
+    }
   }
 
-  long prefetchStep(State state) {
-    return prefetch() + (loaded == null ? 0 : loaded.instance().prefetch(state));
+  /** Adds the objects that a step uses beyond those that made it ready. */
+  void collectStepWorkingSet(List<Object> objects) {
+    if (inputs != null && loaded != null) {
+      inputs.collectStepWorkingSet(objects);
+      objects.add(loaded);
+      loaded.instance().collectWorkingSet(objects);
+    }
   }
 
   boolean hasInputs(long tick) {

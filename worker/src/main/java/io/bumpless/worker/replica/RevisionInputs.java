@@ -6,6 +6,7 @@ import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.StreamReader;
 import io.bumpless.stream.Subscription;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** The input streams of one revision of a replica, and their entries at the tick being stepped. */
@@ -84,7 +85,15 @@ final class RevisionInputs {
     }
   }
 
-  long prefetch() {
-    return subscriptions.length + entries[0].tick() + values[0].length();
+  /** Adds the objects that {@link #isComplete} uses. */
+  void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, subscriptions);
+  }
+
+  /** Adds the objects that {@link #read} fills. */
+  void collectStepWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, entries, values);
+    objects.addAll(Arrays.asList(entries));
+    objects.addAll(Arrays.asList(values));
   }
 }

@@ -7,9 +7,8 @@ import io.bumpless.model.analysis.CostModel;
 import io.bumpless.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,37 +25,17 @@ public final class StepScheduler {
   /** Bounds a slice where the clock is virtual. */
   private static final int MAX_STEPS_PER_SLICE = 4096;
 
-  /** The queue entry of one replica, reused for each of its steps. */
-  public static final class Job implements Comparable<Job> {
-    private final Steppable target;
-    private long tick;
-    private long sequence;
-    private boolean isQueued;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
-    private long prefetchResult;
-
-    public Job(Steppable target) {
-      this.target = target;
-    }
-
-    @Override
-    public int compareTo(Job other) {
-      return tick != other.tick
-          ? Long.compare(tick, other.tick)
-          : Long.compare(sequence, other.sequence);
-    }
-  }
-
   private final Clock clock;
   private final LongSupplier newestTick;
   private final Pacer pacer;
-  private final Queue<Job> liveJobs = new PriorityQueue<>();
-  private final Queue<Job> overdueJobs = new ArrayDeque<>();
-  private final List<Job> unfetchedJobs = new ArrayList<>();
+
+  /** One queue per tick with ready live steps, in tick order. A deadline spans only a few ticks. */
+  private final List<StepQueue> liveQueues = new ArrayList<>();
+
+  private final Deque<StepQueue> spareQueues = new ArrayDeque<>();
+  private final StepQueue overdueQueue = new StepQueue();
   private @Nullable Timing timing;
   private long deadlineTicks;
-  private long nextSequence;
 
   public StepScheduler(Clock clock, LongSupplier newestTick, Pacer pacer) {
     this.clock = clock;
@@ -74,58 +53,50 @@ public final class StepScheduler {
     return tick < newestTick.getAsLong() - deadlineTicks;
   }
 
-  /** Queues the next step of the job's replica, unless it is queued already. */
-  public void enqueue(Job job) {
-    if (!job.isQueued) {
-      job.isQueued = true;
-      job.tick = job.target.getNextTick();
-      job.sequence = nextSequence++;
-      (isOverdue(job.tick) ? overdueJobs : liveJobs).add(job);
-      unfetchedJobs.add(job);
-    }
+  /** Queues the step of {@code target} at {@code tick}. */
+  public void enqueue(Steppable target, long tick) {
+    (isOverdue(tick) ? overdueQueue : getLiveQueue(tick)).add(target);
   }
 
   public boolean hasReadySteps() {
-    return !liveJobs.isEmpty() || !overdueJobs.isEmpty();
+    return !liveQueues.isEmpty() || !overdueQueue.isEmpty();
   }
 
-  /** Runs ready steps for one slice. */
+  /** Runs ready steps for one slice. A step of a later tick would hold back the slice's outputs. */
   public void runSlice() {
-    if (!liveJobs.isEmpty()) {
-      long tick = liveJobs.element().tick;
-      runJobs(liveJobs, tick);
-      pacer.recordStep(requireNonNull(timing), tick, clock.getMonotonicNs());
-    } else if (!overdueJobs.isEmpty()) {
-      runJobs(overdueJobs, Long.MAX_VALUE);
+    if (!liveQueues.isEmpty()) {
+      StepQueue queue = liveQueues.getFirst();
+      runSteps(queue);
+      pacer.recordStep(requireNonNull(timing), queue.tick, clock.getMonotonicNs());
+      if (queue.isEmpty()) {
+        liveQueues.remove(queue);
+        spareQueues.push(queue);
+      }
+    } else if (!overdueQueue.isEmpty()) {
+      runSteps(overdueQueue);
     }
   }
 
-  /**
-   * A short step is mostly cache misses, each waiting for the one before. In a loop that only reads
-   * the replicas, the misses of several overlap.
-   */
-  private void prefetchJobs() {
-    for (int index = 0; index < unfetchedJobs.size(); index++) {
-      Job job = unfetchedJobs.get(index);
-      job.prefetchResult = job.target.prefetch();
-    }
-    unfetchedJobs.clear();
-  }
-
-  /**
-   * Stops before a step after {@code lastTick}, which would hold back the outputs of this slice.
-   */
-  private void runJobs(Queue<Job> jobs, long lastTick) {
+  private void runSteps(StepQueue queue) {
     long endNs = clock.getMonotonicNs() + SLICE_NS;
     int stepCount = 0;
     do {
-      prefetchJobs();
-      Job job = jobs.remove();
-      job.isQueued = false;
-      job.target.step();
-    } while (!jobs.isEmpty()
-        && jobs.element().tick <= lastTick
+      queue.remove().step();
+    } while (!queue.isEmpty()
         && ++stepCount < MAX_STEPS_PER_SLICE
         && clock.getMonotonicNs() < endNs);
+  }
+
+  private StepQueue getLiveQueue(long tick) {
+    int index = 0;
+    for (; index < liveQueues.size() && liveQueues.get(index).tick <= tick; index++) {
+      if (liveQueues.get(index).tick == tick) {
+        return liveQueues.get(index);
+      }
+    }
+    StepQueue queue = spareQueues.isEmpty() ? new StepQueue() : spareQueues.pop();
+    queue.tick = tick;
+    liveQueues.add(index, queue);
+    return queue;
   }
 }

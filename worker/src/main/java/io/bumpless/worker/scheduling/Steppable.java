@@ -1,13 +1,9 @@
 package io.bumpless.worker.scheduling;
 
-/** A replica, as the {@link StepScheduler} sees it. */
-public interface Steppable {
+import io.bumpless.model.Prefetcher;
 
-  long getNextTick();
-
-  /** Reads the memory that {@link #step} will use into the cache. The result has no meaning. */
-  long prefetch();
-
-  /** Runs the next tick if its inputs, state and code are still there. */
+/** What the {@link StepScheduler} runs. */
+public interface Steppable extends Prefetcher.Target {
+  /** Runs the next step, if it is still ready. */
   void step();
 }
