@@ -10,7 +10,7 @@ import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
 import io.bumpless.runtime.transport.NettyTransport;
 import io.bumpless.runtime.transport.TransportThreads;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
@@ -35,8 +35,8 @@ public final class RoleHost implements Executor, AutoCloseable {
   private static final long FILE_RELOAD_SECONDS = 1;
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final EventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
-  private final EventLoop bulkLoop = createEventLoop("bulk-loop", ThreadPriority.LOW);
+  private final IoEventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
+  private final IoEventLoop bulkLoop = createEventLoop("bulk-loop", ThreadPriority.LOW);
   private final ScheduledExecutorService connector =
       Executors.newSingleThreadScheduledExecutor(ThreadPriority.MEDIUM.createFactory("connector"));
   private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
@@ -142,7 +142,7 @@ public final class RoleHost implements Executor, AutoCloseable {
   public void close() {
     termination.complete(null);
     try {
-      for (EventLoop loop : List.of(cycleLoop, bulkLoop)) {
+      for (IoEventLoop loop : List.of(cycleLoop, bulkLoop)) {
         loop.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .await(STOP_TIMEOUT.toMillis());
       }
@@ -175,7 +175,7 @@ public final class RoleHost implements Executor, AutoCloseable {
     execute(() -> listener.accept(cluster));
   }
 
-  private static EventLoop createEventLoop(String name, ThreadPriority priority) {
+  private static IoEventLoop createEventLoop(String name, ThreadPriority priority) {
     return new MultiThreadIoEventLoopGroup(
             1, priority.createFactory(name), EpollIoHandler.newFactory())
         .next();

@@ -27,6 +27,14 @@ final class RoleLoop implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleLoop.class);
   private static final long SLOW_ACTION_MS = 5;
 
+  /** A class, because creating a lambda is a native call without the optimizing compiler. */
+  private record Delivery(Role role, String sender, Message message) implements Runnable {
+    @Override
+    public void run() {
+      role.handleMessage(sender, message);
+    }
+  }
+
   private final EventLoop eventLoop;
   private final CompletableFuture<Void> termination;
   private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
@@ -62,9 +70,7 @@ final class RoleLoop implements Scheduler {
 
   /** Passes a message to the role. Call it on the event loop. */
   void deliverMessage(String sender, Message message) {
-    long startNs = System.nanoTime();
-    runInTurn(() -> requireNonNull(role).handleMessage(sender, message));
-    logIfSlow(message, startNs);
+    runInTurn(new Delivery(requireNonNull(role), sender, message), message);
   }
 
   /**
@@ -72,7 +78,7 @@ final class RoleLoop implements Scheduler {
    */
   void enqueueAction(Runnable action) {
     try {
-      eventLoop.execute(() -> runInTurn(action));
+      eventLoop.execute(() -> runInTurn(action, action));
     } catch (RejectedExecutionException e) {
       termination.completeExceptionally(e);
     }
@@ -80,7 +86,7 @@ final class RoleLoop implements Scheduler {
 
   @Override
   public void schedule(long delayNs, Runnable action) {
-    var _ = eventLoop.schedule(() -> runInTurn(action), delayNs, TimeUnit.NANOSECONDS);
+    var _ = eventLoop.schedule(() -> runInTurn(action, action), delayNs, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -115,14 +121,14 @@ final class RoleLoop implements Scheduler {
     }
   }
 
-  private void runInTurn(Runnable action) {
+  private void runInTurn(Runnable action, Object cause) {
     if (termination.isDone()) {
       return;
     }
     try {
       long startNs = System.nanoTime();
       action.run();
-      logIfSlow(action, startNs);
+      logIfSlow(cause, startNs);
       openTurn();
     } catch (Throwable e) {
       termination.completeExceptionally(e);

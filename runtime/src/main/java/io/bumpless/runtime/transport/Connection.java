@@ -8,29 +8,29 @@ import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.channel.unix.Socket;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.net.UnknownHostException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One TLS connection. Each frame is a 32-bit length and a body. The first body in each direction is
  * a hello; an empty body only shows that the peer is receiving; any other is a message.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection implements TlsSocket.Owner {
   static final int PROTOCOL_VERSION = 1;
   private static final int MAX_HANDSHAKE_SWEEPS = 20;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
@@ -50,9 +50,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final ConnectionPool pool;
   private final Endpoint endpoint;
-  private final Channel channel;
   private final @Nullable Member dialedMember;
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final FrameQueue frames = new FrameQueue();
   private final AtomicInteger undeliveredCount = new AtomicInteger();
   private volatile @Nullable Identity peer;
 
@@ -61,27 +60,56 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final X509Certificate localCertificate;
   private @Nullable X509Certificate peerCertificate;
-  private @Nullable ByteBuf unflushedFrames;
+  private @Nullable TlsSocket socket;
+  private @Nullable FrameDecoder decoder;
+  private @Nullable InetSocketAddress remoteAddress;
+  private Runnable onClosed = () -> {};
+  private boolean isClosed;
+  private boolean isUnflushed;
   private boolean owesReceipt;
   private boolean isAwaitingData = true;
-  private boolean hasReceivedData;
   private int silentSweepCount;
   private int failedAttemptCount;
 
-  /** Takes over {@code channel}. {@code dialedMember} is null if the peer opened it. */
-  Connection(
-      ConnectionPool pool, Endpoint endpoint, Channel channel, @Nullable Member dialedMember) {
+  /** {@code dialedMember} is null if the peer opens the connection. */
+  Connection(ConnectionPool pool, Endpoint endpoint, @Nullable Member dialedMember) {
     this.pool = pool;
     this.endpoint = endpoint;
-    this.channel = channel;
     this.dialedMember = dialedMember;
     this.localCertificate = endpoint.credential.certificate();
-    reserveFrame(HELLO_BYTES).writeInt(PROTOCOL_VERSION).writeLong(endpoint.instanceId);
+    addFrame(
+        ByteBuffer.allocate(HELLO_BYTES)
+            .putInt(PROTOCOL_VERSION)
+            .putLong(endpoint.instanceId)
+            .flip());
   }
 
-  /** Starts TLS on the connected channel. */
-  void startHandshake() {
-    channel.pipeline().addLast(endpoint.createSslHandler(channel, dialedMember != null), this);
+  /** Takes over a socket that the peer opened. */
+  void accept(Socket accepted) {
+    remoteAddress = accepted.remoteAddress();
+    try {
+      attachSocket(accepted).start(new byte[0]);
+    } catch (IOException e) {
+      closeWithCause(e);
+    }
+  }
+
+  void connect(InetSocketAddress address) {
+    try {
+      if (address.isUnresolved()) {
+        throw new UnknownHostException(address.getHostString());
+      } else if (!isClosed) {
+        TlsSocket dialed = attachSocket(Socket.newSocketStream());
+        dialed.socket.connect(address);
+        dialed.start(new byte[] {(byte) pool.trafficClass.ordinal()});
+      }
+    } catch (IOException | ChannelException e) {
+      closeWithCause(e);
+    }
+  }
+
+  void setCloseListener(Runnable listener) {
+    onClosed = listener;
   }
 
   @Nullable Identity getPeer() {
@@ -100,27 +128,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean hasShortQueue() {
-    return queuedBytes.get() < WRITABLE_BYTES;
+    return frames.getSizeBytes() < WRITABLE_BYTES;
   }
 
   void sendMessage(Message message) {
     boolean isNode = dialedMember != null;
-    if (channel.isOpen()
-        && queuedBytes.get() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES)) {
+    if (!isClosed
+        && frames.getSizeBytes() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES)) {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
-      ByteBuffer body = sink.toByteBuffer();
-      reserveFrame(body.remaining()).writeBytes(body);
+      addFrame(sink.toByteBuffer());
     }
   }
 
   /** Writes the frames since the last flush together, once the peer is authenticated. */
   void flushFrames() {
-    if (unflushedFrames != null && peer != null) {
-      ByteBuf frames = unflushedFrames;
-      unflushedFrames = null;
-      int sizeBytes = frames.readableBytes();
-      channel.writeAndFlush(frames).addListener(_ -> queuedBytes.addAndGet(-sizeBytes));
+    isUnflushed = false;
+    if (socket != null) {
+      socket.flush();
     }
   }
 
@@ -130,14 +155,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   void sweep(int maxSilentSweepCount) {
     // A handshake that times out on an overloaded machine would only be repeated, and add load.
-    int limit = peerName == null && hasReceivedData ? MAX_HANDSHAKE_SWEEPS : maxSilentSweepCount;
+    int limit =
+        peerName == null && socket != null && socket.hasReceivedData()
+            ? MAX_HANDSHAKE_SWEEPS
+            : maxSilentSweepCount;
     if (peerName == null) {
       limit += Math.min(failedAttemptCount, 2 * maxSilentSweepCount);
     }
     if (isAwaitingData && ++silentSweepCount > limit) {
       closeWithCause(new IOException("the peer does not respond"));
     } else if (owesReceipt && peerName != null) {
-      reserveFrame(0);
+      addFrame(ByteBuffer.allocate(0));
     }
   }
 
@@ -156,76 +184,70 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !localCertificate.equals(endpoint.credential.certificate());
   }
 
-  void closeWithCause(Throwable cause) {
-    if (channel.isOpen()) {
-      Object remote = dialedMember != null ? dialedMember.name() : channel.remoteAddress();
-      if (Integer.bitCount(failedAttemptCount) <= 1) {
-        pool.logFailure(peerName != null ? peerName : remote, cause);
-      }
-      // Closing below the TLS handler does not wait for the peer to take a close_notify.
-      ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
-      var _ = tls == null ? channel.close() : tls.close();
+  @Override
+  public void closeWithCause(Throwable cause) {
+    if (isClosed) {
+      return;
     }
-  }
-
-  void releaseFrames() {
-    if (unflushedFrames != null) {
-      unflushedFrames.release();
-      unflushedFrames = null;
+    isClosed = true;
+    Object remote = dialedMember != null ? dialedMember.name() : remoteAddress;
+    boolean isOrderly = cause instanceof EOFException && peer != null;
+    if (!isOrderly && Integer.bitCount(failedAttemptCount) <= 1) {
+      pool.logFailure(peerName != null ? peerName : remote, cause);
     }
+    if (socket != null) {
+      socket.close();
+    }
+    pool.removeConnection(this);
+    onClosed.run();
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event)
-      throws IOException, CertificateException {
-    if (event instanceof SslHandshakeCompletionEvent handshake) {
-      if (handshake.isSuccess()) {
-        authenticatePeer(context);
-      } else {
-        closeWithCause(handshake.cause());
-      }
-    }
+  public SSLEngine createEngine() {
+    return endpoint.createEngine(dialedMember != null);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object frame) {
-    ByteBuf body = (ByteBuf) frame;
+  public boolean takePlaintext(ByteBuffer target) {
+    return frames.moveTo(target);
+  }
+
+  @Override
+  public void handleHandshake(SSLSession session) throws IOException {
     try {
-      String sender = peerName;
-      if (!channel.isOpen()) {
-        return;
-      } else if (sender == null) {
-        handleHello(body);
-      } else {
-        endpoint.clientLimits.admitFrame(requireNonNull(peer), body.nioBuffer(), System.nanoTime());
-        if (body.isReadable()) {
-          handleMessage(sender, endpoint.codec.decode(body.nioBuffer()));
-        }
-      }
-    } catch (ProtocolException | MalformedDataException e) {
-      rejectPeer(e);
-    } finally {
-      body.release();
+      authenticatePeer((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (CertificateException e) {
+      throw new SSLException(e.getMessage(), e);
     }
   }
 
-  /** Counts parts of frames too, because a large one takes long on a slow link. */
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    hasReceivedData = true;
+  public void handlePlaintext(ByteBuffer plaintext) {
+    try {
+      for (ByteBuffer body;
+          !isClosed && (body = requireNonNull(decoder).readBody(plaintext)) != null; ) {
+        handleFrame(body);
+      }
+    } catch (ProtocolException | MalformedDataException | BufferUnderflowException e) {
+      rejectPeer(e);
+    }
+    // Parts of frames count too, because a large one takes long on a slow link.
     if (peerName != null) {
       isAwaitingData = false;
       silentSweepCount = 0;
-      owesReceipt = dialedMember == null && unflushedFrames == null;
+      owesReceipt = dialedMember == null && !isUnflushed;
     }
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof TooLongFrameException) {
-      rejectPeer(cause);
-    } else {
-      closeWithCause(cause);
+  private void handleFrame(ByteBuffer body) throws ProtocolException {
+    String sender = peerName;
+    if (sender == null) {
+      handleHello(body);
+      return;
+    }
+    endpoint.clientLimits.admitFrame(requireNonNull(peer), body, System.nanoTime());
+    if (body.hasRemaining()) {
+      handleMessage(sender, endpoint.codec.decode(body));
     }
   }
 
@@ -239,10 +261,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     closeWithCause(cause);
   }
 
-  private void authenticatePeer(ChannelHandlerContext context)
-      throws IOException, CertificateException {
-    var session = context.pipeline().get(SslHandler.class).engine().getSession();
-    X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+  private void authenticatePeer(X509Certificate certificate) throws CertificateException {
     // A resumed TLS session bypasses the trust manager.
     endpoint.credential.recheckCertificate(certificate);
     peerCertificate = certificate;
@@ -252,18 +271,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       throw new CertificateException("the peer's certificate has name=" + identity.name());
     }
     int maxFrameBytes = identity.kind().isNode() ? MAX_NODE_FRAME_BYTES : MAX_CLIENT_FRAME_BYTES;
-    context
-        .pipeline()
-        .addBefore(
-            context.name(),
-            null,
-            new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES));
+    decoder = new FrameDecoder(maxFrameBytes);
     peer = identity;
-    flushFrames();
   }
 
-  private void handleHello(ByteBuf hello) throws ProtocolException {
-    int version = hello.readInt();
+  private void handleHello(ByteBuffer hello) throws ProtocolException {
+    int version = hello.getInt();
     if (version != PROTOCOL_VERSION) {
       throw new ProtocolException(
           "the peer has protocol version "
@@ -278,7 +291,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         identity.kind().isNode()
             ? identity.name()
             : String.join(
-                "/", identity.kind().name(), identity.name(), Long.toHexString(hello.readLong()));
+                "/", identity.kind().name(), identity.name(), Long.toHexString(hello.getLong()));
     peerName = name;
     if (dialedMember == null) {
       pool.registerInbound(name, identity, this);
@@ -297,29 +310,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     undeliveredCount.incrementAndGet();
-    updateAutoRead();
+    updateReading();
     cycleLoop.execute(
         () -> {
           endpoint.receiver.accept(sender, message);
           if (undeliveredCount.getAndDecrement() == MAX_UNDELIVERED_COUNT) {
-            channel.eventLoop().execute(this::updateAutoRead);
+            pool.eventLoop.execute(this::updateReading);
           }
         });
   }
 
-  private void updateAutoRead() {
-    channel.config().setAutoRead(undeliveredCount.get() < MAX_UNDELIVERED_COUNT);
+  private void updateReading() {
+    requireNonNull(socket).setReadingPaused(undeliveredCount.get() >= MAX_UNDELIVERED_COUNT);
   }
 
-  /** Appends a frame's length, and returns the buffer to which the caller appends its body. */
-  private ByteBuf reserveFrame(int bodyBytes) {
-    if (unflushedFrames == null) {
-      unflushedFrames = channel.alloc().directBuffer(Integer.BYTES + bodyBytes);
+  private TlsSocket attachSocket(Socket attached) {
+    socket =
+        new TlsSocket(attached, pool.eventLoop, pool.buffers, endpoint.threads.connector(), this);
+    return socket;
+  }
+
+  private void addFrame(ByteBuffer body) {
+    if (!isUnflushed) {
+      isUnflushed = true;
       pool.addUnflushed(this);
     }
     owesReceipt = false;
     isAwaitingData |= dialedMember != null;
-    queuedBytes.addAndGet(Integer.BYTES + bodyBytes);
-    return unflushedFrames.writeInt(bodyBytes);
+    frames.addFrame(body);
   }
 }

@@ -5,10 +5,8 @@ import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +43,8 @@ final class ConnectionPool {
   private static final int MAX_LOGGED_FAILURES_PER_SWEEP = 4;
 
   final TrafficClass trafficClass;
-  final EventLoop eventLoop;
+  final IoEventLoop eventLoop;
+  final TlsSocket.Buffers buffers = new TlsSocket.Buffers();
   private final Endpoint endpoint;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Dialer> dialersByName = new ConcurrentHashMap<>();
@@ -55,13 +54,15 @@ final class ConnectionPool {
   private final ByteSink sink = new ByteSink();
   private int loggedFailureCount;
 
-  ConnectionPool(Endpoint endpoint, TrafficClass trafficClass, EventLoop eventLoop) {
+  ConnectionPool(Endpoint endpoint, TrafficClass trafficClass, IoEventLoop eventLoop) {
     this.endpoint = endpoint;
     this.trafficClass = trafficClass;
     this.eventLoop = eventLoop;
   }
 
   void startSweeps() {
+    // The loop itself closes only the sockets that it is polling.
+    eventLoop.terminationFuture().addListener(_ -> closeConnections());
     var _ =
         eventLoop.scheduleWithFixedDelay(
             this::sweep, SWEEP_INTERVAL_MS, SWEEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -98,30 +99,28 @@ final class ConnectionPool {
     return connection == null ? null : connection.getPeer();
   }
 
-  /** Takes over a channel that a peer opened. */
-  void acceptChannel(Channel channel) {
-    Connection connection = addConnection(channel, null);
+  /** Takes over a socket that a peer opened. */
+  void acceptSocket(Socket socket) {
+    Connection connection = addConnection(null);
+    connection.accept(socket);
     if (connections.size() > MAX_CONNECTION_COUNT) {
       connection.closeWithCause(
           new IOException("the limit of " + MAX_CONNECTION_COUNT + " connections is reached"));
-    } else {
-      connection.startHandshake();
     }
   }
 
-  Connection addConnection(Channel channel, @Nullable Member dialedMember) {
-    Connection connection = new Connection(this, endpoint, channel, dialedMember);
+  Connection addConnection(@Nullable Member dialedMember) {
+    Connection connection = new Connection(this, endpoint, dialedMember);
     connections.add(connection);
-    channel
-        .pipeline()
-        .addLast(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void handlerRemoved(ChannelHandlerContext context) {
-                removeConnection(connection);
-              }
-            });
     return connection;
+  }
+
+  void removeConnection(Connection connection) {
+    connections.remove(connection);
+    String name = connection.getPeerName();
+    if (name != null) {
+      inboundByName.remove(name, connection);
+    }
   }
 
   /** Makes an authenticated inbound connection the only one of {@code name}. */
@@ -180,12 +179,9 @@ final class ConnectionPool {
         : dialersByName.computeIfAbsent(peer, _ -> new Dialer(this, endpoint, member));
   }
 
-  private void removeConnection(Connection connection) {
-    connections.remove(connection);
-    connection.releaseFrames();
-    String name = connection.getPeerName();
-    if (name != null) {
-      inboundByName.remove(name, connection);
+  private void closeConnections() {
+    for (Connection connection : List.copyOf(connections)) {
+      connection.closeWithCause(new IOException("this process is stopping"));
     }
   }
 

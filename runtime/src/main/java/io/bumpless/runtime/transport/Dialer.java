@@ -3,9 +3,6 @@ package io.bumpless.runtime.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.runtime.cluster.Member;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +27,17 @@ final class Dialer {
   /** Returns the connection, which may still be opening, or null between attempts. */
   @Nullable Connection openConnection() {
     if (isAttemptDue()) {
-      Channel channel = new EpollSocketChannel();
-      Connection opening = pool.addConnection(channel, member);
+      Connection opening = pool.addConnection(member);
       opening.setFailedAttemptCount(failedAttemptCount);
       connection = opening;
       nextAttemptNs = System.nanoTime() + RETRY_INTERVAL_NS;
-      var _ = pool.eventLoop.register(channel);
-      channel
-          .closeFuture()
-          .addListener(
-              _ -> {
-                hasFailed = true;
-                failedAttemptCount = opening.getPeerName() == null ? failedAttemptCount + 1 : 0;
-                connection = null;
-              });
-      endpoint.threads.connector().execute(() -> connectChannel(channel, opening));
+      opening.setCloseListener(
+          () -> {
+            hasFailed = true;
+            failedAttemptCount = opening.getPeerName() == null ? failedAttemptCount + 1 : 0;
+            connection = null;
+          });
+      endpoint.threads.connector().execute(() -> resolveAddress(opening));
     }
     return connection;
   }
@@ -65,22 +58,10 @@ final class Dialer {
     return connection == null && System.nanoTime() - nextAttemptNs >= 0;
   }
 
-  /** Resolving the host name blocks, so this runs off the event loop. */
-  private void connectChannel(Channel channel, Connection opening) {
-    // A replacement machine may have another address.
+  /** Blocks, so it runs off the event loop. A replacement machine may have another address. */
+  private void resolveAddress(Connection opening) {
     Member current = requireNonNull(endpoint.findMember(member.name()));
-    channel
-        .connect(new InetSocketAddress(current.host(), current.port()))
-        .addListener(
-            attempt -> {
-              if (attempt.isSuccess()) {
-                var _ =
-                    channel.writeAndFlush(
-                        Unpooled.buffer(1).writeByte(pool.trafficClass.ordinal()));
-                opening.startHandshake();
-              } else {
-                opening.closeWithCause(attempt.cause());
-              }
-            });
+    InetSocketAddress address = new InetSocketAddress(current.host(), current.port());
+    pool.eventLoop.execute(() -> opening.connect(address));
   }
 }

@@ -6,16 +6,16 @@ import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
-import io.netty.channel.Channel;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections of one process share: who it is, whom it knows, and its TLS contexts. */
@@ -72,9 +72,8 @@ final class Endpoint {
     return membersByName.get(name);
   }
 
-  SslHandler createSslHandler(Channel channel, boolean isOutbound) {
-    return (isOutbound ? clientContext : serverContext)
-        .newHandler(channel.alloc(), threads.connector());
+  SSLEngine createEngine(boolean isOutbound) {
+    return (isOutbound ? clientContext : serverContext).newEngine(UnpooledByteBufAllocator.DEFAULT);
   }
 
   private SslContext buildContext(SslContextBuilder builder, Credential credential)

@@ -8,15 +8,7 @@ import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +23,6 @@ public final class NettyTransport implements Transport {
    * Bulk messages have no known size until the bulk loop encodes them, so their count is bounded.
    */
   private static final int MAX_UNENCODED_BULK_COUNT = 64;
-
-  private static final int KEEPALIVE_IDLE_SECONDS = 30;
 
   private final Endpoint endpoint;
   private final ConnectionPool cyclePool;
@@ -62,7 +52,9 @@ public final class NettyTransport implements Transport {
     cyclePool.startSweeps();
     bulkPool.startSweeps();
     if (endpoint.identity.kind().isNode()) {
-      openPort(requireNonNull(endpoint.findMember(endpoint.identity.name())));
+      Member member = requireNonNull(endpoint.findMember(endpoint.identity.name()));
+      new PortListener(cyclePool, bulkPool).open(member);
+      LOGGER.info("{} listens on {}:{}", member.name(), member.host(), member.port());
     }
   }
 
@@ -131,30 +123,5 @@ public final class NettyTransport implements Transport {
     } finally {
       unencodedBulkCount.decrementAndGet();
     }
-  }
-
-  private void openPort(Member member) throws IOException {
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(cyclePool.eventLoop)
-            .channel(EpollServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
-            .childHandler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new TrafficClassReader(cyclePool, bulkPool));
-                  }
-                })
-            .bind(new InetSocketAddress(member.host(), member.port()))
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on %s:%d: %s".formatted(member.host(), member.port(), binding.cause()),
-          binding.cause());
-    }
-    LOGGER.info("{} listens on {}:{}", member.name(), member.host(), member.port());
   }
 }

@@ -1,10 +1,7 @@
 package io.bumpless.runtime.transport;
 
 import io.bumpless.runtime.Transport.TrafficClass;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
@@ -12,69 +9,62 @@ import java.util.concurrent.TimeUnit;
  * Reads the byte that precedes TLS on an accepted connection, and hands the connection to the event
  * loop of the traffic class that it names. So one port serves both classes.
  */
-final class TrafficClassReader extends ChannelInboundHandlerAdapter {
+final class TrafficClassReader extends SocketHandle {
   private static final long TIMEOUT_SECONDS = 5;
 
   private final ConnectionPool cyclePool;
   private final ConnectionPool bulkPool;
   private boolean isHandedOver;
 
-  TrafficClassReader(ConnectionPool cyclePool, ConnectionPool bulkPool) {
+  TrafficClassReader(Socket socket, ConnectionPool cyclePool, ConnectionPool bulkPool) {
+    super(socket, cyclePool.eventLoop);
     this.cyclePool = cyclePool;
     this.bulkPool = bulkPool;
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    Runnable closeIfSilent =
-        () -> {
-          if (!isHandedOver) {
-            var _ = context.close();
-          }
-        };
-    var _ = context.executor().schedule(closeIfSilent, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  void start() {
+    setInterest(true, false);
+    var _ = eventLoop.schedule(this::close, TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf bytes = (ByteBuf) message;
-    Channel channel = context.channel();
-    int ordinal = bytes.readByte();
-    isHandedOver = true;
-    channel.pipeline().remove(this);
-    if (ordinal == TrafficClass.CYCLE.ordinal()) {
-      handOver(cyclePool, channel, bytes);
-    } else if (ordinal == TrafficClass.BULK.ordinal()) {
-      channel.config().setAutoRead(false);
-      channel
-          .deregister()
-          .addListener(
-              _ ->
-                  bulkPool
-                      .eventLoop
-                      .register(channel)
-                      .addListener(_ -> handOver(bulkPool, channel, bytes)));
-    } else {
-      bytes.release();
-      cyclePool.logFailure(
-          channel.remoteAddress(),
-          new IOException("the first byte is " + ordinal + ", not a traffic class"));
-      var _ = channel.close();
+  public void close() {
+    if (!isHandedOver) {
+      super.close();
     }
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    var _ = context.close();
+  void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
+    SocketBuffer received = cyclePool.buffers.received();
+    received.bytes.clear().limit(1);
+    received.receiveFrom(socket);
+    if (received.bytes.hasRemaining()) {
+      return;
+    }
+    int ordinal = received.bytes.get(0);
+    if (ordinal == TrafficClass.CYCLE.ordinal()) {
+      handOver(cyclePool);
+    } else if (ordinal == TrafficClass.BULK.ordinal()) {
+      handOver(bulkPool);
+    } else {
+      cyclePool.logFailure(
+          socket.remoteAddress(),
+          new IOException("the first byte is " + ordinal + ", not a traffic class"));
+      close();
+    }
   }
 
-  private static void handOver(ConnectionPool pool, Channel channel, ByteBuf firstBytes) {
-    if (channel.isActive()) {
-      pool.acceptChannel(channel);
-      channel.pipeline().fireChannelRead(firstBytes).fireChannelReadComplete();
-      channel.config().setAutoRead(true);
-    } else {
-      firstBytes.release();
+  @Override
+  void handleFailure(IOException cause) {
+    close();
+  }
+
+  private void handOver(ConnectionPool pool) {
+    if (!pool.eventLoop.isShuttingDown()) {
+      isHandedOver = true;
+      setInterest(false, false);
+      pool.eventLoop.execute(() -> pool.acceptSocket(socket));
     }
   }
 }

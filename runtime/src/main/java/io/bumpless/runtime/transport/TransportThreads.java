@@ -1,6 +1,6 @@
 package io.bumpless.runtime.transport;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import java.util.concurrent.Executor;
 
 /**
@@ -10,4 +10,4 @@ import java.util.concurrent.Executor;
  * @param bulkLoop encodes and encrypts bulk traffic
  * @param connector resolves host names and verifies certificates
  */
-public record TransportThreads(EventLoop cycleLoop, EventLoop bulkLoop, Executor connector) {}
+public record TransportThreads(IoEventLoop cycleLoop, IoEventLoop bulkLoop, Executor connector) {}

@@ -1,0 +1,63 @@
+package io.bumpless.runtime.transport;
+
+import io.bumpless.runtime.cluster.Member;
+import io.netty.channel.unix.Socket;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts the connections to a node's port. */
+final class PortListener extends SocketHandle {
+  /** What Netty writes for an accepted IPv6 address. */
+  private static final int ADDRESS_BYTES = 26;
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_KEEPIDLE = 4;
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
+  private static final long RETRY_DELAY_MS = 200;
+
+  private final ConnectionPool cyclePool;
+  private final ConnectionPool bulkPool;
+
+  PortListener(ConnectionPool cyclePool, ConnectionPool bulkPool) {
+    super(Socket.newSocketStream(), cyclePool.eventLoop);
+    this.cyclePool = cyclePool;
+    this.bulkPool = bulkPool;
+  }
+
+  /** Opens the port of {@code member}. Any thread may call it. */
+  void open(Member member) throws IOException {
+    try {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.getByName(member.host()), member.port()));
+      socket.listen(NetUtil.SOMAXCONN);
+    } catch (IOException e) {
+      close();
+      throw new IOException(
+          "cannot listen on %s:%d: %s".formatted(member.host(), member.port(), e), e);
+    }
+    eventLoop.execute(() -> setInterest(true, false));
+  }
+
+  @Override
+  void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
+    int descriptor = socket.accept(new byte[ADDRESS_BYTES]);
+    if (descriptor >= 0) {
+      Socket accepted = new Socket(descriptor);
+      new TrafficClassReader(accepted, cyclePool, bulkPool).start();
+      accepted.setKeepAlive(true);
+      accepted.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+    }
+  }
+
+  /** Pauses, because a lack of file descriptors would otherwise keep the loop busy. */
+  @Override
+  void handleFailure(IOException cause) {
+    cyclePool.logFailure("a new peer", cause);
+    setInterest(false, false);
+    var _ =
+        eventLoop.schedule(() -> setInterest(true, false), RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+  }
+}
