@@ -63,7 +63,7 @@ final class GroupMember implements Proposer.Host {
     members = new Members(plan, context.environment().nodeName(), context.links());
     decided = new DecidedLog(stored, plan.firstTick(), context, this::handleLoadedRecords);
     timeline = new GroupTimeline(plan, decided);
-    collector = new InputCollector(members);
+    collector = new InputCollector(members, this::isComplete);
     delayedInputs = new DelayedInputs(context.hub(), collector, this::requestPoll);
     acceptor = new Acceptor(members, sealLog, decided, stored);
     proposer = new Proposer(members, acceptor, decided, this, context.counters());

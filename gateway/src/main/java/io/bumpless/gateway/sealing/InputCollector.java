@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Collects a group's inputs for its undecided ticks, and says when a tick may be proposed: when it
@@ -27,15 +28,18 @@ final class InputCollector {
   private static final int MAX_SPARE_BUFFERS = 2;
   private static final int MAX_REPORT_TICKS = 256;
   private static final int MAX_REPORT_BYTES = 32 * 1024;
+  private static final int RETRANSMISSION_TICKS = 4;
 
   private final Members members;
+  private final LongPredicate isComplete;
   private final NavigableMap<Long, TickInputs> inputsByTick = new TreeMap<>();
   private final Deque<TickInputs> spareBuffers = new ArrayDeque<>();
   private final TickInputs noInputs = new TickInputs();
   private final long[] expiredEndTicks;
   private long firstTick;
   private long clockTick;
-  private long reportedFirstTick;
+  private long checkedFirstTick;
+  private long checkedEndTick;
   private long reportedEndTick;
 
   /** Most inputs are for the same tick as the one before, so they skip the map. */
@@ -43,7 +47,8 @@ final class InputCollector {
 
   private TickInputs cachedInputs = noInputs;
 
-  InputCollector(Members members) {
+  InputCollector(Members members, LongPredicate isComplete) {
+    this.isComplete = isComplete;
     this.members = members;
     this.expiredEndTicks = new long[members.getCount()];
   }
@@ -81,16 +86,32 @@ final class InputCollector {
   }
 
   /**
-   * Reports the undecided ticks that have expired here. After the clock is set back, this withdraws
-   * the earlier report, which would otherwise form a majority with the next wrong clock.
+   * Reports the undecided ticks that have expired here without being complete. A complete tick
+   * needs no report, because this member can propose it; so an overloaded group adds no traffic.
+   *
+   * <p>After the clock is set back, this withdraws the earlier report, which would otherwise form a
+   * majority with the next wrong clock.
    */
   void reportExpiredTicks() {
     long endTick = expiredEndTicks[members.getOwnIndex()];
-    if (firstTick < Math.max(endTick, reportedEndTick)
-        && (firstTick != reportedFirstTick || endTick != reportedEndTick)) {
-      reportedFirstTick = firstTick;
-      reportedEndTick = endTick;
-      members.sendToPeers(new GroupMessage.InputsExpired(createReport()));
+    if (firstTick == checkedFirstTick && endTick == checkedEndTick) {
+      return;
+    }
+    // Without progress, a full report would be the same, so it is only a retransmission.
+    boolean isRepetition =
+        firstTick == checkedFirstTick
+            && reportedEndTick < checkedEndTick
+            && firstTick < reportedEndTick;
+    checkedFirstTick = firstTick;
+    checkedEndTick = endTick;
+    boolean isWithdrawal = Math.max(firstTick, endTick) < reportedEndTick;
+    if (isWithdrawal
+        || (firstTick < endTick
+            && !isComplete.test(firstTick)
+            && (!isRepetition || endTick % RETRANSMISSION_TICKS == 0))) {
+      List<SealRecord> records = createReport();
+      reportedEndTick = firstTick + records.size();
+      members.sendToPeers(new GroupMessage.InputsExpired(records));
     }
   }
 
@@ -99,7 +120,7 @@ final class InputCollector {
     List<SealRecord> records = new ArrayList<>();
     long endTick = Math.min(expiredEndTicks[members.getOwnIndex()], firstTick + MAX_REPORT_TICKS);
     for (long tick = firstTick, sizeBytes = 0;
-        tick < endTick && sizeBytes < MAX_REPORT_BYTES;
+        tick < endTick && sizeBytes < MAX_REPORT_BYTES && !isComplete.test(tick);
         tick++) {
       records.add(getInputs(tick).createRecord(tick, null, null));
       sizeBytes += records.getLast().payloads().length;

@@ -309,6 +309,9 @@ final class Connection implements TlsSocket.Owner {
       endpoint.receiver.accept(sender, message);
       return;
     }
+    if (cycleLoop.isShuttingDown()) {
+      return;
+    }
     undeliveredCount.incrementAndGet();
     updateReading();
     cycleLoop.execute(
