@@ -228,7 +228,7 @@ final class Replica implements Steppable {
   void sweep() {
     output.sweep();
     if (output.takeSubscriberChange()) {
-      requestReconcile();
+      workingSet.rebuild(this::collectWorkingSet);
     }
     recovery.sweep();
     enqueueIfReady();
