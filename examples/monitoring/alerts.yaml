@@ -38,6 +38,12 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} has used 80% of its retention space"}
+      - alert: BumplessHistoryUnderOneWeek
+        # The second condition leaves out a new gateway, whose history is still growing.
+        expr: bumpless_node_input_history_seconds < 7 * 86400 and delta(bumpless_node_input_history_seconds[1h]) < 1800
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.node }} is too small to explain cycles a week later"}
       - alert: BumplessCertificateExpiring
         expr: bumpless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

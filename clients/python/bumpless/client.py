@@ -227,10 +227,11 @@ class SubstationClient:
             cycle.status = "on_time"
         elif self.get_elapsed_us(tick) > cycle.deadline_us:
             cycle.status = "late"
-            for connection in self._get_connections(cycle.group_id, CYCLE):
-                connection.send_request(wire.REPORT_LATE, self._session_id, [cycle.group_id])
         else:
             return
+        if cycle.status in ("late", "refused"):
+            for connection in self._get_connections(cycle.group_id, CYCLE):
+                connection.send_request(wire.REPORT_LATE, self._session_id, [cycle.group_id])
         self._listener.handle_status(tick, cycle.status)
         if tick > self._on_time_tick:
             self._count_miss(tick, cycle.status)

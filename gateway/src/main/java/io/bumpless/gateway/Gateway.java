@@ -39,6 +39,7 @@ public final class Gateway implements Role {
   private final StreamHub hub;
   private final GroupSealer sealer;
   private final Delivery delivery;
+  private final HistoryRetention retention;
   private final AssignmentStore<GatewayAssignment> assignments;
   private List<GatewayAssignment.GroupPlan> groups = List.of();
   private @Nullable String manager;
@@ -50,6 +51,8 @@ public final class Gateway implements Role {
     hub = new StreamHub(environment, StreamListener.NONE);
     sealer = new GroupSealer(environment, hub, settings);
     delivery = new Delivery(environment, hub, sealer, settings.resultRetention());
+    retention =
+        new HistoryRetention(environment, delivery.getResultLog(), sealer.getInputArchive());
     assignments =
         new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
   }
@@ -59,6 +62,7 @@ public final class Gateway implements Role {
     hub.start();
     sealer.start();
     delivery.start();
+    retention.start();
     assignments.load();
   }
 
@@ -135,6 +139,7 @@ public final class Gateway implements Role {
                 sealer.getRetainedBytes(),
                 settings.sealLogLimitBytes(),
                 hub.getDivergenceCount(),
-                environment.transport().getClusterRevision()));
+                environment.transport().getClusterRevision(),
+                retention.getStatus()));
   }
 }

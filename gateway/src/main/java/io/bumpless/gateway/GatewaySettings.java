@@ -12,5 +12,7 @@ public record GatewaySettings(
     long sealLogLimitBytes, int sealSegmentBytes, ResultRetention resultRetention) {
   public static final GatewaySettings DEFAULT =
       new GatewaySettings(
-          16L << 30, 16 << 20, new ResultRetention(ResultRetention.DEFAULT_DURATION, 16L << 30));
+          16L << 30,
+          16 << 20,
+          new ResultRetention(ResultRetention.DEFAULT_DURATION, Long.MAX_VALUE));
 }

@@ -7,6 +7,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.List;
@@ -63,7 +64,15 @@ final class FakeGateway implements Role {
             .send(
                 sender,
                 new GatewayReport.Status(
-                    poll.sequence(), unixUs, version, groups, 0, 1, 0, clusterRevision));
+                    poll.sequence(),
+                    unixUs,
+                    version,
+                    groups,
+                    0,
+                    1,
+                    0,
+                    clusterRevision,
+                    HistoryStatus.EMPTY));
       }
       default -> {}
     }

@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import io.bumpless.protocol.api.HistoryStatus;
 import java.util.List;
 
 /** From a gateway to a manager. */
@@ -20,7 +21,8 @@ public sealed interface GatewayReport extends Message {
       long retainedBytes,
       long retentionLimitBytes,
       long divergenceCount,
-      long clusterRevision)
+      long clusterRevision,
+      HistoryStatus history)
       implements GatewayReport {}
 
   /**
@@ -43,6 +45,9 @@ public sealed interface GatewayReport extends Message {
   /**
    * Cycle counts since the gateway started, and the latency from the start of a tick to its
    * commands at this gateway over the last second.
+   *
+   * @param refusedCount cycles sealed without an input, whether or not the substation sent one
+   * @param lateCount cycles that clients reported as late or refused
    */
   record CycleStatistics(
       long acceptedCount,

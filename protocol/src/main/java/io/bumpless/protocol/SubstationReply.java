@@ -59,4 +59,9 @@ public sealed interface SubstationReply extends Message {
       List<String> presentInputs,
       List<String> absentInputs,
       List<AbsentLink> absentLinks) {}
+
+  /** What a gateway stores of the oldest requested ticks. Both lists ascend, and may have gaps. */
+  record StoredHistory(
+      int groupId, long firstTick, List<ResultBlock> results, List<SealRecord> records)
+      implements SubstationReply {}
 }

@@ -11,6 +11,9 @@ public sealed interface SubstationRequest extends Message {
   /** The most substations that one client serves. */
   int MAX_SUBSTATION_COUNT = 16_384;
 
+  /** The longest range of a request for cycles or history. */
+  int MAX_TICKS_PER_READ = 1_024;
+
   /**
    * Gives a substation of an input group a number that packed batches use instead of its name. A
    * client never gives one handle two meanings within a session.
@@ -36,7 +39,7 @@ public sealed interface SubstationRequest extends Message {
   /** Sensor inputs, packed by {@link io.bumpless.protocol.substation.InputEntry}. */
   record Inputs(long sessionId, byte[] batch) implements SubstationRequest {}
 
-  /** Tells operators of late cycles: one handle per cycle. */
+  /** Tells operators of late and refused cycles: one handle per cycle. */
   record ReportLate(long sessionId, int[] handles) implements SubstationRequest {}
 
   /**
@@ -53,4 +56,7 @@ public sealed interface SubstationRequest extends Message {
 
   /** Asks for the {@link SubstationReply.Explanation} of one cycle. */
   record Explain(String substation, long tick) implements SubstationRequest {}
+
+  /** Asks for a group's {@link SubstationReply.StoredHistory} before {@code endTick}. */
+  record RetrieveHistory(int groupId, long firstTick, long endTick) implements SubstationRequest {}
 }

@@ -17,6 +17,14 @@ public interface Storage {
     SEQUENTIAL
   }
 
+  /** The size of the file system, and the part of it that is free. */
+  record Space(long totalBytes, long usableBytes) {}
+
+  /** Returns the space of the file system, which other programs may share. */
+  default Space getSpace() throws IOException {
+    return new Space(1L << 60, 1L << 60);
+  }
+
   /** Opens the file {@code name}, creating it empty if it does not exist. */
   StorageFile open(String name, AccessPattern accessPattern) throws IOException;
 

@@ -3,6 +3,7 @@ package io.bumpless.cli.doctor;
 import com.sun.management.OperatingSystemMXBean;
 import io.bumpless.cli.doctor.Finding.Level;
 import io.bumpless.model.NodeRole;
+import io.bumpless.rig.process.NodeJvm;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -28,7 +29,7 @@ final class MachineChecks {
   private static final int TIME_ERROR = 5;
 
   private static final int TIMEX_BYTES = 208;
-  private static final long NODE_OVERHEAD_BYTES = 256L << 20;
+
   private static final int SYNC_COUNT = 200;
   private static final int SYNC_BYTES = 40 << 10;
   private static final double MAX_SYNC_MS = 10;
@@ -62,7 +63,8 @@ final class MachineChecks {
         nodes.stream()
             .mapToLong(
                 node ->
-                    NODE_OVERHEAD_BYTES + (node.role() == NodeRole.WORKER ? node.memoryBytes() : 0))
+                    NodeJvm.OVERHEAD_BYTES
+                        + (node.role() == NodeRole.WORKER ? node.memoryBytes() : 0))
             .sum();
     return new Finding(
         requiredBytes <= totalBytes ? Level.OK : Level.WARNING,

@@ -2,9 +2,11 @@ package io.bumpless.cli.operator;
 
 import io.bumpless.cli.ExitCode;
 import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.HistoryStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,7 @@ public final class StatusCommand extends OperatorCommand {
                 "epoch " + status.epoch() + ", leader " + status.leader() + "\n",
                 describeNodes(status.nodes()),
                 describeRegions(status.regions()),
+                describeHistory(status),
                 describeChanges(status.changes())));
     return ExitCode.SUCCESS;
   }
@@ -82,6 +85,24 @@ public final class StatusCommand extends OperatorCommand {
               Text.formatDuration(region.latencyUs())));
     }
     return Text.formatTable(rows);
+  }
+
+  private static String describeHistory(ClusterStatus status) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("HISTORY", "COMMANDS SINCE", "INPUTS SINCE", "SIZE"));
+    Timing timing = status.timing();
+    for (ClusterStatus.Node node : status.nodes()) {
+      HistoryStatus history = node.history();
+      if (timing != null && history.firstResultTick() != 0) {
+        rows.add(
+            List.of(
+                node.name(),
+                Text.formatTime(timing.getStartUs(history.firstResultTick())),
+                Text.formatTime(timing.getStartUs(history.firstInputTick())),
+                Text.formatBytes(history.sizeBytes())));
+      }
+    }
+    return rows.size() == 1 ? "" : Text.formatTable(rows);
   }
 
   private static String describeChanges(List<ChangeStatus> changes) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.cli.CommandResult;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.rig.cluster.LocalCluster;
+import io.bumpless.rig.scenario.ClusterSize;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
@@ -78,6 +80,12 @@ class ClusterCreateCommandTest {
       assertThat(runCommand("doctor", "--cluster", directory).stdout())
           .containsPattern("ERROR +w certificate");
     }
+  }
+
+  @Test
+  void doctorAcceptsTheMemoryOfADefaultLocalCluster() throws IOException {
+    LocalCluster.createDirectory(new ClusterDirectory(directory), new ClusterSize(3, 3, 3));
+    assertThat(runCommand("doctor", "--cluster", directory).stdout()).containsPattern("OK +memory");
   }
 
   private CommandResult createCluster(String inventory) throws IOException {

@@ -124,11 +124,14 @@ final class Cycle {
       status = CycleStatus.ON_TIME;
     } else if (isOverdue) {
       status = CycleStatus.LATE;
-      for (GatewaySession session : getRoute().group().sessions()) {
-        session.addLateCycle(getRoute().binding().handle());
-      }
     } else {
       return;
+    }
+    // Gateways cannot tell a refused input from one that was never sent.
+    if (route != null && (status == CycleStatus.LATE || status == CycleStatus.REFUSED)) {
+      for (GatewaySession session : route.group().sessions()) {
+        session.addLateCycle(route.binding().handle());
+      }
     }
     reportedUs = elapsedUs;
     substation.guard.reportStatus(tick, status);

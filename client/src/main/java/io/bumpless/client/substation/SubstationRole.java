@@ -110,7 +110,7 @@ public final class SubstationRole implements Role {
       }
       case SubstationReply.AbsentLinks page -> linkQueries.forEach(query -> query.handlePage(page));
       case SubstationReply.Rejected(String reason) -> reportRejection(sender, reason);
-      case SubstationReply.Explanation _ -> {}
+      case SubstationReply.Explanation _, SubstationReply.StoredHistory _ -> {}
     }
   }
 

@@ -12,6 +12,7 @@ import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.runtime.Environment;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -137,6 +139,10 @@ public final class Delivery {
     return requireNonNull(groupsById.get(groupId)).counters.getStatistics();
   }
 
+  public ResultLog getResultLog() {
+    return context.log();
+  }
+
   /** Returns the disk space of the result log. */
   public long getRetainedBytes() {
     return context.log().getSizeBytes();
@@ -172,6 +178,12 @@ public final class Delivery {
     @Override
     public void submitInput(int groupId, String substation, long tick, Value payload) {
       context.sealer().submitInput(groupId, substation, tick, payload);
+    }
+
+    @Override
+    public void readRecords(
+        int groupId, long firstTick, long endTick, Consumer<List<SealRecord>> onRead) {
+      context.sealer().readRecords(groupId, firstTick, endTick, onRead);
     }
 
     @Override

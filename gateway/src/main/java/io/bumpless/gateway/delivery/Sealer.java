@@ -1,6 +1,9 @@
 package io.bumpless.gateway.delivery;
 
 import io.bumpless.model.Value;
+import io.bumpless.protocol.SealRecord;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a gateway that decides what each tick contains, as delivery sees it. */
@@ -20,4 +23,7 @@ public interface Sealer {
    * Delivery#handleReleasedTicks} is then called once it is.
    */
   @Nullable SealedTick readTick(int groupId, long tick);
+
+  /** Reads the oldest stored seal records of a hosted or former group in a range of ticks. */
+  void readRecords(int groupId, long firstTick, long endTick, Consumer<List<SealRecord>> onRead);
 }

@@ -18,20 +18,24 @@ final class SealLog {
   private static final Codec<SealLogEntry> CODEC = Codec.of(SealLogEntry.class);
 
   private final WriteAheadLog log;
+  private final InputArchive archive;
   private final long limitBytes;
   private final ByteSink sink = new ByteSink();
 
   SealLog(Environment environment, GatewaySettings settings) {
     log = new WriteAheadLog(environment, "seal", FORMAT_VERSION, settings.sealSegmentBytes());
+    archive = new InputArchive(environment, log, CODEC, settings.sealSegmentBytes());
     limitBytes = settings.sealLogLimitBytes();
   }
 
   /** Replays the log. Blocks on storage. */
   Map<Integer, StoredGroup> open() throws IOException {
     Map<Integer, StoredGroup> groups = new HashMap<>();
+    archive.open();
     log.open(
         (bytes, position) -> {
           SealLogEntry entry = CODEC.decode(bytes);
+          indexEntry(entry, position);
           groups.computeIfAbsent(entry.groupId(), StoredGroup::new).applyEntry(entry, position);
         });
     return groups;
@@ -40,7 +44,9 @@ final class SealLog {
   long append(SealLogEntry entry) {
     sink.clear();
     CODEC.encode(entry, sink);
-    return log.append(sink.toByteBuffer());
+    long position = log.append(sink.toByteBuffer());
+    indexEntry(entry, position);
+    return position;
   }
 
   void runWhenDurable(Runnable action) {
@@ -59,7 +65,11 @@ final class SealLog {
   }
 
   void truncateBefore(long position) {
-    log.truncateBefore(position);
+    log.truncateBefore(position, archive::archiveSegment);
+  }
+
+  InputArchive getArchive() {
+    return archive;
   }
 
   long getSizeBytes() {
@@ -69,5 +79,11 @@ final class SealLog {
   /** Returns true if new inputs must be refused, because accepted ones are never discarded. */
   boolean isFull() {
     return getSizeBytes() >= limitBytes;
+  }
+
+  private void indexEntry(SealLogEntry entry, long position) {
+    if (entry instanceof SealLogEntry.Proposed proposed) {
+      archive.addRecord(proposed.proposal().sealRecord().tick(), position);
+    }
   }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.client.substation.InputAnswer;
+import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.runtime.simulation.MemoryStorage;
@@ -59,6 +60,20 @@ class DeliveryTest {
         default -> assertThat(result.status() == CycleStatus.FAILED).isEqualTo(isNew);
       }
     }
+  }
+
+  @Test
+  void countsRefusedInputsAsMissedButNotUnsentOnes() {
+    fixture.runForSeconds(1);
+    fixture.drainResults();
+    fixture.runForSeconds(1);
+    assertThat(getDelivery("gateway-0").getStatistics(GROUP_ID).lateCount()).isZero();
+
+    SensorInput unsealed = new SensorInput("a", fixture.sealer.endTick - 1, new byte[9]);
+    fixture.executeOnClient(client -> client.sendInput(unsealed));
+    fixture.runForSeconds(1);
+
+    assertThat(getDelivery("gateway-0").getStatistics(GROUP_ID).lateCount()).isOne();
   }
 
   @Test

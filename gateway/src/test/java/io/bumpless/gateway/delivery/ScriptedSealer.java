@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.SealRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for consensus: one table of decided ticks that every gateway of a test shares. */
@@ -68,5 +70,11 @@ final class ScriptedSealer implements Sealer {
 
   boolean hasInput(String substation, long tick) {
     return payloadsByCycle.containsKey(substation + "@" + tick);
+  }
+
+  @Override
+  public void readRecords(
+      int groupId, long firstTick, long endTick, Consumer<List<SealRecord>> onRead) {
+    onRead.accept(List.of());
   }
 }

@@ -11,6 +11,7 @@ import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
@@ -76,7 +77,9 @@ final class SealerRole implements Role {
         environment
             .transport()
             .send(
-                sender, new GatewayReport.Status(poll.sequence(), 0, version, groups, 0, 0, 0, 0));
+                sender,
+                new GatewayReport.Status(
+                    poll.sequence(), 0, version, groups, 0, 0, 0, 0, HistoryStatus.EMPTY));
       }
       default -> throw new IllegalArgumentException("unexpected " + message);
     }

@@ -24,6 +24,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.protocol.api.StopVerdict;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -202,7 +203,8 @@ final class StatusViews {
         worker == null ? 0 : worker.failedStepCount(),
         gateway == null ? 0 : gateway.retainedBytes(),
         gateway == null ? 0 : gateway.retentionLimitBytes(),
-        context.monitor().getClusterRevision(node.name()));
+        context.monitor().getClusterRevision(node.name()),
+        gateway == null ? HistoryStatus.EMPTY : gateway.history());
   }
 
   private ClusterStatus.Region describeRegion(Region region) {
@@ -222,8 +224,7 @@ final class StatusViews {
               .toList();
       missedCount +=
           cycles.stream()
-              .mapToLong(
-                  counts -> counts.refusedCount() + counts.lateCount() + counts.failedCount())
+              .mapToLong(counts -> counts.lateCount() + counts.failedCount())
               .max()
               .orElse(0);
       // The median member, so that one wrong clock does not show as latency.

@@ -83,20 +83,20 @@ final class Metrics {
                         .max()
                         .orElse(0)
                     / 1e6);
-    new Series<>(
-            status.nodes(), node -> Labels.of("node", node.name(), "role", formatEnum(node.role())))
+    new Series<>(status.nodes(), Metrics::createLabels)
         .addGauge("node_up", "1 if the node answers the leader", node -> node.isUp() ? 1 : 0)
         .addGauge("node_replicas", "Hosted components or input groups", Node::replicaCount)
         .addGauge(
             "node_clock_offset_seconds",
             "The node's clock minus the leader's",
             node -> node.clockOffsetUs() / 1e6)
-        .addGauge("node_retained_bytes", "Size of a gateway's logs", Node::retainedBytes)
+        .addGauge("node_retained_bytes", "Size of a gateway's seal log", Node::retainedBytes)
         .addGauge("node_retention_limit_bytes", "Limit of that size", Node::retentionLimitBytes)
         .addCounter("node_divergences", "Outputs whose copies differed", Node::divergenceCount)
         .addCounter("node_failed_steps", "Steps that threw or hung", Node::failedStepCount);
     if (status.timing() != null) {
       addRegionMetrics(status, status.timing());
+      addHistoryMetrics(status, status.timing());
     }
   }
 
@@ -119,6 +119,28 @@ final class Metrics {
             region -> timing.getStartUs(region.cutTick()) / 1e6)
         .addCounter(
             "region_missed_cycles", "Late, refused and failed cycles", Region::missedCycleCount);
+  }
+
+  private void addHistoryMetrics(ClusterStatus status, Timing timing) {
+    new Series<>(
+            status.nodes().stream().filter(node -> node.history().firstResultTick() != 0).toList(),
+            Metrics::createLabels)
+        .addGauge(
+            "node_result_history_seconds",
+            "Age of a gateway's oldest result",
+            node -> (status.unixUs() - timing.getStartUs(node.history().firstResultTick())) / 1e6)
+        .addGauge(
+            "node_input_history_seconds",
+            "Age of a gateway's oldest input payload",
+            node -> (status.unixUs() - timing.getStartUs(node.history().firstInputTick())) / 1e6)
+        .addGauge(
+            "node_history_bytes",
+            "Disk space of those results and inputs",
+            node -> node.history().sizeBytes());
+  }
+
+  private static Labels createLabels(Node node) {
+    return Labels.of("node", node.name(), "role", formatEnum(node.role()));
   }
 
   private static Stream<ChangeStatus> findChanges(ClusterStatus status, ChangeState state) {

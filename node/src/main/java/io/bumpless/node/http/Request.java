@@ -34,7 +34,8 @@ record Request(String user, HttpExchange exchange, MatchResult path) {
 
   long getQueryNumber(String name, long max, long defaultValue) {
     String text = findQueryParameter(name).orElse(Long.toString(defaultValue));
-    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > max) {
+    if (!text.matches("[0-9]{1,19}")
+        || Long.compareUnsigned(Long.parseUnsignedLong(text), max) > 0) {
       throw new ApiException(
           Code.INVALID,
           "%s is \"%s\"; expected an integer from 0 to %d".formatted(name, text, max));

@@ -167,6 +167,7 @@ class ApiServerTest {
           POST | /v1/plans                     | {"timing": {}}                 | 400 | timing.rate_hz: a value is required
           POST | /v1/reverts | {"id": "a", "reverted_id": "b", "comment": "", "x": 1} | 400 | x: unknown key
           PUT  | /v1/artifacts/00              | jar                            | 400 | expected 00
+          GET  | /v1/changes?after=9223372036854775808 | ''                     | 400 | expected an integer
           GET  | /v1/changes?after=-1          | ''                             | 400 | expected an integer
           GET  | /v1/changes/a?known_state=odd | ''                             | 400 | unknown change state
           GET  | /v2/status                    | ''                             | 404 | serves the API at /v1
@@ -175,6 +176,13 @@ class ApiServerTest {
       String method, String path, String body, int expectedStatus, String expectedMessage)
       throws IOException {
     assertRefused(api.createRequest(method, path, body), expectedStatus, expectedMessage);
+  }
+
+  @Test
+  void acceptsTheLargestSequence() throws IOException {
+    sendRequest(
+        administrator, api.createRequest("GET", "/v1/changes?limit=1&after=" + Long.MAX_VALUE, ""));
+    assertThat(api.manager.calls).containsExactly(List.of("listChanges", Long.MAX_VALUE, 1));
   }
 
   @Test
@@ -200,6 +208,8 @@ class ApiServerTest {
     assertThat(sendRequest(administrator, request).body())
         .contains(
             "bumpless_manager_leader 1.0",
+            "bumpless_node_result_history_seconds{node=\"worker-0\",role=\"worker\"} 10.0",
+            "bumpless_node_input_history_seconds{node=\"worker-0\",role=\"worker\"} 5.0",
             "bumpless_node_up{node=\"worker-4\",role=\"worker\"} 0.0",
             "bumpless_change_age_seconds{state=\"preparing\"} 5.0",
             "bumpless_region_missed_cycles_total{region=\"<b id=\\\"injected\\\">markup</b>\"} 7.0");

@@ -6,6 +6,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.protocol.api.OperatorService;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -72,7 +73,11 @@ final class FakeManager {
                         0,
                         0,
                         0,
-                        0))
+                        0,
+                        index == 0
+                            ? new HistoryStatus(
+                                TIMING.getTickAt(NOW_US) - 200, TIMING.getTickAt(NOW_US) - 100, 1)
+                            : HistoryStatus.EMPTY))
             .toList();
     List<ClusterStatus.Region> regions =
         IntStream.range(0, 20)

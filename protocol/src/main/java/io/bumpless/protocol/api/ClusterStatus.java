@@ -40,7 +40,8 @@ public record ClusterStatus(
       long failedStepCount,
       long retainedBytes,
       long retentionLimitBytes,
-      long clusterRevision) {}
+      long clusterRevision,
+      HistoryStatus history) {}
 
   /**
    * One region. Counts of cycles start again when a gateway restarts.

@@ -34,13 +34,26 @@ public final class LocalCluster {
   /** Writes the cluster file and credentials of a new cluster that listens on loopback only. */
   public static void createDirectory(ClusterDirectory directory, ClusterSize size)
       throws IOException {
-    directory.createCluster(createLayout(size, new LoopbackAddresses()));
+    // Any network may be applied later, so the workers together must not promise more than there
+    // is.
+    long stateBytes =
+        Math.max(
+            getTotalMemoryBytes() / 8,
+            getTotalMemoryBytes() * 3 / 4 - size.getNames().size() * NodeJvm.OVERHEAD_BYTES);
+    directory.createCluster(
+        createLayout(size, new LoopbackAddresses(), stateBytes / size.workerCount()));
   }
 
-  /** Each node is its own zone. Nodes share the memory, so any one may use half of it for state. */
+  /**
+   * For one scenario, whose large states are on few workers: any one may use half of the memory.
+   */
   static Cluster createLayout(ClusterSize size, LoopbackAddresses addresses) throws IOException {
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
+    return createLayout(size, addresses, getTotalMemoryBytes() / 2);
+  }
+
+  /** Each node is its own zone. */
+  private static Cluster createLayout(
+      ClusterSize size, LoopbackAddresses addresses, long memoryBytes) throws IOException {
     List<Member> members = new ArrayList<>();
     for (NodeRole role : NodeRole.values()) {
       boolean isManager = role == NodeRole.MANAGER;
@@ -54,6 +67,10 @@ public final class LocalCluster {
       }
     }
     return new Cluster(members, List.of());
+  }
+
+  private static long getTotalMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   public Path getLogDirectory() {

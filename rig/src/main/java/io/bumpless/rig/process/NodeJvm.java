@@ -12,6 +12,10 @@ import java.util.stream.Stream;
 /** The JVM options of a node process; journal/node-jvm-options.md has the measurements. */
 public final class NodeJvm {
   public static final String MAIN_CLASS = "io.bumpless.node.NodeMain";
+
+  /** The memory of a node apart from component state. */
+  public static final long OVERHEAD_BYTES = 256L << 20;
+
   private static final String EXTRA_OPTIONS_VARIABLE = "BUMPLESS_NODE_JAVA_OPTIONS";
 
   private static final List<String> COMMON_OPTIONS =

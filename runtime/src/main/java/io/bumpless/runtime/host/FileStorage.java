@@ -71,6 +71,11 @@ public final class FileStorage implements Storage, Closeable {
     Files.deleteIfExists(directory.resolve(name));
   }
 
+  @Override
+  public Space getSpace() {
+    return new Space(directory.toFile().getTotalSpace(), directory.toFile().getUsableSpace());
+  }
+
   /** Releases the lock. */
   @Override
   public void close() throws IOException {

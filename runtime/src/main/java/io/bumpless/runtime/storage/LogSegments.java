@@ -48,8 +48,8 @@ final class LogSegments {
     return storage.open(prefix + segment, Storage.AccessPattern.RANDOM);
   }
 
-  void delete(int segment) throws IOException {
-    storage.delete(prefix + segment);
+  String getFileName(int segment) {
+    return prefix + segment;
   }
 
   /**
@@ -69,34 +69,33 @@ final class LogSegments {
   }
 
   /** Passes each entry before the first damaged or missing frame to {@code reader}. */
-  void scan(int segment, ObjLongConsumer<ByteBuffer> reader) throws IOException {
-    try (StorageFile file = open(segment)) {
+  void scan(String name, int segment, ObjLongConsumer<ByteBuffer> reader) throws IOException {
+    try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
       long fileSize = file.getSize();
       ByteBuffer header = ChecksummedFrame.read(file, 0, fileSize);
       if (header == null) {
-        warnIfDamaged(file, segment, 0);
+        warnIfDamaged(file, name, 0);
         return;
       }
-      ChecksummedFrame.checkVersion(prefix + segment, header.getInt(), formatVersion);
+      ChecksummedFrame.checkVersion(name, header.getInt(), formatVersion);
       int offset = FIRST_OFFSET;
       for (ByteBuffer entry; (entry = ChecksummedFrame.read(file, offset, fileSize)) != null; ) {
         long position = toPosition(segment, offset);
         offset += ChecksummedFrame.HEADER_BYTES + entry.remaining();
         reader.accept(entry, position);
       }
-      warnIfDamaged(file, segment, offset);
+      warnIfDamaged(file, name, offset);
     }
   }
 
   /** An intact segment ends in zeros or at the end of its file. */
-  private void warnIfDamaged(StorageFile file, int segment, int endOffset) throws IOException {
+  private void warnIfDamaged(StorageFile file, String name, int endOffset) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES);
     if (endOffset + header.capacity() <= file.getSize()) {
       file.read(endOffset, header);
     }
     if (header.getLong(0) != 0) {
-      LOGGER.warn(
-          "Skipping {}{} from the torn or corrupt frame at offset={}", prefix, segment, endOffset);
+      LOGGER.warn("Skipping {} from the torn or corrupt frame at offset={}", name, endOffset);
     }
   }
 

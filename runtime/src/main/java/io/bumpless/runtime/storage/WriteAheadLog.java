@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public final class WriteAheadLog {
       try (StorageFile storedFile = segments.open(storedSegment)) {
         storedFile.sync();
       }
-      segments.scan(storedSegment, reader);
+      segments.scan(getFileName(storedSegment), storedSegment, reader);
     }
     firstSegment = stored.isEmpty() ? 0 : stored.getFirst();
     segment = stored.isEmpty() ? 0 : stored.getLast() + 1;
@@ -125,17 +126,33 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Deletes the segments wholly before {@code position}, once everything appended so far is
-   * fsynced.
+   * Passes the number of each segment wholly before {@code position} to {@code onReleased}, once
+   * everything appended so far is fsynced and earlier reads have ended. That must delete or rename
+   * its file.
    */
-  public void truncateBefore(long position) {
+  public void truncateBefore(long position, IntConsumer onReleased) {
     runWhenDurable(
         () -> {
           while (firstSegment < LogSegments.toSegment(position)) {
             int obsolete = firstSegment++;
-            scheduler.execute(Scheduler.Lane.CONTROL, () -> segments.delete(obsolete), () -> {});
+            scheduler.execute(Scheduler.Lane.CONTROL, () -> {}, () -> onReleased.accept(obsolete));
           }
         });
+  }
+
+  public static int getSegmentNumber(long position) {
+    return LogSegments.toSegment(position);
+  }
+
+  public String getFileName(int segmentNumber) {
+    return segments.getFileName(segmentNumber);
+  }
+
+  /**
+   * Passes the entries of a segment, which may be renamed, to {@code reader}. Call it on a lane.
+   */
+  public void scanFile(String name, Consumer<ByteBuffer> reader) throws IOException {
+    segments.scan(name, 0, (entry, _) -> reader.accept(entry));
   }
 
   public long getSizeBytes() {

@@ -89,9 +89,13 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void truncationDeletesOnlySegmentsBeforePosition() {
+  void truncationReleasesOnlySegmentsBeforePosition() {
     long firstPosition = LogSegments.toPosition(2, LogSegments.FIRST_OFFSET);
-    node.execute(() -> log.truncateBefore(firstPosition + ENTRY_FRAME_BYTES));
+    node.execute(
+        () ->
+            log.truncateBefore(
+                firstPosition + ENTRY_FRAME_BYTES,
+                number -> node.getStorage().delete(log.getFileName(number))));
     simulation.runFor(Duration.ofMillis(100));
 
     restartNode();

@@ -34,6 +34,8 @@ public final class ResultLog {
     @Nullable BlockBuilder builder;
   }
 
+  private record Extent(long firstTick, long sizeBytes) {}
+
   private final Scheduler scheduler;
   private final ResultRetention retention;
   private final ResultStore store;
@@ -42,7 +44,7 @@ public final class ResultLog {
   private List<ResultBlock> peerBlocks = new ArrayList<>();
   private long unsyncedBytes;
   private long firstRetainedTick;
-  private long sizeBytes;
+  private Extent extent = new Extent(0, 0);
   private boolean isSyncing;
 
   public ResultLog(Environment environment, ResultRetention retention) {
@@ -58,11 +60,21 @@ public final class ResultLog {
           getGroup(groupId).loggedTicks.addRanges(ticks);
           getGroup(groupId).syncedTicks.addRanges(ticks);
         });
-    sizeBytes = store.getSizeBytes();
+    extent = measureStore();
   }
 
   public long getSizeBytes() {
-    return sizeBytes;
+    return extent.sizeBytes();
+  }
+
+  /** Returns the oldest tick that has results on disk, or 0. */
+  public long getFirstTick() {
+    return extent.firstTick();
+  }
+
+  /** Sets the size that the disk has room for, which applies beside the retention's own limit. */
+  public void setDiskLimit(long limitBytes) {
+    scheduler.execute(Scheduler.Lane.DISK, () -> store.setDiskLimit(limitBytes), () -> {});
   }
 
   /** Returns false while the disk is too far behind for more results to be added. */
@@ -137,11 +149,11 @@ public final class ResultLog {
           store.appendBlocks(Origin.LOCAL, local);
           store.appendBlocks(Origin.PEER, fetched);
           store.deleteExpiredSegments(firstTick);
-          return store.getSizeBytes();
+          return measureStore();
         },
-        storedBytes -> {
+        storedExtent -> {
           isSyncing = false;
-          sizeBytes = storedBytes;
+          extent = storedExtent;
           unsyncedBytes -= writtenBytes;
           local.forEach(this::markSynced);
           fetched.forEach(this::markSynced);
@@ -187,6 +199,10 @@ public final class ResultLog {
       unsyncedBytes += part.countBytes();
       tick = loggedTicks.findMissingTick(tick);
     }
+  }
+
+  private Extent measureStore() {
+    return new Extent(store.getFirstTick(), store.getSizeBytes());
   }
 
   private void closeBlock(GroupLog group) {

@@ -32,6 +32,7 @@ final class ResultStore {
   private final List<Segment> segments = new ArrayList<>();
   private final Map<Origin, Segment> openSegments = new TreeMap<>();
   private long nextSequence;
+  private long diskLimitBytes = Long.MAX_VALUE;
 
   ResultStore(Storage storage, long limitBytes) {
     this.storage = storage;
@@ -49,6 +50,19 @@ final class ResultStore {
 
   long getSizeBytes() {
     return segments.stream().mapToLong(Segment::getSizeBytes).sum();
+  }
+
+  /** Returns the oldest tick that has results, or 0. */
+  long getFirstTick() {
+    return segments.stream()
+        .mapToLong(Segment::getOldestTick)
+        .filter(tick -> tick != Long.MAX_VALUE)
+        .min()
+        .orElse(0);
+  }
+
+  void setDiskLimit(long newLimitBytes) {
+    diskLimitBytes = newLimitBytes;
   }
 
   /** Writes and syncs {@code blocks}. */
@@ -71,7 +85,7 @@ final class ResultStore {
 
   /** Deletes the files that end before {@code firstTick}, and the oldest beyond the size limit. */
   void deleteExpiredSegments(long firstTick) throws IOException {
-    long excessBytes = getSizeBytes() - limitBytes;
+    long excessBytes = getSizeBytes() - Math.min(limitBytes, diskLimitBytes);
     segments.sort(Comparator.comparingLong(Segment::getNewestTick));
     for (Iterator<Segment> iterator = segments.iterator(); iterator.hasNext(); ) {
       Segment segment = iterator.next();

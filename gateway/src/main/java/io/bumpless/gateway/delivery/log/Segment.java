@@ -24,6 +24,7 @@ final class Segment {
   private @Nullable SegmentFile writer;
   private long sizeBytes;
   private long newestTick;
+  private long oldestTick = Long.MAX_VALUE;
 
   private Segment(Storage storage, String name) {
     this.storage = storage;
@@ -64,6 +65,11 @@ final class Segment {
 
   long getNewestTick() {
     return newestTick;
+  }
+
+  /** Returns the first tick that has results, or {@link Long#MAX_VALUE}. */
+  long getOldestTick() {
+    return oldestTick;
   }
 
   boolean isComplete() {
@@ -131,6 +137,9 @@ final class Segment {
     ticksByGroupId
         .computeIfAbsent(location.groupId(), _ -> new TickRanges())
         .addRange(location.firstTick(), location.endTick());
+    if (!location.isVacant()) {
+      oldestTick = Math.min(oldestTick, location.firstTick());
+    }
     newestTick =
         Math.max(newestTick, location.isVacant() ? location.firstTick() : location.endTick() - 1);
   }

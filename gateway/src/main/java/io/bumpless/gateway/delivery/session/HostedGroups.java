@@ -1,8 +1,11 @@
 package io.bumpless.gateway.delivery.session;
 
 import io.bumpless.model.Value;
+import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What the requests of clients need of the groups that this gateway hosts. Other groups are
@@ -17,4 +20,7 @@ public interface HostedGroups {
 
   /** Adds the requested cycles that are sealed but not yet in the result log to {@code batch}. */
   void writePendingCycles(int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch);
+
+  /** Reads the oldest stored seal records of a hosted or former group in a range of ticks. */
+  void readRecords(int groupId, long firstTick, long endTick, Consumer<List<SealRecord>> onRead);
 }

@@ -7,8 +7,10 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.runtime.Transport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Answers clients from the result log. A query that finds no room is dropped; clients repeat it.
@@ -16,7 +18,7 @@ import java.util.Map;
 final class ResultQueries {
   static final int MAX_REPLY_BYTES = 512 * 1024;
   static final int MAX_LINKS_PER_REPLY = 4_096;
-  private static final int MAX_TICKS_PER_READ = 1_024;
+  private static final int MAX_HISTORY_CLIENT_COUNT = 8;
   private static final int MAX_SCANNED_BYTES = 4 << 20;
   private static final int MAX_RUNNING_COUNT = 512;
   private static final int MAX_RUNNING_COUNT_PER_CLIENT = 32;
@@ -26,6 +28,7 @@ final class ResultQueries {
   private final HostedGroups groups;
   private final Map<String, Integer> runningCountsByClient = new HashMap<>();
   private final BatchBuffer pendingCycles = new BatchBuffer();
+  private final Set<String> historyClients = new HashSet<>();
   private int runningCount;
 
   ResultQueries(Transport transport, ResultLog log, HostedGroups groups) {
@@ -36,7 +39,7 @@ final class ResultQueries {
 
   void readCycles(String client, SubstationRequest.ReadCycles request)
       throws RequestRejectedException {
-    checkRange(request.firstTick(), request.endTick(), MAX_TICKS_PER_READ);
+    checkRange(request.firstTick(), request.endTick(), SubstationRequest.MAX_TICKS_PER_READ);
     if (request.bindings().stream().map(SubstationRequest.Binding::groupId).distinct().count()
         != 1) {
       throw new RequestRejectedException("bindings must name exactly one groupId");
@@ -74,6 +77,34 @@ final class ResultQueries {
     if (startQuery(client)) {
       searchNextGroup(client, request, log.findGroupIds(request.tick()).iterator());
     }
+  }
+
+  /** Scans whole segments of the seal log, so a client has one such query at a time. */
+  void retrieveHistory(String client, SubstationRequest.RetrieveHistory request)
+      throws RequestRejectedException {
+    int groupId = request.groupId();
+    long firstTick = request.firstTick();
+    checkRange(firstTick, request.endTick(), SubstationRequest.MAX_TICKS_PER_READ);
+    if (historyClients.contains(client)
+        || historyClients.size() == MAX_HISTORY_CLIENT_COUNT
+        || !startQuery(client)) {
+      return;
+    }
+    historyClients.add(client);
+    log.readBlocks(
+        new ResultRange(groupId, firstTick, request.endTick(), 4 * MAX_REPLY_BYTES),
+        blocks -> blocks,
+        blocks ->
+            groups.readRecords(
+                groupId,
+                firstTick,
+                blocks.isEmpty() ? firstTick : blocks.getLast().endTick(),
+                records -> {
+                  historyClients.remove(client);
+                  finishQuery(
+                      client,
+                      new SubstationReply.StoredHistory(groupId, firstTick, blocks, records));
+                }));
   }
 
   private void searchNextGroup(

@@ -108,6 +108,10 @@ public final class SubstationServer {
         checkReader(client);
         queries.readAbsentLinks(client, read);
       }
+      case SubstationRequest.RetrieveHistory retrieval -> {
+        checkReader(client);
+        queries.retrieveHistory(client, retrieval);
+      }
       case SubstationRequest.Explain explain -> {
         checkReader(client);
         queries.explainCycle(client, explain);

@@ -8,6 +8,7 @@ import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.gateway.delivery.log.ResultRetention;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,7 @@ class SubstationServerTest {
             new SubstationRequest.Attach(SESSION_ID, 2, bindings),
             new SubstationRequest.ReadCycles(SESSION_ID, 0, 1, bindings),
             new SubstationRequest.ReadAbsentLinks(1, 0, 1),
+            new SubstationRequest.RetrieveHistory(1, 0, 1),
             new SubstationRequest.Explain("b", 0));
 
     requests.forEach(request -> server.handleRequest("a", request));
@@ -147,6 +150,12 @@ class SubstationServerTest {
     @Override
     public void submitInput(int groupId, String substation, long tick, Value payload) {
       submittedSubstations.add(substation);
+    }
+
+    @Override
+    public void readRecords(
+        int groupId, long firstTick, long endTick, Consumer<List<SealRecord>> onRead) {
+      onRead.accept(List.of());
     }
 
     @Override
