@@ -184,6 +184,13 @@
   </build>
 
   <profiles>
+    <!-- Flink is a large download, so only `scripts/benchmark compare` builds it. -->
+    <profile>
+      <id>flink</id>
+      <modules>
+        <module>benchmarks/flink</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code, and NullAway on source only. -->
     <profile>
       <id>lint</id>

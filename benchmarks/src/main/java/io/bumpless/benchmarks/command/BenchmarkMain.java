@@ -1,5 +1,7 @@
 package io.bumpless.benchmarks.command;
 
+import io.bumpless.benchmarks.allocation.AllocationCommand;
+import io.bumpless.benchmarks.plot.PlotCommand;
 import io.bumpless.model.file.InvalidFileException;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -16,9 +18,13 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      AllocationCommand.class,
       ChangesCommand.class,
+      CompareCommand.class,
       GenerateCommand.class,
+      PlotCommand.class,
       RooflineCommand.class,
+      SweepCommand.class,
     })
 public final class BenchmarkMain {
   private BenchmarkMain() {}

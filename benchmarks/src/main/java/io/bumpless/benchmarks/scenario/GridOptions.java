@@ -52,6 +52,8 @@ public final class GridOptions implements Cloneable {
   public GridOptions withArguments(String... arguments) {
     try {
       return CommandLine.populateCommand((GridOptions) clone(), arguments);
+    } catch (CommandLine.ParameterException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
     } catch (CloneNotSupportedException e) {
       throw new AssertionError(e);
     }

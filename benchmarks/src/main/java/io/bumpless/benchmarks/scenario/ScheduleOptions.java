@@ -14,6 +14,9 @@ public final class ScheduleOptions {
   @Option(names = "--steady-s", description = "Measured load before the first change.")
   public int steadyS = 5;
 
+  @Option(names = "--interval-s", description = "Load after each change, plus time to copy state.")
+  public int intervalS = 6;
+
   @Option(
       names = "--changes",
       split = ",",
@@ -29,10 +32,10 @@ public final class ScheduleOptions {
 
   /** Writes a scenario and its networks to {@code directory}, and returns the scenario file. */
   public Path writeScenario(GridOptions options, Path directory) throws IOException {
-    if (warmupS < 0 || steadyS < 1) {
+    if (warmupS < 0 || steadyS < 1 || intervalS < 1) {
       throw new IllegalArgumentException(
-          "--warmup-s=%d must be at least 0, and --steady-s=%d at least 1"
-              .formatted(warmupS, steadyS));
+          "--warmup-s=%d must be at least 0, and --steady-s=%d and --interval-s=%d at least 1"
+              .formatted(warmupS, steadyS, intervalS));
     }
     Grid grid = new Grid(options);
     ScenarioWriter writer = new ScenarioWriter(grid, directory);
@@ -42,7 +45,7 @@ public final class ScheduleOptions {
       int occurrence = Collections.frequency(changes.subList(0, index + 1), change);
       change.editGrid(grid);
       writer.addChange(occurrence == 1 ? change.toString() : change + "-" + occurrence, atS);
-      atS += change.getIntervalS(options);
+      atS += intervalS + change.getCopyTimeS(options);
     }
     return writer.writeScenario(warmupS, atS);
   }

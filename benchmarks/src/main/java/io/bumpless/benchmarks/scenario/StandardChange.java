@@ -10,9 +10,8 @@ public enum StandardChange {
   SWAP_ALL,
   SWAP_LARGEST,
   MOVE_LARGEST,
-  MIGRATE_LARGEST;
-
-  private static final int BASE_INTERVAL_S = 6;
+  MIGRATE_LARGEST,
+  SWAP_50_AND_MOVE;
 
   /** Slow enough for a small machine to finish a move or migration before the next change. */
   private static final int ASSUMED_STATE_MIB_PER_S = 64;
@@ -34,13 +33,18 @@ public enum StandardChange {
         grid.upgradeComponent(Grid.LARGEST_COMPONENT);
         grid.moveComponent(Grid.LARGEST_COMPONENT);
       }
+      case SWAP_50_AND_MOVE -> {
+        SWAP_50.editGrid(grid);
+        MOVE_LARGEST.editGrid(grid);
+      }
       case MIGRATE_LARGEST -> grid.migrateComponent(Grid.LARGEST_COMPONENT);
     }
   }
 
-  /** Returns the time from this change's submission to the next one's. */
-  int getIntervalS(GridOptions options) {
-    boolean copiesState = this == MOVE_LARGEST || this == MIGRATE_LARGEST;
-    return BASE_INTERVAL_S + (copiesState ? options.largestStateMib / ASSUMED_STATE_MIB_PER_S : 0);
+  /** Returns the time that a scenario allows this change for copying state. */
+  int getCopyTimeS(GridOptions options) {
+    boolean copiesState =
+        this == MOVE_LARGEST || this == MIGRATE_LARGEST || this == SWAP_50_AND_MOVE;
+    return copiesState ? options.largestStateMib / ASSUMED_STATE_MIB_PER_S : 0;
   }
 }
