@@ -31,7 +31,8 @@ loops have only 64 iterations.
 The first counted-loop version passed the unit tests and then failed on EJML. javac compiles the exit of an inner loop that ends
 its outer loop's body as a backward branch, which the transform took for the inner loop's own. EJML is now part of the tests.
 
-A method without loops, handlers or calls that could recurse is not instrumented, so accessors stay inlinable.
+A method without loops, handlers or calls that could recurse, and with at most 128 instructions including its callees, is not
+instrumented, so accessors stay inlinable.
 
 ## Scale
 
@@ -60,10 +61,39 @@ Loading `probe` took 126 to 165 ms, once per process.
 Clocks are allowed. `probe` needs one for `busy_us` and for its `nondeterministic` fault, and gets no exemption. A calibrated
 loop would have burnt a different time in the interpreter than in compiled code.
 
+## Work inside the JDK
+
+JDK classes are not instrumented, so one call of `BigInteger.pow`, or a regular expression that backtracks, could hold a worker
+for hours. A loop around a linear call cost one iteration per call.
+
+| option | verdict |
+| --- | --- |
+| Load renamed, instrumented copies of the JDK's classes | Not built. The SDK passes `String` and `List`, and intrinsics would be lost |
+| Allow only methods of constant cost | Not built. It refuses EJML and every parser |
+| Charge a list of known slow methods | The first version. Whatever the list missed was free |
+| A table whose last line charges one pass over all operands | Chosen. A missing line undercharges only a method that is worse than linear or takes a size |
+
+Sizes do not bound regular expressions or streams. The first read their input through a charging `CharSequence`. The second get a
+charging filter after each stage, which also made infinite streams safe to allow. Charging `range(0, n)` by its size would have
+failed a valid `findFirst`.
+
+`JdkCallCostTest` has 41 ways to do unbounded work in the JDK. With `wcet_us: 25` and the baseline compiler, 39 were cut off within
+15 ms of CPU time. Hash collisions took 32 ms. `replaceAll` with a growing replacement took 79 ms, until each copied character was charged.
+
 ## Cost to the estimator
 
-The goal was under 20% for state access and the budget together. Charging counted loops on entry brought dense kernels to between 0 and 20%.
-The 118-bus estimator is far from that: tables add 27% and the budget brings it to 124% under the optimizing compiler, and the two
-figures are 75% and 190% under the baseline compiler. Its sparse solver has short loops and many small calls, and each metered call
-reads a thread-local. That is the likely cause; it has not been profiled. Caching the meter in a static field was considered and
-rejected, because a migration beside live steps would contend for it. Passing the meter as an extra parameter has not been tried.
+The goal was under 20% for state access and the budget together. One step of the 118-bus estimator under the baseline compiler,
+as the minimum over 3 s on a shared 2-core VM:
+
+| variant | before | after |
+| --- | --- | --- |
+| Plain arrays | 32 µs | |
+| Tables | 50 µs | 52 µs |
+| Tables and budget | 82 µs | 55 and 59 µs |
+
+The guess was that reading a thread-local in each metered call was the whole cause. The profile showed a second one: the charge on
+entry to a counted loop was a call, which the baseline compiler did not inline, inside a sparse solver whose loops have a few iterations.
+Three changes were measured together: that charge is now inline bytecode; meters are cached in an array indexed by thread id, which
+threads do not contend for; and short methods stay unmetered when they call short methods of other classes.
+
+What remains is state access: bounds checks, `VarHandle` and `MemorySegment` code that this compiler does not fold, and the undo log.

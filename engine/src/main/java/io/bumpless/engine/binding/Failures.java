@@ -64,7 +64,7 @@ public final class Failures {
       if (frameCount == MAX_FRAME_COUNT || (isCaller && frameCount > 0)) {
         return;
       }
-      if (!isCaller && !className.equals(Meter.class.getName())) {
+      if (!isCaller && !className.startsWith(Meter.class.getPackageName())) {
         text.append("\n  at ").append(className).append('.').append(frame.getMethodName());
         text.append('(').append(frame.getFileName()).append(':').append(frame.getLineNumber());
         text.append(')');

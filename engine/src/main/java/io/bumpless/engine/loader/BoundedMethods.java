@@ -1,12 +1,11 @@
 package io.bumpless.engine.loader;
 
-import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
@@ -15,10 +14,18 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the methods of a class that can neither loop nor recurse. They need no metering, so
- * accessors and arithmetic helpers stay small enough for the JIT compiler to inline.
+ * Finds the short methods that can neither loop nor recurse. They need no metering, so accessors
+ * and arithmetic helpers stay small enough for the JIT compiler to inline.
  */
 final class BoundedMethods {
+  /** Limits the work, with that of its callees, that a method does without being charged. */
+  private static final int MAX_INSTRUCTION_COUNT = 128;
+
+  private static final int UNBOUNDED = MAX_INSTRUCTION_COUNT + 1;
+
+  /** A hash table calls this once per colliding key, in a loop that nothing else charges. */
+  private static final String EQUALS_SIGNATURE = "equals(Ljava/lang/Object;)Z";
+
   /** Types whose methods call back into component code only through an argument. */
   private static final Set<String> VALUE_CLASSES =
       Set.of(
@@ -33,68 +40,75 @@ final class BoundedMethods {
           "java/lang/Math",
           "java/lang/StrictMath",
           "java/lang/String",
-          "java/lang/StringBuilder");
+          "java/lang/StringBuilder",
+          "java/util/BitSet");
 
-  private final String className;
-  private final Map<String, MethodModel> nonOverridableMethods = new HashMap<>();
-  private final Map<String, Boolean> results = new HashMap<>();
+  private final ClassHierarchy hierarchy;
+  private final Map<MethodReference, Integer> instructionCounts = new HashMap<>();
 
-  BoundedMethods(ClassModel model) {
-    className = model.thisClass().asInternalName();
-    for (MethodModel method : model.methods()) {
-      if (model.flags().has(AccessFlag.FINAL)
-          || method.flags().has(AccessFlag.FINAL)
-          || method.flags().has(AccessFlag.STATIC)
-          || method.flags().has(AccessFlag.PRIVATE)) {
-        nonOverridableMethods.put(MethodReference.of(method).getSignature(), method);
-      }
-    }
+  BoundedMethods(ClassHierarchy hierarchy) {
+    this.hierarchy = hierarchy;
   }
 
   boolean isBounded(MethodModel method) {
-    String signature = MethodReference.of(method).getSignature();
-    // A recursive call finds the provisional false.
-    Boolean previousResult = results.putIfAbsent(signature, false);
-    if (previousResult != null) {
-      return previousResult;
-    }
-    boolean result = method.code().isPresent() && isBoundedCode(method.code().get());
-    results.put(signature, result);
-    return result;
+    return countInstructions(method) < UNBOUNDED;
   }
 
-  private boolean isBoundedCode(CodeModel code) {
-    if (!code.exceptionHandlers().isEmpty() || ControlFlow.hasLoop(code)) {
-      return false;
+  private int countInstructions(MethodModel method) {
+    MethodReference reference = MethodReference.of(method);
+    // A recursive call finds the provisional value.
+    Integer knownCount = instructionCounts.putIfAbsent(reference, UNBOUNDED);
+    if (knownCount != null) {
+      return knownCount;
     }
+    CodeModel code = method.code().orElse(null);
+    if (code == null
+        || reference.getSignature().equals(EQUALS_SIGNATURE)
+        || !code.exceptionHandlers().isEmpty()
+        || ControlFlow.hasLoop(code)) {
+      return UNBOUNDED;
+    }
+    int count = 0;
     for (CodeElement element : code) {
-      if ((element instanceof InvokeInstruction call && !isBoundedCall(call))
-          || (element instanceof InvokeDynamicInstruction dynamicCall
-              && !hasOnlyValueParameters(dynamicCall.typeSymbol()))) {
-        return false;
+      count +=
+          switch (element) {
+            case InvokeInstruction call -> 1 + countCalleeInstructions(call);
+            case InvokeDynamicInstruction call ->
+                hasOnlyValueParameters(call.typeSymbol()) ? 1 : UNBOUNDED;
+            case Instruction _ -> 1;
+            default -> 0;
+          };
+      if (count >= UNBOUNDED) {
+        return UNBOUNDED;
       }
     }
-    return true;
+    instructionCounts.put(reference, count);
+    return count;
   }
 
-  private boolean isBoundedCall(InvokeInstruction call) {
+  private int countCalleeInstructions(InvokeInstruction call) {
     MethodReference callee = MethodReference.of(call);
-    if (callee.owner().equals(className)) {
-      MethodModel method = nonOverridableMethods.get(callee.getSignature());
-      return method != null && isBounded(method);
+    boolean isJdkConstructor = callee.isConstructor() && callee.owner().startsWith("java/lang/");
+    if (isJdkConstructor || VALUE_CLASSES.contains(callee.owner())) {
+      return hasOnlyValueParameters(call.typeSymbol()) ? 0 : UNBOUNDED;
     }
-    boolean isJdkConstructor =
-        callee.name().equals(ConstantDescs.INIT_NAME) && callee.owner().startsWith("java/lang/");
-    return (isJdkConstructor || VALUE_CLASSES.contains(callee.owner()))
-        && hasOnlyValueParameters(call.typeSymbol());
+    return hierarchy
+        .findDeclaration(callee)
+        .filter(method -> !isOverridable(method))
+        .map(this::countInstructions)
+        .orElse(UNBOUNDED);
+  }
+
+  private static boolean isOverridable(MethodModel method) {
+    return !(method.parent().orElseThrow().flags().has(AccessFlag.FINAL)
+        || method.flags().has(AccessFlag.FINAL)
+        || method.flags().has(AccessFlag.STATIC)
+        || method.flags().has(AccessFlag.PRIVATE));
   }
 
   private static boolean hasOnlyValueParameters(MethodTypeDesc type) {
-    for (ClassDesc parameter : type.parameterList()) {
-      if (!parameter.isPrimitive() && !parameter.equals(ConstantDescs.CD_String)) {
-        return false;
-      }
-    }
-    return true;
+    return type.parameterList().stream()
+        .allMatch(
+            parameter -> parameter.isPrimitive() || parameter.equals(ConstantDescs.CD_String));
   }
 }

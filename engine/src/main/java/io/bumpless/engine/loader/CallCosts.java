@@ -1,64 +1,87 @@
 package io.bumpless.engine.loader;
 
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.InvokeInstruction;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.constant.ClassDesc;
-import java.util.Set;
+import java.lang.constant.MethodTypeDesc;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/**
- * Fixed estimates of work that instrumentation cannot count, because it happens inside the JDK or
- * depends on the JVM's object layout.
- */
+/** The charges for each JDK method, as the resource {@code jdk-call-costs.txt} lists them. */
 final class CallCosts {
-  /** Throwing and catching takes about a microsecond. */
-  static final int EXCEPTION_ITERATIONS = 100;
+  /**
+   * A call of {@link CallMeter} before a JDK call.
+   *
+   * @param operands in the notation of the resource
+   */
+  record Charge(String methodName, MethodTypeDesc type, List<String> operands) {}
 
-  static final int OBJECT_BYTES = 32;
-  static final int COLLECTION_ENTRY_BYTES = 16;
+  private record Rule(Pattern classes, Pattern methods, Pattern parameters, List<Charge> charges) {}
 
-  private static final Set<String> INSERTING_METHODS =
-      Set.of("add", "addFirst", "addLast", "offer", "push", "put");
+  private static final List<Rule> RULES = readRules();
+  private static final Map<MethodReference, List<Charge>> CHARGES = new ConcurrentHashMap<>();
 
   private CallCosts() {}
 
-  static int getElementBytes(TypeKind kind) {
-    return switch (kind) {
-      case BOOLEAN, BYTE, VOID -> 1;
-      case CHAR, SHORT -> 2;
-      case INT, FLOAT, REFERENCE -> 4;
-      case LONG, DOUBLE -> 8;
-    };
+  /** Returns no charge for a method that takes a few nanoseconds whatever its operands are. */
+  static List<Charge> getCharges(MethodReference jdkMethod) {
+    return CHARGES.computeIfAbsent(jdkMethod, CallCosts::matchRules);
   }
 
-  /** Returns the bytes that {@code call} allocates per unit of its last argument, or 0. */
-  static int getBytesPerLastArgument(InvokeInstruction call) {
-    if (!call.type().stringValue().contains("I)") || call.type().stringValue().contains("[I)")) {
-      return 0;
+  private static List<Charge> matchRules(MethodReference method) {
+    String displayName = method.getOwnerType().displayName();
+    String className = displayName.substring(displayName.lastIndexOf('$') + 1);
+    String parameters =
+        MethodTypeDesc.ofDescriptor(method.descriptor()).parameterList().stream()
+            .map(ClassDesc::displayName)
+            .collect(Collectors.joining(","));
+    return RULES.stream()
+        .filter(
+            rule ->
+                rule.methods().matcher(method.name()).matches()
+                    && rule.classes().matcher(className).matches()
+                    && rule.parameters().matcher(parameters).matches())
+        .findFirst()
+        .orElseThrow()
+        .charges();
+  }
+
+  private static List<Rule> readRules() {
+    try (InputStream input =
+        requireNonNull(CallCosts.class.getResourceAsStream("jdk-call-costs.txt"))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("#"))
+          .map(CallCosts::parseRule)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return switch (call.owner().asInternalName() + "." + call.name()) {
-      case "java/util/Arrays.copyOf" -> {
-        ClassDesc elementType = call.typeSymbol().returnType().componentType();
-        yield getElementBytes(TypeKind.from(elementType));
-      }
-      case "java/lang/String.repeat",
-          "java/lang/StringBuilder.<init>",
-          "java/nio/ByteBuffer.allocate" ->
-          1;
-      case "java/util/ArrayList.<init>",
-          "java/util/ArrayDeque.<init>",
-          "java/util/HashMap.<init>" ->
-          getElementBytes(TypeKind.REFERENCE);
-      default -> 0;
-    };
   }
 
-  static boolean isArrayCopy(InvokeInstruction call) {
-    return call.name().equalsString("arraycopy")
-        && call.owner().name().equalsString("java/lang/System");
+  private static Rule parseRule(String line) {
+    String[] columns = line.split(" +", -1);
+    return new Rule(
+        Pattern.compile(columns[0]),
+        Pattern.compile(columns[1]),
+        Pattern.compile(columns[2]),
+        Arrays.stream(columns).skip(3).map(CallCosts::parseCharge).toList());
   }
 
-  static boolean isCollectionInsertion(InvokeInstruction call) {
-    return INSERTING_METHODS.contains(call.name().stringValue())
-        && call.owner().asInternalName().startsWith("java/util/");
+  private static Charge parseCharge(String text) {
+    List<String> words = List.of(text.split("[(,)]", 0));
+    String methodName = "charge" + words.getFirst();
+    return new Charge(
+        methodName,
+        MethodReference.findType(CallMeter.class, methodName),
+        words.subList(1, words.size()));
   }
 }

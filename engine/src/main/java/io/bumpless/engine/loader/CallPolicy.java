@@ -2,6 +2,8 @@ package io.bumpless.engine.loader;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Which JDK methods component code may call: those that only compute. It guards against mistakes,
@@ -11,7 +13,11 @@ import java.util.Set;
  * Rehearsal rejects a component whose output or state depends on them.
  */
 final class CallPolicy {
-  static final String METER = Meter.class.getName().replace('.', '/');
+  /** The classes that only inserted code may call. */
+  private static final Set<String> METER_CLASSES =
+      Stream.of(Meter.class, CallMeter.class, MeteredStreams.class, MeteredText.class)
+          .map(type -> type.getName().replace('.', '/'))
+          .collect(Collectors.toUnmodifiableSet());
 
   private static final Set<String> PACKAGES =
       splitWords(
@@ -77,8 +83,15 @@ final class CallPolicy {
           "wait()V wait(J)V wait(JI)V printStackTrace()V"
               + " parallelStream()Ljava/util/stream/Stream;");
 
-  /** The loop over an infinite stream is inside the JDK, where the budget does not count it. */
-  private static final Set<String> INFINITE_STREAM_METHODS = splitWords("generate iterate");
+  /** These match or pad text that {@link CallCosts} cannot measure. */
+  private static final Set<String> UNBOUNDED_CLASSES =
+      splitWords("java/util/Formatter java/util/Scanner");
+
+  /** These take more than quadratic time, or use other threads. */
+  private static final Set<String> UNBOUNDED_BIG_INTEGER_METHODS =
+      splitWords("isProbablePrime modPow nextProbablePrime parallelMultiply probablePrime");
+
+  private static final String RANDOM_PRIME_CONSTRUCTOR = "(IILjava/util/Random;)V";
 
   /** The methods of {@link Math} whose results may differ between machines and compiler tiers. */
   private static final Set<String> INEXACT_MATH_METHODS =
@@ -100,11 +113,13 @@ final class CallPolicy {
   static boolean isSharedClass(String className) {
     return isJdkClass(className)
         || className.startsWith("io/bumpless/sdk/")
-        || className.equals(METER);
+        || METER_CLASSES.contains(className);
   }
 
   static boolean isForbidden(String owner, String name, String descriptor) {
-    if (owner.equals(METER) || FORBIDDEN_SIGNATURES.contains(name + descriptor)) {
+    if (METER_CLASSES.contains(owner)
+        || isUnbounded(owner, name, descriptor)
+        || FORBIDDEN_SIGNATURES.contains(name + descriptor)) {
       return true;
     }
     if (!isJdkClass(owner) || owner.endsWith("Exception")) {
@@ -118,8 +133,14 @@ final class CallPolicy {
     String packageName = owner.substring(0, owner.lastIndexOf('/'));
     return !(PACKAGES.contains(packageName) || CLASSES.contains(topLevelClass))
         || FORBIDDEN_CLASSES.contains(topLevelClass)
-        || FORBIDDEN_JDK_METHODS.contains(name)
-        || (packageName.equals("java/util/stream") && INFINITE_STREAM_METHODS.contains(name));
+        || FORBIDDEN_JDK_METHODS.contains(name);
+  }
+
+  static boolean isUnbounded(String owner, String name, String descriptor) {
+    return UNBOUNDED_CLASSES.contains(owner)
+        || (owner.equals("java/math/BigInteger")
+            && (UNBOUNDED_BIG_INTEGER_METHODS.contains(name)
+                || descriptor.equals(RANDOM_PRIME_CONSTRUCTOR)));
   }
 
   static boolean isInexactMath(String owner, String name) {

@@ -17,71 +17,99 @@ import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
-import java.lang.constant.DynamicCallSiteDesc;
-import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rewrites single instructions: charges allocations before they happen, redirects {@link Math} to
- * {@link StrictMath}, and aborts before a forbidden call.
+ * Rewrites single instructions: charges allocations and JDK calls before they happen, and aborts
+ * before a forbidden call.
  */
 final class CallTransform implements CodeTransform {
-  private static final ClassDesc METER = ClassDesc.ofInternalName(CallPolicy.METER);
-  private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
+  private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
   private static final MethodTypeDesc INT_TO_VOID = MethodTypeDesc.of(CD_void, CD_int);
+  private static final int OBJECT_BYTES = 32;
 
   private final MethodReference caller;
+  private final ClassHierarchy hierarchy;
+  private final MethodReferenceBridges bridges;
 
-  CallTransform(MethodReference caller) {
+  CallTransform(MethodReference caller, ClassHierarchy hierarchy, MethodReferenceBridges bridges) {
     this.caller = caller;
+    this.hierarchy = hierarchy;
+    this.bridges = bridges;
   }
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
     for (MethodReference callee : MethodReference.findCallees(element)) {
-      if (callee.isForbidden()) {
-        code.loadConstant(caller.describeViolation("calls " + callee))
-            .invokestatic(METER, "abortCall", MethodTypeDesc.of(CD_void, CD_String));
+      if (hierarchy.findJdkMethod(callee).orElse(callee).isForbidden()) {
+        code.loadConstant(caller.describeCall(callee))
+            .invokestatic(METER, "abortCall", MethodTypeDesc.of(CD_void, CD_String))
+            .with(element);
+        return;
       }
     }
-    emitCharge(code, element);
     switch (element) {
-      case InvokeInstruction call
-          when CallPolicy.isInexactMath(call.owner().asInternalName(), call.name().stringValue()) ->
-          code.invokestatic(STRICT_MATH, call.name().stringValue(), call.typeSymbol());
-      case InvokeDynamicInstruction call -> code.invokedynamic(redirectMath(call));
-      default -> code.with(element);
+      case InvokeInstruction call -> emitCall(code, call);
+      case InvokeDynamicInstruction call -> emitDynamicCall(code, call);
+      default -> {
+        emitAllocationCharge(code, element);
+        code.with(element);
+      }
     }
   }
 
-  private static void emitCharge(CodeBuilder code, CodeElement element) {
+  private void emitCall(CodeBuilder code, InvokeInstruction call) {
+    MethodReference callee = hierarchy.findJdkMethod(MethodReference.of(call)).orElse(null);
+    if (callee != null && JdkCallEmitter.isRewritten(callee)) {
+      // The block releases the local variables that hold the operands.
+      code.block(block -> new JdkCallEmitter(block, call, callee).emitCall());
+    } else {
+      code.with(call);
+    }
+  }
+
+  private void emitDynamicCall(CodeBuilder code, InvokeDynamicInstruction call) {
+    switch (call.bootstrapMethod().owner().displayName()) {
+      case "LambdaMetafactory" -> code.invokedynamic(bridges.redirectLambda(call, this));
+      case "StringConcatFactory" -> JdkCallEmitter.emitResultCharge(code.with(call));
+      case "ObjectMethods" -> {
+        emitRecordCharges(code, call);
+        code.with(call);
+      }
+      default -> code.with(call);
+    }
+  }
+
+  /** A record's generated equals, hashCode and toString read each of its components. */
+  private static void emitRecordCharges(CodeBuilder code, InvokeDynamicInstruction call) {
+    for (ConstantDesc argument : call.bootstrapArgs()) {
+      if (argument instanceof DirectMethodHandleDesc getter
+          && !getter.invocationType().returnType().isPrimitive()
+          && !getter.invocationType().returnType().isArray()) {
+        code.aload(code.receiverSlot())
+            .getfield(getter.owner(), getter.methodName(), getter.invocationType().returnType())
+            .invokestatic(JdkCallEmitter.CALL_METER, "chargeScan", JdkCallEmitter.OBJECT_TO_VOID);
+      }
+    }
+  }
+
+  private static void emitAllocationCharge(CodeBuilder code, CodeElement element) {
     switch (element) {
-      case NewObjectInstruction _ -> emitFixedCharge(code, CallCosts.OBJECT_BYTES);
-      case NewPrimitiveArrayInstruction array ->
-          emitArrayCharge(code, CallCosts.getElementBytes(array.typeKind()));
-      case NewReferenceArrayInstruction _ ->
-          emitArrayCharge(code, CallCosts.getElementBytes(TypeKind.REFERENCE));
+      case NewObjectInstruction _ ->
+          code.loadConstant(OBJECT_BYTES).invokestatic(METER, "chargeAllocation", INT_TO_VOID);
+      case NewPrimitiveArrayInstruction array -> emitArrayCharge(code, array.typeKind());
+      case NewReferenceArrayInstruction _ -> emitArrayCharge(code, TypeKind.REFERENCE);
       case NewMultiArrayInstruction array -> emitMultiArrayCharge(code, array);
-      case InvokeInstruction call when CallCosts.isArrayCopy(call) ->
-          code.dup().invokestatic(METER, "chargeCopy", INT_TO_VOID);
-      case InvokeInstruction call when CallCosts.isCollectionInsertion(call) ->
-          emitFixedCharge(code, CallCosts.COLLECTION_ENTRY_BYTES);
-      case InvokeInstruction call when CallCosts.getBytesPerLastArgument(call) > 0 ->
-          emitArrayCharge(code, CallCosts.getBytesPerLastArgument(call));
       default -> {}
     }
   }
 
-  private static void emitFixedCharge(CodeBuilder code, int sizeBytes) {
-    code.loadConstant(sizeBytes).invokestatic(METER, "chargeAllocation", INT_TO_VOID);
-  }
-
   /** Expects the array length on top of the operand stack, and leaves it there. */
-  private static void emitArrayCharge(CodeBuilder code, int elementBytes) {
+  private static void emitArrayCharge(CodeBuilder code, TypeKind elementKind) {
     code.dup()
-        .loadConstant(elementBytes)
+        .loadConstant(OperandSizes.getSizeBytes(elementKind))
         .invokestatic(METER, "chargeArray", MethodTypeDesc.of(CD_void, CD_int, CD_int));
   }
 
@@ -93,27 +121,12 @@ final class CallTransform implements CodeTransform {
       code.istore(innermostFirstSlots.getLast());
       elementType = elementType.componentType();
     }
-    code.loadConstant(CallCosts.getElementBytes(TypeKind.from(elementType)));
+    code.loadConstant(OperandSizes.getSizeBytes(TypeKind.from(elementType)));
     for (int slot : innermostFirstSlots) {
       code.iload(slot)
           .invokestatic(METER, "getArrayBytes", MethodTypeDesc.of(CD_int, CD_int, CD_int));
     }
     code.invokestatic(METER, "chargeAllocation", INT_TO_VOID);
     innermostFirstSlots.reversed().forEach(code::iload);
-  }
-
-  /** Redirects method references, such as {@code Math::sin}. */
-  private static DynamicCallSiteDesc redirectMath(InvokeDynamicInstruction call) {
-    ConstantDesc[] arguments = call.bootstrapArgs().toArray(new ConstantDesc[0]);
-    for (int index = 0; index < arguments.length; index++) {
-      if (arguments[index] instanceof DirectMethodHandleDesc handle
-          && CallPolicy.isInexactMath(MethodReference.of(handle).owner(), handle.methodName())) {
-        arguments[index] =
-            MethodHandleDesc.of(
-                handle.kind(), STRICT_MATH, handle.methodName(), handle.lookupDescriptor());
-      }
-    }
-    return DynamicCallSiteDesc.of(
-        call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments);
   }
 }

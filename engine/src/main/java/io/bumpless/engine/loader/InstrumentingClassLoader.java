@@ -6,9 +6,6 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeTransform;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.MethodTransform;
 import java.lang.constant.ConstantDescs;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -80,30 +77,11 @@ final class InstrumentingClassLoader extends ClassLoader {
   private byte[] instrumentClass(String name, byte[] original) {
     try {
       ClassModel model = classFile.parse(original);
-      BoundedMethods boundedMethods = new BoundedMethods(model);
-      return classFile.transformClass(
-          model,
-          (builder, element) -> {
-            if (element instanceof MethodModel method && method.code().isPresent()) {
-              builder.transformMethod(
-                  method,
-                  MethodTransform.transformingCode(createTransform(method, boundedMethods)));
-            } else {
-              builder.with(element);
-            }
-          });
+      return classFile.transformClass(model, new ClassInstrumenter(model, archive));
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       // Further lines of the message are a disassembly.
       String cause = e.toString().lines().findFirst().orElseThrow();
       throw new LinkageError("cannot instrument class " + name + ": " + cause, e);
     }
-  }
-
-  private static CodeTransform createTransform(MethodModel method, BoundedMethods boundedMethods) {
-    MethodReference reference = MethodReference.of(method);
-    boolean isInitializer = reference.name().equals(ConstantDescs.CLASS_INIT_NAME);
-    return !isInitializer && boundedMethods.isBounded(method)
-        ? new CallTransform(reference)
-        : new MeteringTransform(reference, method.code().orElseThrow());
   }
 }

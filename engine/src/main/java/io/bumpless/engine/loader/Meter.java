@@ -2,6 +2,7 @@ package io.bumpless.engine.loader;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,42 +10,58 @@ import org.jspecify.annotations.Nullable;
  * {@link MeteringTransform} inserts calls it; a component that calls it directly is refused.
  */
 public final class Meter {
-  private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(() -> new Meter(null));
-  private static final int CACHE_SIZE = 256;
+  static final int COPIED_ELEMENTS_PER_ITERATION = 16;
+
+  private static final ThreadLocal<Meter> CURRENT =
+      ThreadLocal.withInitial(() -> new Meter(Thread.currentThread().threadId(), null));
+  private static final int ARRAY_HEADER_BYTES = 16;
+
+  /** Throwing and catching takes about a microsecond. */
+  private static final int EXCEPTION_ITERATIONS = 100;
+
+  private static final int CACHE_SIZE = 128;
 
   /**
-   * Caches {@link #CURRENT}, whose lookup is a native call without the optimizing compiler. A
-   * thread uses only entries that it wrote itself, so races between threads are harmless.
+   * The values of {@link #CURRENT} by thread id, which the baseline compiler reads several times
+   * faster. Races are harmless: a thread uses only an entry that has its own id.
    */
-  private static final @Nullable Meter[] CACHE = new Meter[CACHE_SIZE];
+  private static final Meter[] CACHE = new Meter[CACHE_SIZE];
 
-  private static final int ARRAY_HEADER_BYTES = 16;
-  private static final int COPIED_ELEMENTS_PER_ITERATION = 16;
+  static {
+    Arrays.fill(CACHE, new Meter(-1, null));
+  }
+
+  private final long threadId;
 
   /** The meter of the call that triggered the running class initializer. */
   private final @Nullable Meter suspended;
 
-  private final long threadId = Thread.currentThread().threadId();
   private long iterationLimit = Long.MAX_VALUE;
   private long remainingIterations = Long.MAX_VALUE;
   private long allocationLimitBytes = Long.MAX_VALUE;
   private long remainingBytes = Long.MAX_VALUE;
   private int callDepth;
 
-  private Meter(@Nullable Meter suspended) {
+  private Meter(long threadId, @Nullable Meter suspended) {
+    this.threadId = threadId;
     this.suspended = suspended;
   }
 
   static Meter getCurrent() {
     long threadId = Thread.currentThread().threadId();
     Meter cached = CACHE[(int) threadId & (CACHE_SIZE - 1)];
-    return cached != null && cached.threadId == threadId ? cached : setCurrent(CURRENT.get());
+    return cached.threadId == threadId ? cached : cacheCurrent();
   }
 
-  private static Meter setCurrent(Meter meter) {
+  private static Meter cacheCurrent() {
+    Meter current = CURRENT.get();
+    CACHE[(int) current.threadId & (CACHE_SIZE - 1)] = current;
+    return current;
+  }
+
+  private static void setCurrent(Meter meter) {
     CURRENT.set(meter);
-    CACHE[(int) meter.threadId & (CACHE_SIZE - 1)] = meter;
-    return meter;
+    cacheCurrent();
   }
 
   void reset(long iterationLimit, long allocationLimitBytes) {
@@ -84,7 +101,7 @@ public final class Meter {
    * machines, so its work must not count against that call.
    */
   public static Meter enterInitializer() {
-    Meter meter = new Meter(getCurrent());
+    Meter meter = new Meter(Thread.currentThread().threadId(), getCurrent());
     setCurrent(meter);
     ExecutionBudget.arm(ExecutionBudget.SETUP_US);
     return meter;
@@ -106,18 +123,12 @@ public final class Meter {
       throw (Error) caught;
     }
     callDepth = handlerCallDepth;
-    chargeIterations(CallCosts.EXCEPTION_ITERATIONS);
+    chargeIterations(EXCEPTION_ITERATIONS);
   }
 
   /** Returns the initial value of a method's local loop counter. */
   public int getRemainingIterations() {
     return (int) Math.min(remainingIterations, Integer.MAX_VALUE - 1);
-  }
-
-  /** Returns a local loop counter after a loop from {@code index} to {@code limit}, or -1. */
-  public static int subtractIterations(int counter, int index, int limit) {
-    long remaining = index < limit ? counter - ((long) limit - index) : counter;
-    return remaining < 0 ? -1 : (int) remaining;
   }
 
   public void chargeIterations(int iterationCount) {
@@ -129,6 +140,17 @@ public final class Meter {
 
   public Error createIterationError() {
     return createError("more than " + iterationLimit + " loop iterations and calls");
+  }
+
+  /** Takes a double, so that a product of sizes cannot overflow. */
+  static void chargeWork(double iterationCount) {
+    if (iterationCount >= 1) {
+      Meter meter = getCurrent();
+      if (iterationCount > meter.remainingIterations) {
+        throw meter.createIterationError();
+      }
+      meter.remainingIterations -= (long) iterationCount;
+    }
   }
 
   public static void chargeCopy(int elementCount) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * hoist like an array bounds check. See journal/execution-budget.md.
  */
 final class MeteringTransform implements CodeTransform {
-  private static final ClassDesc METER = ClassDesc.ofInternalName(CallPolicy.METER);
+  private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
   private static final MethodTypeDesc RETURNS_INT = MethodTypeDesc.of(CD_int);
   private static final MethodTypeDesc RETURNS_ERROR =
       MethodTypeDesc.of(ClassDesc.of(Error.class.getName()));
@@ -53,12 +53,12 @@ final class MeteringTransform implements CodeTransform {
   private int initialCounterSlot;
   private int counterSlot;
 
-  MeteringTransform(MethodReference method, CodeModel code) {
-    callTransform = new CallTransform(method);
+  MeteringTransform(MethodReference method, CodeModel code, CallTransform callTransform) {
+    this.callTransform = callTransform;
     isInitializer = method.name().equals(ConstantDescs.CLASS_INIT_NAME);
     hasHandlers = !code.exceptionHandlers().isEmpty();
     // A local counter needs a handler around the body, which the verifier forbids in a constructor.
-    hasLocalCounter = ControlFlow.hasLoop(code) && !method.name().equals(ConstantDescs.INIT_NAME);
+    hasLocalCounter = ControlFlow.hasLoop(code) && !method.isConstructor();
     countedLoops = hasLocalCounter ? CountedLoop.findAll(code) : Map.of();
   }
 
@@ -137,24 +137,24 @@ final class MeteringTransform implements CodeTransform {
       code.aload(meterSlot).iconst_1().invokevirtual(METER, "chargeIterations", INT_TO_VOID);
       return;
     }
-    code.iinc(counterSlot, -1);
-    emitCounterCheck(code);
+    code.iinc(counterSlot, -1).iload(counterSlot);
+    emitSignCheck(code, code.newLabel());
   }
 
+  /** Emits no call, which would make the baseline compiler spill the enclosing loop's registers. */
   private void emitCountedLoopEntry(CodeBuilder code, CountedLoop loop) {
-    code.iload(counterSlot);
+    countedLoopStart = code.newLabel();
     loop.operands().forEach(code);
-    code.invokestatic(
-            METER, "subtractIterations", MethodTypeDesc.of(CD_int, CD_int, CD_int, CD_int))
-        .istore(counterSlot);
-    emitCounterCheck(code);
-    countedLoopStart = code.newBoundLabel();
+    code.if_icmpge(countedLoopStart);
+    loop.operands().forEach(code);
+    // The iteration count is negative if it overflows, and the counter if it is exhausted.
+    code.swap().isub().dup().iload(counterSlot).swap().isub().dup().istore(counterSlot).ior();
+    emitSignCheck(code, countedLoopStart);
   }
 
-  private void emitCounterCheck(CodeBuilder code) {
-    Label withinBudget = code.newLabel();
-    code.iload(counterSlot)
-        .ifge(withinBudget)
+  /** Aborts if the top of the operand stack is negative, and then binds {@code withinBudget}. */
+  private void emitSignCheck(CodeBuilder code, Label withinBudget) {
+    code.ifge(withinBudget)
         .aload(meterSlot)
         .invokevirtual(METER, "createIterationError", RETURNS_ERROR)
         .athrow()

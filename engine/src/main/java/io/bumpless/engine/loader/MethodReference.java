@@ -6,7 +6,11 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -54,12 +58,39 @@ record MethodReference(String owner, String name, String descriptor) {
         : descriptor;
   }
 
+  /** Returns the type of the only public method of {@code owner} that is named {@code name}. */
+  static MethodTypeDesc findType(Class<?> owner, String name) {
+    for (Method method : owner.getMethods()) {
+      if (method.getName().equals(name)) {
+        return MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+            .describeConstable()
+            .orElseThrow();
+      }
+    }
+    throw new IllegalArgumentException(owner.getName() + " has no method " + name);
+  }
+
+  ClassDesc getOwnerType() {
+    return owner.startsWith("[") ? ClassDesc.ofDescriptor(owner) : ClassDesc.ofInternalName(owner);
+  }
+
+  boolean isConstructor() {
+    return name.equals(ConstantDescs.INIT_NAME);
+  }
+
   String getSignature() {
     return name + descriptor;
   }
 
   boolean isForbidden() {
     return CallPolicy.isForbidden(owner, name, descriptor);
+  }
+
+  /** Returns the message that refuses this method because it calls the forbidden {@code callee}. */
+  String describeCall(MethodReference callee) {
+    return CallPolicy.isUnbounded(callee.owner, callee.name, callee.descriptor)
+        ? this + " calls " + callee + ", whose work the execution budget cannot bound"
+        : describeViolation("calls " + callee);
   }
 
   /** Returns the message that refuses this method because it does {@code action}. */

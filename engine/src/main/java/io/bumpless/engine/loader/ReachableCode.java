@@ -4,7 +4,6 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.constant.ConstantDescs;
@@ -14,11 +13,9 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +87,7 @@ final class ReachableCode {
       }
       for (MethodReference callee : MethodReference.findCallees(element)) {
         if (callee.isForbidden()) {
-          addViolation(caller, caller.describeViolation("calls " + callee));
+          addViolation(caller, caller.describeCall(callee));
         } else if (isMissing(callee.owner())) {
           addViolation(caller, caller + " calls " + callee + ", whose class is not in the JAR");
         }
@@ -125,7 +122,7 @@ final class ReachableCode {
     model = ClassFile.of().parse(content);
     classes.put(className, model);
     addCallee(new MethodReference(className, ConstantDescs.CLASS_INIT_NAME, "()V"));
-    getSupertypes(model).forEach(this::addClass);
+    ClassHierarchy.getSupertypes(model).forEach(this::addClass);
     return model;
   }
 
@@ -144,7 +141,7 @@ final class ReachableCode {
         return;
       }
     }
-    for (String supertype : getSupertypes(model)) {
+    for (String supertype : ClassHierarchy.getSupertypes(model)) {
       addCallee(new MethodReference(supertype, callee.name(), callee.descriptor()));
     }
   }
@@ -161,12 +158,6 @@ final class ReachableCode {
         addCallee(MethodReference.of(method));
       }
     }
-    getSupertypes(model).forEach(this::addInstanceMethods);
-  }
-
-  private static List<String> getSupertypes(ClassModel model) {
-    return Stream.concat(model.superclass().stream(), model.interfaces().stream())
-        .map(ClassEntry::asInternalName)
-        .toList();
+    ClassHierarchy.getSupertypes(model).forEach(this::addInstanceMethods);
   }
 }

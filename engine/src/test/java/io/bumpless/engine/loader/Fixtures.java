@@ -1,6 +1,7 @@
 package io.bumpless.engine.loader;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -223,6 +224,13 @@ final class Fixtures {
     public long applyAsLong(long count) {
       IntStream.range(0, (int) count).forEach(System::exit);
       return count;
+    }
+  }
+
+  public static final class FindsPrime implements LongUnaryOperator {
+    @Override
+    public long applyAsLong(long start) {
+      return BigInteger.valueOf(start).nextProbablePrime().longValue();
     }
   }
 

@@ -94,6 +94,7 @@ class InstrumentationTest {
   @CsvSource({
     "Sleep, LockSupport.parkNanos",
     "ExitByMethodReference, System.exit",
+    "FindsPrime, the execution budget cannot bound",
     "StartsThread, Thread.<init>",
     "ReadsFile, Files.readString"
   })

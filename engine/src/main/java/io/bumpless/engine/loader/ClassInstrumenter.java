@@ -1,0 +1,47 @@
+package io.bumpless.engine.loader;
+
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.constant.ConstantDescs;
+
+/** Instruments the methods of one class. */
+final class ClassInstrumenter implements ClassTransform {
+  private final ClassHierarchy hierarchy;
+  private final BoundedMethods boundedMethods;
+  private final MethodReferenceBridges bridges;
+
+  ClassInstrumenter(ClassModel model, CodeArchive archive) {
+    hierarchy = new ClassHierarchy(archive);
+    boundedMethods = new BoundedMethods(hierarchy);
+    bridges = new MethodReferenceBridges(model, hierarchy);
+  }
+
+  @Override
+  public void accept(ClassBuilder builder, ClassElement element) {
+    if (element instanceof MethodModel method && method.code().isPresent()) {
+      builder.transformMethod(method, MethodTransform.transformingCode(createTransform(method)));
+    } else {
+      builder.with(element);
+    }
+  }
+
+  @Override
+  public void atEnd(ClassBuilder builder) {
+    bridges.emitBridges(builder);
+  }
+
+  private CodeTransform createTransform(MethodModel method) {
+    MethodReference reference = MethodReference.of(method);
+    CallTransform calls = new CallTransform(reference, hierarchy, bridges);
+    return !reference.name().equals(ConstantDescs.CLASS_INIT_NAME)
+            && boundedMethods.isBounded(method)
+        ? calls
+        : CodeTransform.ofStateful(
+            () -> new MeteringTransform(reference, method.code().orElseThrow(), calls));
+  }
+}

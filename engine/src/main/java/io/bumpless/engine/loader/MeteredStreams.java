@@ -1,0 +1,44 @@
+package io.bumpless.engine.loader;
+
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Charges each element that passes a stage of a stream, whose loop is inside the JDK. It is public
+ * only for the code that {@link JdkCallEmitter} inserts.
+ *
+ * <p>A filter, unlike {@code peek}, also keeps {@code toArray} from allocating a known size at
+ * once.
+ */
+public final class MeteredStreams {
+  private static final int ITERATIONS_PER_ELEMENT = 16;
+
+  private MeteredStreams() {}
+
+  public static <T> Stream<T> wrap(Stream<T> stream) {
+    return stream.filter(
+        element -> {
+          CallMeter.chargeCopy(element);
+          return chargeElement();
+        });
+  }
+
+  public static IntStream wrap(IntStream stream) {
+    return stream.filter(_ -> chargeElement());
+  }
+
+  public static LongStream wrap(LongStream stream) {
+    return stream.filter(_ -> chargeElement());
+  }
+
+  public static DoubleStream wrap(DoubleStream stream) {
+    return stream.filter(_ -> chargeElement());
+  }
+
+  private static boolean chargeElement() {
+    Meter.getCurrent().chargeIterations(ITERATIONS_PER_ELEMENT);
+    return true;
+  }
+}
