@@ -38,14 +38,18 @@ public record Admission(
 
     Workload overlapLoad = Workload.create(costs, overlap, preparingWorkers, true);
     ResponseTimes during = ResponseTimes.compute(overlapLoad);
-    boolean isVotingAllowed = during.isSchedulable() || !hasVotingReplicas(newMode);
+    Workload newLoad = Workload.create(costs, List.of(newMode), Set.of(), true);
+    ResponseTimes after = ResponseTimes.compute(newLoad);
+    // The overlap can be the faster mode: a moved component's old replicas still give local copies.
+    boolean isVotingAllowed =
+        (during.isSchedulable() && after.isSchedulable()) || !hasVotingReplicas(newMode);
     if (!isVotingAllowed) {
       overlapLoad = Workload.create(costs, overlap, preparingWorkers, false);
       during = ResponseTimes.compute(overlapLoad);
+      newLoad = Workload.create(costs, List.of(newMode), Set.of(), false);
+      after = ResponseTimes.compute(newLoad);
       warnings.add("the deadline leaves no time for voting, so consumers take the first copy");
     }
-    Workload newLoad = Workload.create(costs, List.of(newMode), Set.of(), isVotingAllowed);
-    ResponseTimes after = ResponseTimes.compute(newLoad);
     ResponseTimes before =
         ResponseTimes.compute(Workload.create(costs, List.of(oldMode), Set.of(), isVotingAllowed));
 

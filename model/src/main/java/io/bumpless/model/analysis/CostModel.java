@@ -29,8 +29,11 @@ public final class CostModel {
   /** Agreeing on a seal record and fsyncing it, beyond the declared link delays. */
   private static final long SEALING_US = 5_000;
 
-  /** A tick with a missing input needs a report, a proposal and an acceptance. */
-  private static final int SEALING_HOP_COUNT = 3;
+  /**
+   * A tick with a missing input needs a report and a proposal. A follower then has its own vote and
+   * the proposer's, so it publishes the tick without a third hop.
+   */
+  private static final int SEALING_HOP_COUNT = 2;
 
   /** What an open snapshot, transfer or rehearsal fork may add to a state. */
   private static final int SNAPSHOT_OVERHEAD_PERCENT = 25;

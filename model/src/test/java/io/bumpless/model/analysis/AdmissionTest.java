@@ -114,6 +114,23 @@ class AdmissionTest {
   }
 
   @Test
+  void moveAwayFromNeighborsGivesUpVotingInsteadOfBeingRefused() {
+    Mode before = createChain(3, 5, 5, 5);
+    List<Mode.Task> tasks = new ArrayList<>(before.tasks());
+    tasks.set(1, createTask("c1", 5, "c0", "w3", "w4", "w5"));
+    Topology distantThirdZone =
+        new Topology(TOPOLOGY.nodes(), List.of(new Topology.Link("z0", "z2", 20_000)));
+
+    Admission move =
+        Admission.analyzeChange(
+            distantThirdZone, before, new Mode(TIMING, before.substations(), tasks));
+
+    assertThat(Admission.analyzeChange(distantThirdZone, EMPTY, before).isVotingAllowed()).isTrue();
+    assertThat(move.isVotingAllowed()).isFalse();
+    assertThat(move.deadlineRefusals()).isEmpty();
+  }
+
+  @Test
   void swapAndMoveHoldStateOncePerWorkerAndMigrationTwice() {
     Mode before = createStateful("w0", "old");
 
