@@ -28,13 +28,15 @@ final class CompareCommand implements Callable<Integer> {
   private static final String BUMPLESS = "bumpless";
 
   @Mixin private ClusterHarness harness;
-  @Mixin private GridOptions grid;
+  @Mixin private final GridOptions grid = new GridOptions();
   @Mixin private final ScheduleOptions schedule = new ScheduleOptions();
 
   @Option(names = "--systems", split = ",", description = "The systems to run, in this order.")
   private List<String> systems = List.of(BUMPLESS, "flink", "quiescence", "stop-and-copy");
 
   CompareCommand() {
+    // A savepoint holds all state, so the largest state should be nearly all of it.
+    grid.estimatorStateKib = 1;
     // The first change runs cold code in every system.
     schedule.changes =
         List.of(StandardChange.SWAP_50, StandardChange.SWAP_50, StandardChange.SWAP_50_AND_MOVE);

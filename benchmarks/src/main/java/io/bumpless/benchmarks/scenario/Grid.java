@@ -21,8 +21,9 @@ public final class Grid {
   /** The component that has {@link GridOptions#largestStateMib}. It is always pinned. */
   public static final String LARGEST_COMPONENT = "estimator-0";
 
+  private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
-  private static final long AGGREGATOR_STATE_BYTES = 1024;
+  private static final long AGGREGATOR_STATE_BYTES = KIB;
   private static final long ESTIMATOR_WRITES_PER_TICK = 16;
   private static final int SUBSTATIONS_PER_ZONE = 4;
 
@@ -153,7 +154,7 @@ public final class Grid {
     int size = Math.min(options.fanIn, options.substationCount - firstIndex);
     ProbeEntry estimator = addComponent("estimator-" + region, List.of());
     estimator.delayedInputs.add("estimator-" + precedingRegion);
-    estimator.parameters.put("state_bytes", MIB);
+    estimator.parameters.put("state_bytes", options.estimatorStateKib * KIB);
     estimator.parameters.put("writes_per_tick", ESTIMATOR_WRITES_PER_TICK);
 
     // The estimator, zones and buses together are one component per substation.

@@ -29,6 +29,9 @@ public final class GridOptions implements Cloneable {
   @Option(names = "--largest-state-mib", description = "The state size of estimator-0.")
   public int largestStateMib = 2048;
 
+  @Option(names = "--estimator-state-kib", description = "The state size of each other estimator.")
+  public int estimatorStateKib = 1024;
+
   @Option(names = "--writes-per-tick", description = "Scattered state writes of estimator-0.")
   public int writesPerTick = 256;
 
@@ -68,6 +71,7 @@ public final class GridOptions implements Cloneable {
     checkMinimum("--rate-hz", rateHz, 1);
     checkMinimum("--deadline-ms", deadlineMs, 3);
     checkMinimum("--largest-state-mib", largestStateMib, 1);
+    checkMinimum("--estimator-state-kib", estimatorStateKib, 1);
     checkMinimum("--writes-per-tick", writesPerTick, 0);
     checkMinimum("--payload-bytes", payloadBytes, 1);
     checkMinimum("--skew", skew, 1);

@@ -50,8 +50,8 @@ final class FlinkSession implements Strategy.RunningNetwork {
 
   private final Load load;
   private final CycleLog log;
-  private final Configuration configuration = createConfiguration();
   private final Path savepointDirectory = Files.createTempDirectory("savepoints");
+  private final Configuration configuration = createConfiguration(savepointDirectory);
   private final MiniCluster cluster;
   private Job runningJob;
 
@@ -123,8 +123,10 @@ final class FlinkSession implements Strategy.RunningNetwork {
     return new Job(contextId, environment.getStreamGraph().getJobGraph());
   }
 
-  private static Configuration createConfiguration() {
+  private static Configuration createConfiguration(Path checkpointDirectory) {
     Configuration configuration = Configuration.fromMap(OPTIONS);
+    // Without a directory, raw state goes to the job manager's memory, which refuses over 5 MiB.
+    configuration.setString("execution.checkpointing.dir", checkpointDirectory.toUri().toString());
     for (String name : System.getProperties().stringPropertyNames()) {
       if (name.startsWith(PROPERTY_PREFIX)) {
         configuration.setString(name.substring(PROPERTY_PREFIX.length()), System.getProperty(name));

@@ -19,7 +19,7 @@ class SavepointAndResubmitTest {
     Grid grid =
         new Grid(
             new GridOptions()
-                .withArguments("--substations=12", "--fan-in=4", "--largest-state-mib=2"));
+                .withArguments("--substations=12", "--fan-in=4", "--largest-state-mib=8"));
     ScenarioWriter writer = new ScenarioWriter(grid, directory);
     grid.upgradeComponents(10);
     writer.addChange("swap", 0.1);
