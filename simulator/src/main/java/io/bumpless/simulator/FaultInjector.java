@@ -32,6 +32,9 @@ final class FaultInjector {
     CRASH_IN_SYNC,
     EMPTY_DISK,
     OLD_DISK,
+    CORRUPT_DISK,
+    FULL_DISK,
+    FAILED_SYNC,
     PAUSE,
     PARTITION,
     ONE_WAY_PARTITION,
@@ -72,7 +75,8 @@ final class FaultInjector {
     List<Topology.Node> nodes = cluster.getTopology().nodes();
     Topology.Node node = nodes.get(random.nextInt(nodes.size()));
     Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
-    boolean isDiskLoss = fault == Fault.EMPTY_DISK || fault == Fault.OLD_DISK;
+    boolean isDiskLoss =
+        fault == Fault.EMPTY_DISK || fault == Fault.OLD_DISK || fault == Fault.CORRUPT_DISK;
     injectFault(
         node.name(), isDiskLoss && !rolesWithLostDisk.add(node.role()) ? Fault.CRASH : fault);
   }
@@ -114,8 +118,17 @@ final class FaultInjector {
         }
         yield node::start;
       }
-      case CRASH_IN_SYNC -> {
-        node.crashAtNextSync();
+      case CORRUPT_DISK -> {
+        node.crash();
+        node.getStorage().flipRandomBit(random);
+        yield node::start;
+      }
+      case CRASH_IN_SYNC, FULL_DISK, FAILED_SYNC -> {
+        switch (fault) {
+          case FULL_DISK -> node.getStorage().rejectWrites();
+          case FAILED_SYNC -> node.getStorage().rejectSyncs();
+          default -> node.crashAtNextSync();
+        }
         yield () -> {
           node.crash();
           node.start();

@@ -33,7 +33,11 @@ final class HistoryChecker {
     this.feed = feed;
   }
 
-  void checkHistory(List<Activation> activations, Set<AbsentLink> absentLinks) {
+  /** Ends the load, waits for the outstanding results, and checks every cycle. */
+  void checkHistory(List<Activation> activations) {
+    feed.drainCycles();
+    Set<AbsentLink> absentLinks =
+        feed.readAbsentLinks(activations.getFirst().status().activationTick());
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();
     Set<CycleId> uncheckedCycles = new LinkedHashSet<>(feed.getSentPayloads().keySet());

@@ -26,7 +26,8 @@ import java.util.function.Consumer;
 
 /** The production managers, gateways and workers on simulated machines. */
 final class SimulatedCluster {
-  private static final int MANAGER_COUNT = 3;
+  static final int MANAGER_COUNT = 3;
+  private static final int ZONE_COUNT = 5;
   private static final long MEMORY_BYTES = 4L << 30;
 
   /** Small segments make a short run rotate and truncate the seal log. */
@@ -114,7 +115,7 @@ final class SimulatedCluster {
   private static void addNodes(List<Topology.Node> nodes, NodeRole role, int count) {
     for (int i = 0; i < count; i++) {
       String name = role.name().toLowerCase(Locale.ROOT) + "-" + i;
-      nodes.add(new Topology.Node(name, role, "zone-" + i, MEMORY_BYTES));
+      nodes.add(new Topology.Node(name, role, "zone-" + i % ZONE_COUNT, MEMORY_BYTES));
     }
   }
 }

@@ -22,7 +22,6 @@ final class SimulatedOperator {
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final SubstationFeed feed;
-  private final NetworkGenerator generator;
   private final RunLog log;
   private final RandomGenerator random;
   private final List<Activation> activations = new ArrayList<>();
@@ -34,15 +33,10 @@ final class SimulatedOperator {
   private int changeCount;
 
   SimulatedOperator(
-      Simulation simulation,
-      SimulatedCluster cluster,
-      SubstationFeed feed,
-      NetworkGenerator generator,
-      RunLog log) {
+      Simulation simulation, SimulatedCluster cluster, SubstationFeed feed, RunLog log) {
     this.simulation = simulation;
     this.cluster = cluster;
     this.feed = feed;
-    this.generator = generator;
     this.log = log;
     random = simulation.splitRandom();
   }
@@ -62,12 +56,31 @@ final class SimulatedOperator {
         : lastStatus.id() + " is " + lastStatus.state() + " " + lastStatus.reason();
   }
 
-  void submitChange(boolean mayBeDefective) {
+  void submitChange(NetworkGenerator generator, boolean mayBeDefective) {
     Network valid = generator.changeNetwork(running);
-    isDefective = mayBeDefective && random.nextDouble() < DEFECT_PROBABILITY;
+    boolean hasDefect = mayBeDefective && random.nextDouble() < DEFECT_PROBABILITY;
+    submitNetwork(hasDefect ? generator.addDefect(valid) : valid, hasDefect);
+  }
+
+  /** Submits {@code network}, and runs the simulation until it is applied. */
+  void applyNetwork(Network network) {
+    submitNetwork(network, false);
+    awaitActivation();
+  }
+
+  /** Runs the simulation until the pending change has ended, and checks that it was applied. */
+  void awaitActivation() {
+    int activationCount = activations.size();
+    simulation.runUntil(this::isIdle, SimulationRun.PROGRESS_TIMEOUT);
+    if (activations.size() == activationCount) {
+      throw new AssertionError("a valid change was not applied: " + describeChange());
+    }
+  }
+
+  private void submitNetwork(Network network, boolean hasDefect) {
+    isDefective = hasDefect;
     isCommitted = false;
     lastStatus = null;
-    Network network = isDefective ? generator.addDefect(valid) : valid;
     pending = new ChangeRequest("change-" + changeCount++, network, null, false, "");
     feed.setSubstations(
         getSubstations(running).stream().filter(getSubstations(network)::contains).toList());

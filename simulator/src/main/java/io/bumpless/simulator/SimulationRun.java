@@ -4,13 +4,9 @@ import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
-import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -23,7 +19,7 @@ public final class SimulationRun {
   private static final Duration ROUND = Duration.ofMillis(230);
   private static final int ROUND_COUNT = 130;
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+  static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration FINAL_LOAD = Duration.ofSeconds(1);
 
   /** The seed selects how hard a run is. */
@@ -42,6 +38,7 @@ public final class SimulationRun {
   private final RunLog log;
   private final SimulatedCluster cluster;
   private final SubstationFeed feed;
+  private final NetworkGenerator generator;
   private final SimulatedOperator operator;
   private final FaultInjector faults;
 
@@ -58,10 +55,10 @@ public final class SimulationRun {
     Topology topology = cluster.getTopology();
     feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY));
     int minReplicas = severity == Severity.SINGLE_FAULTS ? 2 : 1;
-    NetworkGenerator generator =
+    generator =
         new NetworkGenerator(
             simulation.splitRandom(), topology.getNames(NodeRole.WORKER), minReplicas);
-    operator = new SimulatedOperator(simulation, cluster, feed, generator, log);
+    operator = new SimulatedOperator(simulation, cluster, feed, log);
     faults = new FaultInjector(simulation, cluster, log);
   }
 
@@ -82,20 +79,15 @@ public final class SimulationRun {
     run.applyValidChange();
     run.runRounds();
     long recoveredTick = run.checkProgress();
-    run.checkHistory();
+    new HistoryChecker(run.feed).checkHistory(run.operator.getActivations());
     run.checkDeadlines(recoveredTick);
     run.cluster.reportCounters(run.log);
     return new Result(run.simulation.getNetwork().getTrafficChecksum(), run.log.getCounters());
   }
 
   private void applyValidChange() {
-    int activationCount = operator.getActivations().size();
-    operator.submitChange(false);
-    waitUntil(operator::isIdle, operator::describeChange);
-    if (operator.getActivations().size() == activationCount) {
-      throw new AssertionError(
-          "a healthy cluster did not apply a valid change: " + operator.describeChange());
-    }
+    operator.submitChange(generator, false);
+    operator.awaitActivation();
   }
 
   private void runRounds() {
@@ -105,7 +97,7 @@ public final class SimulationRun {
         faults.copyDisks();
       }
       if (operator.isIdle() && random.nextInt(10) == 0) {
-        operator.submitChange(true);
+        operator.submitChange(generator, true);
       }
       simulation.runFor(ROUND);
       if (!faults.isHealed()) {
@@ -134,24 +126,7 @@ public final class SimulationRun {
     waitUntil(operator::isIdle, operator::describeChange);
     applyValidChange();
     simulation.runFor(FINAL_LOAD);
-    feed.setSubstations(List.of());
-    waitUntil(
-        feed::isDrained,
-        () ->
-            "no result for "
-                + feed.getSentPayloads().keySet().stream()
-                    .filter(id -> !feed.getResults().containsKey(id))
-                    .limit(3)
-                    .toList());
     return severity == Severity.NO_FAULT ? 0 : recoveredTick;
-  }
-
-  private void checkHistory() {
-    CompletableFuture<List<AbsentLink>> links = new CompletableFuture<>();
-    feed.readAbsentLinks(
-        operator.getActivations().getFirst().status().activationTick(), links::complete);
-    waitUntil(links::isDone, () -> "the result logs do not return the absent links");
-    new HistoryChecker(feed).checkHistory(operator.getActivations(), new HashSet<>(links.join()));
   }
 
   private void checkDeadlines(long recoveredTick) {
@@ -159,11 +134,7 @@ public final class SimulationRun {
       if (result.input() == InputAnswer.UNSENT) {
         continue;
       }
-      // A command is rightly absent when the inputs that it depends on were not sent.
-      boolean isMissed =
-          result.input() != InputAnswer.ACCEPTED
-              || (result.command() != null
-                  && result.command().receivedUs() > NetworkGenerator.TIMING.deadlineUs());
+      boolean isMissed = SubstationFeed.isMissed(result);
       log.incrementCounter("cycle " + (isMissed ? "missed" : "on time") + " with " + severity);
       if (isMissed && result.tick() >= recoveredTick) {
         throw new AssertionError("P2: a healthy cluster missed " + result);

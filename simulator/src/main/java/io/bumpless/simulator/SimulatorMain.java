@@ -1,37 +1,36 @@
 package io.bumpless.simulator;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import org.slf4j.LoggerFactory;
-
-/** Runs one seed or a range of seeds, and prints each failure and the sum of the counters. */
+/** The command line of the simulator. */
 public final class SimulatorMain {
+  private static final String USAGE =
+      """
+      usage: scripts/simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]]
+             scripts/simulate --machines MACHINE_COUNT...    (10 to 9999)""";
+
   private SimulatorMain() {}
 
   public static void main(String[] arguments) {
-    if (!String.join(" ", arguments).matches("\\d{1,18}( \\d{1,18})?")) {
-      System.err.println("usage: scripts/simulate FIRST_SEED [SEED_COUNT]");
+    String commandLine = String.join(" ", arguments);
+    System.getProperties()
+        .putIfAbsent(
+            "org.slf4j.simpleLogger.defaultLogLevel", arguments.length == 1 ? "info" : "off");
+    if (commandLine.matches("--machines( [1-9]\\d{1,3})+")) {
+      for (int index = 1; index < arguments.length; index++) {
+        System.out.println(ScaleRun.runCluster(Integer.parseInt(arguments[index])).formatReport());
+      }
+    } else if (commandLine.matches("\\d{1,18}( [1-9]\\d{0,8}( [1-9]\\d{0,2})?)?")) {
+      SeedRange range =
+          new SeedRange(
+              Long.parseLong(arguments[0]),
+              arguments.length > 1 ? Long.parseLong(arguments[1]) : 1);
+      int threadCount =
+          arguments.length > 2
+              ? Integer.parseInt(arguments[2])
+              : Runtime.getRuntime().availableProcessors();
+      System.exit(range.runSeeds(threadCount) ? 0 : 1);
+    } else {
+      System.err.println(USAGE);
       System.exit(2);
     }
-    long firstSeed = Long.parseLong(arguments[0]);
-    long seedCount = arguments.length == 2 ? Long.parseLong(arguments[1]) : 1;
-    System.getProperties()
-        .putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", seedCount == 1 ? "info" : "off");
-    SortedMap<String, Long> counters = new TreeMap<>();
-    long failureCount = 0;
-    for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-      try {
-        SimulationRun.runSeed(seed)
-            .counters()
-            .forEach((name, count) -> counters.merge(name, count, Long::sum));
-      } catch (AssertionError | RuntimeException e) {
-        failureCount++;
-        System.out.println("seed " + seed + " failed: " + e.getMessage());
-        LoggerFactory.getLogger(SimulatorMain.class).error("The run failed", e);
-      }
-    }
-    counters.forEach((name, count) -> System.out.printf("%12d  %s%n", count, name));
-    System.out.println(failureCount + " of " + seedCount + " seeds failed");
-    System.exit(failureCount == 0 ? 0 : 1);
   }
 }

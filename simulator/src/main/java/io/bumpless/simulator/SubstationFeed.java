@@ -4,6 +4,7 @@ import static io.bumpless.simulator.NetworkGenerator.TIMING;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.client.substation.SensorInput;
 import io.bumpless.client.substation.SubstationListener;
 import io.bumpless.client.substation.SubstationOptions;
@@ -11,10 +12,12 @@ import io.bumpless.client.substation.SubstationRole;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +68,37 @@ final class SubstationFeed implements SubstationListener {
     return lastTick;
   }
 
-  boolean isDrained() {
-    return requireNonNull(role).getOutstandingCount() == 0;
+  /** A command is rightly absent when the inputs that it depends on were not sent. */
+  static boolean isMissed(CycleResult result) {
+    return result.input() != InputAnswer.UNSENT
+        && (result.input() != InputAnswer.ACCEPTED
+            || (result.command() != null && result.command().receivedUs() > TIMING.deadlineUs()));
   }
 
-  void readAbsentLinks(long firstTick, Consumer<List<SubstationReply.AbsentLink>> onCompletion) {
-    node.execute(() -> requireNonNull(role).readAbsentLinks(firstTick, lastTick + 1, onCompletion));
+  /** Stops sending, and runs the simulation until every sent cycle has its result. */
+  void drainCycles() {
+    substations = List.of();
+    SubstationRole client = requireNonNull(role);
+    if (!simulation.runUntil(
+        () -> client.getOutstandingCount() == 0, SimulationRun.PROGRESS_TIMEOUT)) {
+      throw new AssertionError(
+          "no progress: no result for "
+              + sentPayloads.keySet().stream()
+                  .filter(id -> !results.containsKey(id))
+                  .limit(3)
+                  .toList());
+    }
+  }
+
+  /** Runs the simulation until the result logs have returned the absent links. */
+  Set<SubstationReply.AbsentLink> readAbsentLinks(long firstTick) {
+    CompletableFuture<List<SubstationReply.AbsentLink>> links = new CompletableFuture<>();
+    node.execute(
+        () -> requireNonNull(role).readAbsentLinks(firstTick, lastTick + 1, links::complete));
+    if (!simulation.runUntil(links::isDone, SimulationRun.PROGRESS_TIMEOUT)) {
+      throw new AssertionError("no progress: the result logs do not return the absent links");
+    }
+    return new HashSet<>(links.join());
   }
 
   @Override

@@ -10,8 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationRunTest {
 
   static LongStream listSeeds() {
-    // In seed 1377, a worker on an old disk loads a snapshot from beyond its known revisions.
-    return LongStream.concat(LongStream.range(0, 6), LongStream.of(1377));
+    return LongStream.range(0, 12);
   }
 
   @ParameterizedTest(name = "scripts/simulate {0}")

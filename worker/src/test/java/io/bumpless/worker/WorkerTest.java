@@ -142,6 +142,27 @@ class WorkerTest {
   }
 
   @Test
+  void skipsRevisionThatASnapshotLoadedUnderAnOutdatedAssignmentHasPassed() {
+    fixture.upstreamHosts.add("b");
+    prepareProbes(1, 0);
+    fixture.runTicks(5);
+    fixture.sendAssignments();
+    fixture.runTicks(5);
+    fixture.simulation.getNode("a").crash();
+    prepareProbes(2, 13);
+    fixture.runTicks(10);
+
+    fixture.simulation.getNode("a").start();
+    fixture.runTicks(20);
+    fixture.sendAssignments();
+    fixture.runTicks(2);
+    fixture.simulation.getNode("b").crash();
+    fixture.runTicks(20);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
   void discardsUnfinishedSnapshotOfOutvotedReplica() {
     fixture.upstreamHosts.addAll(List.of("b", "c"));
     prepareProbes(1, 0);

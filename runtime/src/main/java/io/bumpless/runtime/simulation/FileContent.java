@@ -38,6 +38,10 @@ final class FileContent {
     size = Math.max(size, end);
   }
 
+  void flipRandomBit(RandomGenerator random) {
+    bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+  }
+
   void syncName() {
     hasDurableName = true;
   }

@@ -20,8 +20,19 @@ public final class MemoryStorage implements Storage {
     private static final long serialVersionUID = 1;
   }
 
+  /** An injected disk error, which is a valid reason for a node to stop. */
+  static final class DiskException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DiskException(String message) {
+      super(message);
+    }
+  }
+
   private final NavigableMap<String, FileContent> files = new TreeMap<>();
   private boolean isPowerFailing;
+  private boolean isFull;
+  private boolean isSyncFailing;
   private long syncCount;
 
   /**
@@ -36,6 +47,25 @@ public final class MemoryStorage implements Storage {
           }
         });
     return copy;
+  }
+
+  /** Makes every write store half of its bytes and fail, until the next restart. */
+  public void rejectWrites() {
+    isFull = true;
+  }
+
+  /** Makes every sync fail, until the next restart. */
+  public void rejectSyncs() {
+    isSyncFailing = true;
+  }
+
+  /** Inverts one bit of one file, if any file has content. */
+  public void flipRandomBit(RandomGenerator random) {
+    List<FileContent> contents =
+        files.values().stream().filter(file -> file.getSize() > 0).toList();
+    if (!contents.isEmpty()) {
+      contents.get(random.nextInt(contents.size())).flipRandomBit(random);
+    }
   }
 
   public long getSyncCount() {
@@ -100,15 +130,21 @@ public final class MemoryStorage implements Storage {
 
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
-      byte[] bytes = new byte[source.remaining()];
+      byte[] bytes = new byte[source.remaining() / (isFull ? 2 : 1)];
       source.get(bytes);
       getOpenContent().write(Math.toIntExact(position), bytes);
+      if (isFull) {
+        throw new DiskException("No space left on device");
+      }
     }
 
     @Override
     public void sync() throws IOException {
       if (isPowerFailing) {
         throw new PowerLoss();
+      }
+      if (isSyncFailing) {
+        throw new DiskException("Input/output error");
       }
       getOpenContent().sync();
       syncCount++;

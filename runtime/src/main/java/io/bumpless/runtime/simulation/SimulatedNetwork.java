@@ -21,7 +21,7 @@ public final class SimulatedNetwork {
     public static final Conditions HEALTHY = new Conditions(100_000, 400_000, 0, 0);
   }
 
-  /** Sees every message as it is sent. */
+  /** Sees every message before it is encoded, so it can also corrupt a payload. */
   @FunctionalInterface
   public interface Filter {
     /** Returns false to drop the message. */
@@ -75,12 +75,12 @@ public final class SimulatedNetwork {
   }
 
   void sendMessage(String sender, String receiver, Message message) {
-    byte[] bytes = CODEC.encode(message);
-    trafficChecksum.update(bytes);
     boolean isAccepted = true;
     for (int i = 0; i < filters.size(); i++) {
       isAccepted &= filters.get(i).acceptMessage(sender, receiver, message);
     }
+    byte[] bytes = CODEC.encode(message);
+    trafficChecksum.update(bytes);
     Conditions link =
         sender.equals(receiver)
             ? Conditions.HEALTHY

@@ -151,7 +151,7 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
     }
     try {
       action.run();
-    } catch (MemoryStorage.PowerLoss _) {
+    } catch (MemoryStorage.PowerLoss | MemoryStorage.DiskException _) {
       node.crash();
     } catch (Exception e) {
       throw new AssertionError(
