@@ -12,6 +12,7 @@ import io.bumpless.cli.operator.HistoryCommand;
 import io.bumpless.cli.operator.PlanCommand;
 import io.bumpless.cli.operator.RevertCommand;
 import io.bumpless.cli.operator.SafeguardCommand;
+import io.bumpless.cli.operator.StateCommand;
 import io.bumpless.cli.operator.StatusCommand;
 import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.rig.DemoCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       CommitCommand.class,
       CancelCommand.class,
       RevertCommand.class,
+      StateCommand.class,
       StatusCommand.class,
       HistoryCommand.class,
       SafeguardCommand.class,

@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.operator.ManagerOperatorService;
+import io.bumpless.manager.operator.StateRelay;
 import io.bumpless.manager.operator.StateWatchers;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.LogEntry;
@@ -34,6 +35,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   private final ReplicatedLog log;
   private final ManagerSettings settings;
   private final StateWatchers watchers;
+  private final StateRelay stateRelay;
   private ClusterState state = new ClusterState(ClusterState.Snapshot.EMPTY);
   private @Nullable String leaderName;
   private @Nullable Leader leader;
@@ -44,12 +46,13 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     this.topology = topology;
     this.log = log;
     this.settings = settings;
+    this.stateRelay = new StateRelay(environment);
     this.watchers = new StateWatchers(environment.scheduler());
   }
 
   /** Returns the operators' interface, which runs each request on this role's {@code eventLoop}. */
   public OperatorService createOperatorService(Executor eventLoop) {
-    return new ManagerOperatorService(eventLoop, this::requireLeader, watchers);
+    return new ManagerOperatorService(eventLoop, this::requireLeader, watchers, stateRelay);
   }
 
   @Override
@@ -63,6 +66,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       environment
           .transport()
           .send(sender, Transport.TrafficClass.BULK, state.getArtifacts().getChunk(sha256, offset));
+    } else if (message instanceof WorkerReport.StateReply reply) {
+      stateRelay.handleReply(reply);
     } else if (leader != null) {
       switch (message) {
         case WorkerReport.Status status ->

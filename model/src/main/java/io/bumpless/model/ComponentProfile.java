@@ -13,4 +13,10 @@ import java.util.List;
  *     any
  */
 public record ComponentProfile(
-    long stateBytes, String stateFormat, String outputType, List<String> inputTypes) {}
+    long stateBytes, String stateFormat, String outputType, List<String> inputTypes) {
+  /** Accounts for a saved state whose growable tables make it larger than the initial state. */
+  public ComponentProfile withMinStateBytes(long sizeBytes) {
+    return new ComponentProfile(
+        Math.max(stateBytes, sizeBytes), stateFormat, outputType, inputTypes);
+  }
+}

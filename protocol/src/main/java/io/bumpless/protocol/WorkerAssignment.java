@@ -3,6 +3,7 @@ package io.bumpless.protocol;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Timing;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,21 @@ public record WorkerAssignment(
     List<Epoch> epochs,
     List<ComponentPlan> components,
     List<StreamRoute> routes,
-    @Nullable Preparation preparation) {
+    @Nullable Preparation preparation,
+    SavedStatePlan savedStates) {
+
+  /** An import or restore point, which each of {@code holders} stores. */
+  public record SavedState(SavedStateId id, List<String> holders) {}
+
+  /**
+   * The saved states that this worker stores.
+   *
+   * @param originsByStream the components that start from a saved state instead of the initial one
+   */
+  public record SavedStatePlan(
+      List<SavedState> states, Map<Integer, SavedStateId> originsByStream) {
+    public static final SavedStatePlan EMPTY = new SavedStatePlan(List.of(), Map.of());
+  }
 
   /**
    * One lifetime of a component name, from the change that adds it until it is retired.

@@ -32,6 +32,9 @@ public sealed interface WorkerCommand extends Message {
   /** A proposed definition, with the running one whose state it would take over. */
   record Candidate(ComponentDefinition definition, @Nullable ComponentDefinition previous) {}
 
+  /** Asks for a {@link WorkerReport.StateReply}. */
+  record StateRequest(long requestId, StateOperation operation) implements WorkerCommand {}
+
   /** Part of a JAR; {@code totalBytes} is -1 if the manager does not have it. */
   record ArtifactChunk(String sha256, int totalBytes, int offset, byte[] bytes)
       implements WorkerCommand {}

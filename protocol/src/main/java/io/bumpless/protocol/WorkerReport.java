@@ -64,6 +64,9 @@ public sealed interface WorkerReport extends Message {
   /** Either the profile of a candidate or the reason to refuse it. */
   record Verdict(@Nullable ComponentProfile profile, @Nullable String error) {}
 
+  /** The answer to a {@link WorkerCommand.StateRequest}. */
+  record StateReply(long requestId, StateResult result) implements WorkerReport {}
+
   /** Asks any manager for the {@link WorkerCommand.ArtifactChunk} at {@code offset}. */
   record FetchArtifact(String sha256, int offset) implements WorkerReport {}
 }

@@ -96,6 +96,8 @@ public final class Worker implements Role {
       case WorkerCommand.Assign(long version, byte[] assignment) ->
           assignments.receive(version, assignment);
       case WorkerCommand.Inspect inspect -> inspector.handleInspect(manager, inspect);
+      case WorkerCommand.StateRequest request ->
+          services.snapshots().handleStateRequest(manager, request);
       case WorkerCommand.ArtifactChunk chunk -> artifacts.handleChunk(chunk);
       case WorkerCommand.Poll(long sequence, var cuts) -> {
         if (!cuts.isEmpty()) {

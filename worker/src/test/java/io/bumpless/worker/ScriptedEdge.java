@@ -80,7 +80,8 @@ final class ScriptedEdge implements Role, StreamReader {
               assignment.epochs(),
               hosted,
               assignment.routes(),
-              null);
+              null,
+              assignment.savedStates());
       sendMessage(
           worker, new WorkerCommand.Assign(version, Codec.of(WorkerAssignment.class).encode(part)));
       sendMessage(worker, new WorkerCommand.Poll(version, List.of(cut)));

@@ -130,7 +130,14 @@ final class WorkerFixture {
                 new StreamRoute(
                     plan.hosts(), plan.hosts().size() >= 3, new int[] {plan.streamId()})));
     var assignment =
-        new WorkerAssignment(TIMING, configurations.size(), epochs, plans, routes, null);
+        new WorkerAssignment(
+            TIMING,
+            configurations.size(),
+            epochs,
+            plans,
+            routes,
+            null,
+            WorkerAssignment.SavedStatePlan.EMPTY);
     simulation
         .getNode(ScriptedEdge.NAME)
         .execute(() -> getEdge().sendAssignment(WORKERS, assignment));

@@ -9,6 +9,10 @@ import io.bumpless.protocol.api.PlanReport;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,20 +38,41 @@ public final class ApplyCommand extends OperatorCommand {
 
   @Option(
       names = {"-y", "--yes"},
-      description = "Delete the state of removed components without asking.")
+      description = "Delete or replace the state of components without asking.")
   private boolean isDeletionConfirmed;
+
+  @Option(
+      names = "--state",
+      paramLabel = "COMPONENT=ID",
+      description = "Start a component from the state that `state import` stored as ID.")
+  private Map<String, Long> importedStates = new TreeMap<>();
+
+  @Option(
+      names = "--save-state",
+      description =
+          "Keep a restore point for `revert --restore-state`, however large the change is.")
+  private boolean isStateSaved;
 
   @Override
   int runCommand(OperatorClient client) throws IOException {
     Network network = PlanCommand.uploadNetwork(client, networkPath);
+    for (String name : importedStates.keySet()) {
+      if (network.components().stream().noneMatch(component -> component.name().equals(name))) {
+        throw new CommandException(
+            ExitCode.INVALID_INPUT, "--state: " + networkPath + " has no component " + name);
+      }
+    }
     PlanReport plan = client.planChange(network);
     if (!plan.refusals().isEmpty()) {
       output.printResult(plan, () -> PlanCommand.describePlan(plan));
       return ExitCode.FAILURE;
     }
     output.printProgress(PlanCommand.describePlan(plan));
-    if (!plan.deletedState().isEmpty() && !isDeletionConfirmed) {
-      confirmDeletion(plan);
+    Set<String> deletedNames = new TreeSet<>(importedStates.keySet());
+    plan.addedComponents().forEach(deletedNames::remove);
+    deletedNames.addAll(plan.deletedState().keySet());
+    if (!deletedNames.isEmpty() && !isDeletionConfirmed) {
+      confirmDeletion(deletedNames);
     }
     // The base epoch makes sure that the change deletes only the state that was confirmed.
     long expectedEpoch = baseEpoch == null ? plan.baseEpoch() : baseEpoch;
@@ -59,15 +84,19 @@ public final class ApplyCommand extends OperatorCommand {
     output.printProgress("submitting change " + submission.getId());
     client.submitChange(
         new ChangeRequest(
-            submission.getId(), network, expectedEpoch, isHeld, submission.getComment()));
+            submission.getId(),
+            network,
+            expectedEpoch,
+            isHeld,
+            submission.getComment(),
+            new TreeMap<>(importedStates),
+            isStateSaved));
     return ChangeProgress.followChange(client, submission.getId(), output);
   }
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
-  private static void confirmDeletion(PlanReport plan) {
-    String warning =
-        "components whose state this change deletes: "
-            + Text.formatNames(plan.deletedState().keySet());
+  private static void confirmDeletion(Set<String> names) {
+    String warning = "components whose state this change deletes: " + Text.formatNames(names);
     Console console = System.console();
     if (console == null || !console.isTerminal() || !console.isTerminal()) {
       throw new CommandException(ExitCode.FAILURE, warning + "; confirm with --yes");

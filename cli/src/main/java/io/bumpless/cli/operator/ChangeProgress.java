@@ -85,15 +85,9 @@ final class ChangeProgress {
       baselineBytes = completedBytes;
       baselineNs = nowNs;
     }
-    String text = ", " + Text.formatBytes(completedBytes) + " of " + Text.formatBytes(totalBytes);
-    if (completedBytes == baselineBytes) {
-      return text;
-    }
-    double bytesPerSecond = (completedBytes - baselineBytes) * 1e9 / (nowNs - baselineNs);
-    long remainingUs = Math.round((totalBytes - completedBytes) * 1e6 / bytesPerSecond);
-    return "%s, %s/s, %s left"
-        .formatted(
-            text, Text.formatBytes(Math.round(bytesPerSecond)), Text.formatDuration(remainingUs));
+    double bytesPerSecond =
+        (completedBytes - baselineBytes) * 1e9 / Math.max(1, nowNs - baselineNs);
+    return ", " + Text.formatProgress(completedBytes, totalBytes, bytesPerSecond);
   }
 
   private static String describeRehearsals(ChangeStatus status) {

@@ -1,5 +1,7 @@
 package io.bumpless.cli.operator;
 
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.RevertRequest;
 import java.io.IOException;
@@ -19,13 +21,23 @@ public final class RevertCommand extends OperatorCommand {
       description = "Delete the state of the reverted components, and start from initial state.")
   private boolean resetState;
 
+  @Option(
+      names = "--restore-state",
+      description = "Put the state of the reverted components back to just before the change.")
+  private boolean restoreState;
+
   @Mixin private SubmissionOptions submission;
 
   @Override
   int runCommand(OperatorClient client) throws IOException {
+    if (resetState && restoreState) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT, "--reset-state and --restore-state are mutually exclusive");
+    }
     output.printProgress("submitting change " + submission.getId());
     client.revertChange(
-        new RevertRequest(submission.getId(), revertedId, resetState, submission.getComment()));
+        new RevertRequest(
+            submission.getId(), revertedId, resetState, restoreState, submission.getComment()));
     return ChangeProgress.followChange(client, submission.getId(), output);
   }
 }

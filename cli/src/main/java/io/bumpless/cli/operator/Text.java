@@ -34,6 +34,19 @@ final class Text {
         : String.format(Locale.ROOT, "%.1f s", durationUs / 1e6);
   }
 
+  /**
+   * Describes a copy: its bytes and, once {@code bytesPerSecond} is positive, rate and time left.
+   */
+  static String formatProgress(long completedBytes, long totalBytes, double bytesPerSecond) {
+    String text = formatBytes(completedBytes) + " of " + formatBytes(totalBytes);
+    if (bytesPerSecond <= 0) {
+      return text;
+    }
+    long remainingUs = Math.round((totalBytes - completedBytes) * 1e6 / bytesPerSecond);
+    return "%s, %s/s, %s left"
+        .formatted(text, formatBytes(Math.round(bytesPerSecond)), formatDuration(remainingUs));
+  }
+
   static String formatTime(long unixUs) {
     return Instant.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(unixUs)).toString();
   }

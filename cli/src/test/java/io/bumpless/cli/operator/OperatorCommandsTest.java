@@ -15,9 +15,11 @@ import io.bumpless.runtime.security.Identity;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -126,6 +128,63 @@ class OperatorCommandsTest {
     }
 
     runCommand(ExitCode.SUCCESS, "node", "safe-to-stop", worker);
+  }
+
+  @Test
+  void exportsImportsAndRestoresState() throws IOException {
+    String file = temporaryDirectory.resolve("relay.state").toString();
+    assertThat(runCommand(ExitCode.SUCCESS, "state", "export", "relay", file))
+        .contains("wrote the state of relay after tick");
+    String id = runCommand(ExitCode.SUCCESS, "state", "import", file).split("[ ;]", -1)[2];
+    String network = writeNetwork("relay", "1", "none");
+
+    assertThat(runCommand(ExitCode.FAILURE, "apply", network, "--state=relay=" + id))
+        .contains("1 (relay); confirm with --yes");
+    runCommand(ExitCode.SUCCESS, "apply", network, "--state=relay=" + id, "--yes", "--id=load");
+    runCommand(ExitCode.SUCCESS, "revert", "load", "--restore-state");
+    assertThat(runCommand(ExitCode.SUCCESS, "state", "list")).contains(id);
+    runCommand(ExitCode.SUCCESS, "state", "delete", id);
+
+    assertThat(runCommand(ExitCode.FAILURE, "apply", network, "--state=relay=" + id, "--yes"))
+        .contains("there is no imported state " + id);
+    assertThat(runCommand(ExitCode.SUCCESS, "safeguard"))
+        .contains(
+            "exported the state of relay",
+            "started relay from imported state " + id,
+            "restored the state from before change load",
+            "deleted imported state " + id);
+  }
+
+  @Test
+  void refusesInvalidStateCommands() throws IOException {
+    directory.issueCredential(new Identity(Identity.Kind.VIEWER, "viewer"));
+    Path path = temporaryDirectory.resolve("relay.state");
+    String file = path.toString();
+
+    assertThat(runCommand(ExitCode.FAILURE, "state", "export", "relay", file, "--user=viewer"))
+        .contains("does not permit");
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "export", "other", file))
+        .contains("no component other");
+    assertThat(temporaryDirectory).isDirectoryNotContaining("glob:**relay.state*");
+    runCommand(ExitCode.SUCCESS, "state", "export", "relay", file);
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "export", "relay", file))
+        .contains("exists; --force");
+    assertThat(runCommand(ExitCode.FAILURE, "state", "import", file, "--user=viewer"))
+        .contains("does not permit");
+
+    byte[] content = Files.readAllBytes(path);
+    Files.write(path, Arrays.copyOf(content, content.length - 1));
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "import", file))
+        .containsPattern("has \\d+ bytes; expected");
+    content[content.length - 1] ^= 1;
+    Files.write(path, content);
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "import", file))
+        .contains("the image is corrupt");
+    ByteBuffer.wrap(content).putInt(Integer.BYTES, 2);
+    Files.write(path, content);
+    assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "import", file))
+        .contains("format version 2; this release reads version 1");
+    assertThat(runForJson("state", "list")).isEmpty();
   }
 
   private String getRunningVersion() throws IOException {

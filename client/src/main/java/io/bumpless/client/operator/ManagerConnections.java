@@ -88,11 +88,15 @@ final class ManagerConnections implements AutoCloseable {
       if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
         throw new IOException(describeFailures(lastFailures));
       }
-      try {
-        Thread.sleep(RETRY_INTERVAL);
-      } catch (InterruptedException e) {
-        throw convertInterruption();
-      }
+      sleep(RETRY_INTERVAL);
+    }
+  }
+
+  static void sleep(Duration duration) throws InterruptedIOException {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      throw convertInterruption();
     }
   }
 

@@ -155,6 +155,11 @@ public final class OperatorClient implements AutoCloseable {
     return getJson(path, Duration.ZERO, StopVerdict.class);
   }
 
+  /** Returns the operations that export and import state, on this client's connections. */
+  public StateClient getStateClient() {
+    return new StateClient(connections);
+  }
+
   @Override
   public void close() {
     connections.close();
@@ -175,7 +180,7 @@ public final class OperatorClient implements AutoCloseable {
     return "/changes/" + encodeSegment(id);
   }
 
-  private static String encodeSegment(String text) {
+  static String encodeSegment(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

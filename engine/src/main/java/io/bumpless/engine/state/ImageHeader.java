@@ -91,7 +91,8 @@ public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backo
     return sizeBytes;
   }
 
-  private static int computeChecksum(byte[] header) {
+  /** Returns the CRC-32C of {@code header} without its last field, which holds that checksum. */
+  static int computeChecksum(byte[] header) {
     CRC32C checksum = new CRC32C();
     checksum.update(header, 0, header.length - Integer.BYTES);
     return (int) checksum.getValue();

@@ -14,7 +14,6 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.Network;
-import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayCommand;
@@ -114,12 +113,6 @@ public final class ChangeDriver {
               + " is not one of the last "
               + ChangeQueue.MAX_REVERTIBLE_COUNT
               + " applied changes");
-    } else if (change.isRevert()
-        && NetworkDiff.compute(context.getState().getDesired().deployment().network(), network)
-            .isEmpty()) {
-      abort(
-          change,
-          "the running network has none of the edits of " + change.submission().revertedId());
     } else if (baseEpoch != null && baseEpoch != epoch) {
       abort(
           change,
@@ -129,24 +122,42 @@ public final class ChangeDriver {
               + epoch
               + " is running");
     } else {
-      isPlanning = true;
-      planning.plan(
-          change.getId(),
-          network,
-          change.submission().resetsState(),
-          plan -> finishPlanning(change, plan));
+      planNetwork(change, network);
     }
   }
 
+  private void planNetwork(Change change, Network network) {
+    StateReplacement replacement =
+        new StateReplacement(context.getState().getDesired(), change, network);
+    if (!replacement.getRefusals().isEmpty()) {
+      abort(change, replacement.getRefusals().getFirst());
+      return;
+    }
+    isPlanning = true;
+    planning.plan(
+        change.getId(),
+        network,
+        replacement.getSizesByComponent(),
+        plan -> finishPlanning(change, replacement, plan));
+  }
+
   @SuppressWarnings("ReferenceEquality")
-  private void finishPlanning(Change change, Plan plan) {
+  private void finishPlanning(Change change, StateReplacement replacement, Plan plan) {
     isPlanning = false;
     if (context.getState().getChanges().getHead() != change) {
       return; // A revert overtook the change, or an operator cancelled it.
     }
     List<String> refusals = plan.report().refusals();
     if (plan.transition() != null) {
-      propose(new LogEntry.Prepare(plan.transition()));
+      propose(
+          new LogEntry.Prepare(
+              plan.transition(),
+              replacement.getOriginsByStream(plan.transition()),
+              RestorePoints.planRestorePoint(
+                  change,
+                  plan.transition(),
+                  context.getState().getDesired().deployment(),
+                  context.monitor().observe())));
     } else if (refusals.size() > MAX_REASON_COUNT) {
       abort(
           change,

@@ -5,6 +5,7 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.ArrayList;
@@ -76,6 +77,18 @@ public record Preparation(Layout layout, Transition transition, Observation obse
       if (observation.isTransferring(host, streamId) && !observation.isPrepared(host, streamId)) {
         return Optional.of(
             getName(streamId) + " on " + host + " is receiving or migrating its state");
+      }
+    }
+    SavedStateId origin = layout.getSavedStates().findOrigin(streamId);
+    if (origin != null && component.creationEpoch() == transition.epoch()) {
+      long copyCount =
+          layout.getSavedStates().getHolders(origin).stream()
+              .filter(worker -> observation.hasSnapshot(worker, origin.streamId(), origin.tick()))
+              .count();
+      if (copyCount < layout.getRequiredCopyCount()) {
+        return Optional.of(
+            "the saved state of %s is on %d of %d required disks"
+                .formatted(getName(streamId), copyCount, layout.getRequiredCopyCount()));
       }
     }
     // Initializing a large state reports no progress, but takes too long to finish after the

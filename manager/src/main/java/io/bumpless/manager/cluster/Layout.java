@@ -41,6 +41,8 @@ public final class Layout {
   private final DesiredState desired;
   private final Deployment overlap;
   private final List<Region> regions;
+  private final SavedStateLayout savedStates;
+  private final int requiredCopyCount;
   private final Map<Integer, Publishers> publishersByStream = new HashMap<>();
   private final Map<String, byte[]> assignments = new HashMap<>();
   private final Set<String> usedNodes = new HashSet<>();
@@ -50,6 +52,8 @@ public final class Layout {
   Layout(DesiredState desired, Topology topology) {
     this.desired = desired;
     overlap = desired.createOverlap();
+    savedStates = new SavedStateLayout(desired, overlap);
+    requiredCopyCount = Math.min(2, topology.getNames(NodeRole.WORKER).size());
     regions = Region.findAll(overlap);
     Map<String, List<DeployedComponent>> componentsByWorker = new HashMap<>();
     for (DeployedComponent component : overlap.components().values()) {
@@ -82,7 +86,7 @@ public final class Layout {
           worker,
           WORKER_CODEC.encode(
               createWorkerAssignment(
-                  componentsByWorker.getOrDefault(worker, List.of()), rehearsedIds)));
+                  worker, componentsByWorker.getOrDefault(worker, List.of()), rehearsedIds)));
     }
     for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
       assignments.put(gateway, GATEWAY_CODEC.encode(createGatewayAssignment(gateway, directory)));
@@ -112,6 +116,15 @@ public final class Layout {
     return usedNodes;
   }
 
+  public SavedStateLayout getSavedStates() {
+    return savedStates;
+  }
+
+  /** Returns on how many workers' disks a state must be before anything depends on it. */
+  public int getRequiredCopyCount() {
+    return requiredCopyCount;
+  }
+
   byte[] getAssignment(String node) {
     return requireNonNull(assignments.get(node));
   }
@@ -128,7 +141,7 @@ public final class Layout {
   }
 
   private WorkerAssignment createWorkerAssignment(
-      List<DeployedComponent> components, Set<Integer> rehearsedIds) {
+      String worker, List<DeployedComponent> components, Set<Integer> rehearsedIds) {
     List<WorkerAssignment.ComponentPlan> plans = new ArrayList<>();
     Set<Integer> inputIds = new LinkedHashSet<>();
     for (DeployedComponent component : components) {
@@ -157,7 +170,8 @@ public final class Layout {
         overlap.epochs(),
         plans,
         createRoutes(inputIds),
-        preparation);
+        preparation,
+        savedStates.createPlan(worker));
   }
 
   private GatewayAssignment createGatewayAssignment(String gateway, List<GroupLocation> directory) {

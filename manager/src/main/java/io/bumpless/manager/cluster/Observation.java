@@ -53,6 +53,17 @@ public record Observation(
         && status.transfers().stream().anyMatch(transfer -> transfer.streamId() == streamId);
   }
 
+  /** Returns true if {@code worker} is up and has fsynced that snapshot or saved state. */
+  public boolean hasSnapshot(String worker, int streamId, long tick) {
+    WorkerReport.Status status = workers.get(worker);
+    return status != null
+        && currentNodes.contains(worker)
+        && status.checkpoints().stream()
+            .filter(checkpoint -> checkpoint.tick() == tick)
+            .flatMapToInt(checkpoint -> Arrays.stream(checkpoint.streamIds()))
+            .anyMatch(storedId -> storedId == streamId);
+  }
+
   /** Returns the reports of the members of {@code group} that are up, by gateway. */
   public Map<String, GatewayReport.GroupStatus> getMembers(GatewayAssignment.GroupPlan group) {
     Map<String, GatewayReport.GroupStatus> members = new LinkedHashMap<>();

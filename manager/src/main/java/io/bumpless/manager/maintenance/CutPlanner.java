@@ -7,8 +7,6 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
-import io.bumpless.model.NodeRole;
-import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.WorkerCommand;
@@ -42,11 +40,11 @@ final class CutPlanner {
   private final Map<String, Map<Long, IntHashSet>> snapshotsByWorker = new HashMap<>();
   private final NavigableSet<Long> snapshotTicks = new TreeSet<>();
 
-  CutPlanner(Topology topology, Layout layout, Observation observation, Duration baseInterval) {
+  CutPlanner(Layout layout, Observation observation, Duration baseInterval) {
     this.layout = layout;
     this.observation = observation;
     this.baseInterval = baseInterval;
-    requiredCopyCount = Math.min(2, topology.getNames(NodeRole.WORKER).size());
+    requiredCopyCount = layout.getRequiredCopyCount();
     observation
         .workers()
         .forEach(

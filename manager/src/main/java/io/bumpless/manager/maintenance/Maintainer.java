@@ -68,9 +68,7 @@ public final class Maintainer {
 
   private Round planRound(Layout layout, Observation observation, boolean allowsCuts) {
     DesiredState desired = layout.getDesired();
-    CutPlanner cuts =
-        new CutPlanner(
-            context.topology(), layout, observation, context.settings().checkpointInterval());
+    CutPlanner cuts = new CutPlanner(layout, observation, context.settings().checkpointInterval());
     Map<Integer, Hosting> hostings =
         new RepairPlanner(context.topology(), observation, desired).planHostings(layout);
     return new Round(

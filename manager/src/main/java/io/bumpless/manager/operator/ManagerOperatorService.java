@@ -20,10 +20,12 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.api.StopVerdict;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,10 +45,12 @@ public final class ManagerOperatorService implements OperatorService {
   private final Executor eventLoop;
   private final Supplier<Leader> leaders;
   private final StateWatchers watchers;
+  private final StateRelay relay;
 
   /** {@code leaders} throws an {@link ApiException} while this manager does not lead. */
   public ManagerOperatorService(
-      Executor eventLoop, Supplier<Leader> leaders, StateWatchers watchers) {
+      Executor eventLoop, Supplier<Leader> leaders, StateWatchers watchers, StateRelay relay) {
+    this.relay = relay;
     this.eventLoop = eventLoop;
     this.leaders = leaders;
     this.watchers = watchers;
@@ -86,7 +90,7 @@ public final class ManagerOperatorService implements OperatorService {
           leaders
               .get()
               .getPlanning()
-              .plan("", network, false, plan -> report.complete(plan.report()));
+              .plan("", network, Map.of(), plan -> report.complete(plan.report()));
           return report;
         });
   }
@@ -210,6 +214,11 @@ public final class ManagerOperatorService implements OperatorService {
     return read(StatusViews::describeAdministration);
   }
 
+  @Override
+  public StateService getStateService() {
+    return new ManagerStateService(this, relay);
+  }
+
   /** Throws if {@code user} may not commit the held {@code change}, or if it is no longer ready. */
   private static void checkCommit(LeaderContext context, Change change, String user) {
     if (!context.getState().getAdministration().isApprovedBy(change, user)) {
@@ -250,7 +259,7 @@ public final class ManagerOperatorService implements OperatorService {
         .thenApply(_ -> new StatusViews(context).describeChange(getChange(context, id)));
   }
 
-  private CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
+  CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
     return watchers
         .waitUntil(isApplied, PROPOSAL_TIMEOUT_MS)
         .thenAccept(
@@ -292,7 +301,7 @@ public final class ManagerOperatorService implements OperatorService {
         context -> CompletableFuture.completedFuture(view.apply(new StatusViews(context))));
   }
 
-  private <T> CompletableFuture<T> compose(Function<LeaderContext, CompletableFuture<T>> request) {
+  <T> CompletableFuture<T> compose(Function<LeaderContext, CompletableFuture<T>> request) {
     return CompletableFuture.completedFuture(leaders)
         .thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
   }

@@ -13,7 +13,7 @@ import java.util.Set;
  * Everything that planning reads. It is immutable, so planning runs off the event loop.
  *
  * @param profiles what the code of each added or redefined component declares, by name
- * @param resetNames the components that start from initial state, as if removed and added again
+ * @param resetNames the components that get a new state, as if removed and added again
  * @param unixUs the cluster's time, from which new groups seal
  */
 record PlanRequest(

@@ -6,6 +6,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.WorkerCommand;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +42,15 @@ public final class PlanningService {
    * Passes the plan from the running network to {@code network} to {@code onPlan}. It changes
    * nothing.
    *
-   * @param resetsState whether redefined components start from initial state
+   * @param replacedStateBytes the components that do not keep their state, each with the size of
+   *     its new state if that is a saved one
    */
-  public void plan(String changeId, Network network, boolean resetsState, Consumer<Plan> onPlan) {
-    Job job = new Job(changeId, network, resetsState, onPlan);
+  public void plan(
+      String changeId,
+      Network network,
+      Map<String, Long> replacedStateBytes,
+      Consumer<Plan> onPlan) {
+    Job job = new Job(changeId, network, replacedStateBytes, onPlan);
     context
         .environment()
         .scheduler()
@@ -70,16 +75,20 @@ public final class PlanningService {
     private final long startNs = context.environment().clock().getMonotonicNs();
     private final String changeId;
     private final Network network;
-    private final boolean resetsState;
+    private final Map<String, Long> replacedStateBytes;
     private final Consumer<Plan> onPlan;
     private @Nullable Validation validation;
     private long nextRequestNs;
     private int requestCount;
 
-    Job(String changeId, Network network, boolean resetsState, Consumer<Plan> onPlan) {
+    Job(
+        String changeId,
+        Network network,
+        Map<String, Long> replacedStateBytes,
+        Consumer<Plan> onPlan) {
       this.changeId = changeId;
       this.network = network;
-      this.resetsState = resetsState;
+      this.replacedStateBytes = replacedStateBytes;
       this.onPlan = onPlan;
     }
 
@@ -87,11 +96,18 @@ public final class PlanningService {
       NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
       List<Candidate> candidates = new ArrayList<>();
       for (NetworkDiff.ComponentEdit edit : diff.components()) {
-        if (edit.after() != null && edit.changesDefinition()) {
+        if (edit.after() != null
+            && edit.changesDefinition()
+            && !replacedStateBytes.containsKey(edit.name())) {
           candidates.add(
               new Candidate(
                   edit.after().definition(),
-                  edit.before() == null || resetsState ? null : edit.before().definition()));
+                  edit.before() == null ? null : edit.before().definition()));
+        }
+      }
+      for (ComponentSpec component : network.components()) {
+        if (replacedStateBytes.containsKey(component.name())) {
+          candidates.add(new Candidate(component.definition(), null));
         }
       }
       return new Validation(
@@ -155,7 +171,8 @@ public final class PlanningService {
         String name = result.candidates().get(index).definition().name();
         WorkerReport.Verdict verdict = verdicts.get(index);
         if (verdict.profile() != null) {
-          profiles.put(name, verdict.profile());
+          profiles.put(
+              name, verdict.profile().withMinStateBytes(replacedStateBytes.getOrDefault(name, 0L)));
         } else {
           result.errors().add("component " + name + ": " + verdict.error());
         }
@@ -174,7 +191,7 @@ public final class PlanningService {
               network,
               result.diff(),
               profiles,
-              resetsState ? profiles.keySet() : Set.of(),
+              replacedStateBytes.keySet(),
               unixUs);
       context
           .environment()

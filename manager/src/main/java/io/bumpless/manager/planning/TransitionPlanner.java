@@ -113,6 +113,7 @@ final class TransitionPlanner {
     NetworkDiff diff = request.diff();
     Set<String> keys = new HashSet<>();
     diff.components().forEach(edit -> keys.add(regions.getKey(edit.name())));
+    request.resetNames().forEach(name -> keys.add(regions.getKey(name)));
     diff.substations().forEach(edit -> keys.add(regions.getKey(edit.name())));
     for (ComponentSpec component : request.network().components()) {
       if (component.definition().delayedInputs().stream()

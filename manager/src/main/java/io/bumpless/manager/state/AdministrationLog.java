@@ -38,6 +38,11 @@ public final class AdministrationLog {
         || !(user.equals(Origin.MANAGER) || user.equals(change.submission().origin().user()));
   }
 
+  public boolean hasAction(Origin origin, String description) {
+    return actions.contains(
+        new Administration.Action(origin.unixUs(), origin.user(), description, ""));
+  }
+
   void setSafeguard(SafeguardRequest request, Origin origin) {
     Safeguard safeguard = request.safeguard();
     if (request.enabled() ? safeguards.add(safeguard) : safeguards.remove(safeguard)) {

@@ -24,6 +24,13 @@ public record Change(
     Origin decision,
     Result result) {
 
+  /** What a revert does with the state of the reverted components. */
+  public enum StateMode {
+    KEEP,
+    RESET,
+    RESTORE
+  }
+
   /** What never changes. {@code revertedId} is empty unless the change is a revert. */
   public record Submission(
       String id,
@@ -31,7 +38,7 @@ public record Change(
       Origin origin,
       String comment,
       String revertedId,
-      boolean resetsState,
+      StateMode stateMode,
       List<String> artifactSha256s) {}
 
   /** How the change ended. {@code details} are kept for the latest applied changes only. */
@@ -45,7 +52,8 @@ public record Change(
         Artifacts.collectSha256s(
             request.network().components().stream().map(ComponentSpec::definition));
     return createQueued(
-        new Submission(request.id(), sequence, origin, request.comment(), "", false, sha256s),
+        new Submission(
+            request.id(), sequence, origin, request.comment(), "", StateMode.KEEP, sha256s),
         request);
   }
 
@@ -57,7 +65,9 @@ public record Change(
             origin,
             request.comment(),
             request.revertedId(),
-            request.resetState(),
+            request.restoreState()
+                ? StateMode.RESTORE
+                : request.resetState() ? StateMode.RESET : StateMode.KEEP,
             List.of()),
         null);
   }

@@ -9,12 +9,14 @@ import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.StateImport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -98,7 +100,7 @@ public final class ClusterState {
           enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
       case LogEntry.Revert(RevertRequest request, Origin origin) ->
           enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
-      case LogEntry.Prepare(Transition transition) -> prepare(index, transition);
+      case LogEntry.Prepare prepare -> prepare(index, prepare);
       case LogEntry.Hold hold ->
           findRunning(hold.epoch(), ChangeState.PREPARING)
               .ifPresent(
@@ -131,8 +133,55 @@ public final class ClusterState {
       }
       case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) ->
           administration.setSafeguard(request, origin);
+      case LogEntry.AddImport addition -> addImport(index, addition);
+      case LogEntry.DeleteImport(long id, Origin origin) -> deleteImport(index, id, origin);
+      case LogEntry.Audit(String description, Origin origin) ->
+          administration.addAction(origin, description, "");
       case LogEntry.StoreArtifact(var chunk) ->
           artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence()));
+    }
+  }
+
+  private void addImport(long index, LogEntry.AddImport entry) {
+    StateImport request = entry.request();
+    SavedStates saved = desired.savedStates();
+    if (saved.findImport(request.id()).isEmpty()
+        && saved.imports().size() < SavedStates.MAX_IMPORT_COUNT) {
+      SavedStates.Image image =
+          new SavedStates.Image(SavedStateId.ofImport(index), request.sizeBytes(), entry.holders());
+      desired =
+          desired.withSavedStates(index, saved.withImport(new SavedStates.Import(request, image)));
+      administration.addAction(
+          entry.origin(),
+          "imported state %d (%d bytes, crc32c=%d)"
+              .formatted(request.id(), request.sizeBytes(), request.crc32c()),
+          "");
+    }
+  }
+
+  private void deleteImport(long index, long id, Origin origin) {
+    if (desired.savedStates().findImport(id).isPresent()) {
+      desired = desired.withSavedStates(index, desired.savedStates().withoutImport(id));
+      administration.addAction(origin, "deleted imported state " + id, "");
+    }
+  }
+
+  /** Records which state an applied change put in place of the running or initial one. */
+  private void auditStateReplacement(Change change, long unixUs) {
+    Change.Submission submission = change.submission();
+    Origin origin = new Origin(submission.origin().user(), unixUs);
+    String comment = "change " + change.getId();
+    if (change.request() != null) {
+      change
+          .request()
+          .importedStates()
+          .forEach(
+              (name, id) ->
+                  administration.addAction(
+                      origin, "started " + name + " from imported state " + id, comment));
+    } else if (submission.stateMode() == Change.StateMode.RESTORE) {
+      administration.addAction(
+          origin, "restored the state from before change " + submission.revertedId(), comment);
     }
   }
 
@@ -150,14 +199,19 @@ public final class ClusterState {
     }
   }
 
-  private void prepare(long index, Transition transition) {
+  private void prepare(long index, LogEntry.Prepare prepare) {
+    Transition transition = prepare.transition();
     Change head = changes.getHead();
     if (head != null
         && head.getId().equals(transition.changeId())
         && head.state() == ChangeState.QUEUED
         && transition.epoch() == desired.lastEpoch() + 1) {
       changes.update(head.withState(ChangeState.PREPARING, head.decision()));
-      desired = desired.withTransition(index, transition);
+      desired =
+          desired
+              .withTransition(index, transition)
+              .withSavedStates(
+                  index, desired.savedStates().withPreparation(prepare, desired.deployment()));
     }
   }
 
@@ -188,9 +242,14 @@ public final class ClusterState {
     if (change.isRevert()) {
       revertInQueuedChanges(change, apply.epoch().number());
     }
+    auditStateReplacement(change, apply.unixUs());
     Deployment merged =
         desired.deployment().merge(transition, apply.epoch().activationTick(), network);
-    desired = desired.withoutTransition(index).withDeployment(index, merged);
+    desired =
+        desired
+            .withoutTransition(index)
+            .withDeployment(index, merged)
+            .withSavedStates(index, desired.savedStates().withActivation());
     finish(
         change.withState(ChangeState.APPLIED, change.decision()),
         new Change.Result(
@@ -216,7 +275,9 @@ public final class ClusterState {
                     reverted.revertIn(request.network()),
                     baseEpoch,
                     request.hold(),
-                    request.comment())));
+                    request.comment(),
+                    request.importedStates(),
+                    request.saveState())));
       }
     }
   }

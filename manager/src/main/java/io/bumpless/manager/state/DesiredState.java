@@ -23,12 +23,13 @@ public record DesiredState(
     long lastEpoch,
     int nextId,
     List<EndedGroup> endedGroups,
-    List<String> drainedNodes) {
+    List<String> drainedNodes,
+    SavedStates savedStates) {
 
   private static final int MAX_ENDED_GROUP_COUNT = 1_024;
 
   static final DesiredState EMPTY =
-      new DesiredState(0, Deployment.EMPTY, null, 0, 1, List.of(), List.of());
+      new DesiredState(0, Deployment.EMPTY, null, 0, 1, List.of(), List.of(), SavedStates.EMPTY);
 
   /** Returns the deployment with the transition's revisions and hosts, not yet activated. */
   public Deployment createOverlap() {
@@ -52,7 +53,14 @@ public record DesiredState(
       }
     }
     return new DesiredState(
-        index, newDeployment, transition, lastEpoch, nextId, keepLatest(ended), drainedNodes);
+        index,
+        newDeployment,
+        transition,
+        lastEpoch,
+        nextId,
+        keepLatest(ended),
+        drainedNodes,
+        savedStates);
   }
 
   DesiredState withTransition(long index, Transition newTransition) {
@@ -63,11 +71,13 @@ public record DesiredState(
         newTransition.epoch(),
         newTransition.nextId(),
         endedGroups,
-        drainedNodes);
+        drainedNodes,
+        savedStates);
   }
 
   DesiredState withoutTransition(long index) {
-    return new DesiredState(index, deployment, null, lastEpoch, nextId, endedGroups, drainedNodes);
+    return new DesiredState(
+        index, deployment, null, lastEpoch, nextId, endedGroups, drainedNodes, savedStates);
   }
 
   /** Drops a transition that will never activate, which ends the groups that it added. */
@@ -79,7 +89,7 @@ public record DesiredState(
       }
     }
     return new DesiredState(
-        index, deployment, null, lastEpoch, nextId, keepLatest(ended), drainedNodes);
+        index, deployment, null, lastEpoch, nextId, keepLatest(ended), drainedNodes, savedStates);
   }
 
   DesiredState withDrained(long index, String node, boolean isDrained) {
@@ -89,7 +99,26 @@ public record DesiredState(
       nodes.add(node);
     }
     return new DesiredState(
-        index, deployment, transition, lastEpoch, nextId, endedGroups, List.copyOf(nodes));
+        index,
+        deployment,
+        transition,
+        lastEpoch,
+        nextId,
+        endedGroups,
+        List.copyOf(nodes),
+        savedStates);
+  }
+
+  DesiredState withSavedStates(long index, SavedStates newSavedStates) {
+    return new DesiredState(
+        index,
+        deployment,
+        transition,
+        lastEpoch,
+        nextId,
+        endedGroups,
+        drainedNodes,
+        newSavedStates);
   }
 
   private static List<EndedGroup> keepLatest(List<EndedGroup> groups) {

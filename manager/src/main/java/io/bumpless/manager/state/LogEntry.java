@@ -6,8 +6,11 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.StateImport;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the managers' log. One may be applied late or twice, so each takes effect only if the
@@ -30,8 +33,16 @@ public sealed interface LogEntry {
   /** Queues the undoing of an applied change, ahead of every uncommitted one. */
   record Revert(RevertRequest request, Origin origin) implements LogEntry {}
 
-  /** Starts to prepare the first queued change. */
-  record Prepare(Transition transition) implements LogEntry {}
+  /**
+   * Starts to prepare the first queued change.
+   *
+   * @param originsByStream the new components that start from a saved state
+   */
+  record Prepare(
+      Transition transition,
+      SortedMap<Integer, SavedStates.Image> originsByStream,
+      SavedStates.@Nullable RestorePoint restorePoint)
+      implements LogEntry {}
 
   /** Leaves the prepared change of {@code epoch} to an operator's decision. */
   record Hold(long epoch, List<ChangeStatus.Rehearsal> rehearsals) implements LogEntry {}
@@ -54,6 +65,15 @@ public sealed interface LogEntry {
 
   /** Enables or disables a safeguard. */
   record SetSafeguard(SafeguardRequest request, Origin origin) implements LogEntry {}
+
+  /** Registers a state image that is uploaded to the first of {@code holders}. */
+  record AddImport(StateImport request, List<String> holders, Origin origin) implements LogEntry {}
+
+  /** Deletes an uploaded state image. */
+  record DeleteImport(long id, Origin origin) implements LogEntry {}
+
+  /** Adds an action that changes nothing else to the audit record. */
+  record Audit(String description, Origin origin) implements LogEntry {}
 
   /** Stores part of a JAR. */
   record StoreArtifact(WorkerCommand.ArtifactChunk chunk) implements LogEntry {}

@@ -37,6 +37,7 @@ public final class ApiServer implements AutoCloseable {
   public ApiServer(InetSocketAddress address, Credential credential, OperatorService service)
       throws IOException {
     List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(service));
+    routes.addAll(StateRoutes.createRoutes(service));
     routes.addAll(StatusPage.createRoutes());
     routes.add(Metrics.createRoute(service, credential));
     // Every certificate of the cluster may connect, so that a refusal can state its cause.

@@ -33,7 +33,14 @@ record Request(String user, HttpExchange exchange, MatchResult path) {
   }
 
   long getQueryNumber(String name, long max, long defaultValue) {
-    String text = findQueryParameter(name).orElse(Long.toString(defaultValue));
+    return parseNumber(name, findQueryParameter(name).orElse(Long.toString(defaultValue)), max);
+  }
+
+  long getPathNumber() {
+    return parseNumber("id", getPathParameter(), Long.MAX_VALUE);
+  }
+
+  private static long parseNumber(String name, String text, long max) {
     if (!text.matches("[0-9]{1,19}")
         || Long.compareUnsigned(Long.parseUnsignedLong(text), max) > 0) {
       throw new ApiException(

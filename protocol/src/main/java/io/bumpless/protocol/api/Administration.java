@@ -6,6 +6,6 @@ import java.util.List;
 public record Administration(List<Safeguard> safeguards, List<Action> actions) {
   public static final Administration EMPTY = new Administration(List.of(), List.of());
 
-  /** One change of a safeguard, or of whether a worker is drained. */
+  /** One action outside a change, such as draining a worker or exporting a state. */
   public record Action(long unixUs, String user, String description, String comment) {}
 }

@@ -43,4 +43,6 @@ public interface OperatorService {
   CompletableFuture<Administration> setSafeguard(String user, SafeguardRequest request);
 
   CompletableFuture<Administration> getAdministration();
+
+  StateService getStateService();
 }

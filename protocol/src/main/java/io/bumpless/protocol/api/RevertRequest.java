@@ -5,5 +5,18 @@ package io.bumpless.protocol.api;
  *
  * @param id the id of the new change
  * @param resetState restarts the components whose definition is reverted from their initial state
+ * @param restoreState restarts them from their state just before the reverted change
  */
-public record RevertRequest(String id, String revertedId, boolean resetState, String comment) {}
+public record RevertRequest(
+    String id, String revertedId, boolean resetState, boolean restoreState, String comment) {
+  public RevertRequest {
+    if (resetState && restoreState) {
+      throw new IllegalArgumentException("reset_state and restore_state are mutually exclusive");
+    }
+  }
+
+  /** Creates a request that keeps or resets the state. */
+  public RevertRequest(String id, String revertedId, boolean resetState, String comment) {
+    this(id, revertedId, resetState, false, comment);
+  }
+}

@@ -21,7 +21,15 @@ import java.util.stream.Collectors;
 public final class ApiJson {
   /** The record components that a request may omit. */
   private static final Set<String> OPTIONAL_COMPONENTS =
-      Set.of("artifactSha256", "baseEpoch", "group", "resetState");
+      Set.of(
+          "artifactSha256",
+          "baseEpoch",
+          "group",
+          "resetState",
+          "restoreState",
+          "importedStates",
+          "saveState",
+          "atLastCut");
 
   private static final JsonMapper RESPONSE_MAPPER =
       createBuilder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();

@@ -134,9 +134,11 @@ final class Replica implements Steppable {
    */
   private void switchRevision() {
     if (isFinished()) {
+      checkpoints.saveRestorePoint(revisions.getLast().getEpoch(), state);
       discardState(nextTick);
     } else if (handoff != null && handoff.isPrepared()) {
       current = handoff.getSuccessor();
+      checkpoints.saveRestorePoint(current.getEpoch(), state);
       state = handoff.finish();
       handoff = null;
       requestReconcile();

@@ -1,10 +1,12 @@
 package io.bumpless.worker.replica;
 
 import io.bumpless.engine.State;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.worker.snapshot.LiveImage;
 import io.bumpless.worker.snapshot.SnapshotService;
 import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides after which ticks a replica writes a snapshot. All replicas of a region pick the same
@@ -54,8 +56,18 @@ final class ReplicaCheckpoints {
     }
   }
 
+  /** Saves {@code state}, which is about to pass to {@code epoch}, if that has a restore point. */
+  void saveRestorePoint(long epoch, @Nullable State state) {
+    if (state != null) {
+      snapshots
+          .getSavedStates()
+          .saveIfAssigned(SavedStateId.ofRestorePoint(streamId, epoch), state);
+    }
+  }
+
   /** Deletes the snapshots that no cut depends on yet. */
   void deleteAfterCut() {
+    snapshots.getSavedStates().discardRestorePoints(streamId);
     snapshots.getWriter().discardPendingImages(streamId);
     snapshots.getStore().revokeRange(streamId, cutTick + 1, Long.MAX_VALUE);
   }

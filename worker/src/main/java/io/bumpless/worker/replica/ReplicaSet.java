@@ -67,6 +67,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     WorkerAssignment assignment = update.assignment();
     epochs.applyAssignment(assignment);
     services.stepScheduler().setTiming(assignment.timing());
+    services.snapshots().getSavedStates().setPlan(assignment.savedStates());
     services.hub().setRoutes(assignment.routes());
     for (int streamId : update.droppedStreamIds()) {
       requireNonNull(replicas.remove(streamId)).close();

@@ -7,6 +7,7 @@ import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.code.Outcome;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class StateLoad {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateLoad.class);
   private static final long SLICE_BYTES = 2 << 20;
+  private static final long ORIGIN_RETRY_DELAY_NS = 100_000_000;
 
   /** Receives the state, or null if the load failed, and the tick of its next step. */
   @FunctionalInterface
@@ -47,8 +49,28 @@ final class StateLoad {
     download = services.snapshots().getDownloader().start(source, new StateSink());
   }
 
+  /**
+   * Builds the state with which a component begins: its saved origin, or else the initial state.
+   */
   void initialize(ReplicaRevision revision) {
     ComponentDefinition definition = requireNonNull(revision.getDefinition());
+    SavedStateId origin = services.snapshots().getSavedStates().findOrigin(streamId);
+    if (origin != null) {
+      services
+          .codeCache()
+          .submit(
+              definition,
+              code -> new Instance(code, definition).getProfile().stateFormat(),
+              outcome -> {
+                switch (outcome) {
+                  case Outcome.Success<String>(String format) ->
+                      downloadOrigin(origin, new OriginSink(revision, format));
+                  case Outcome.Failure<String>(String reason) ->
+                      continueInitialization(revision, new Outcome.Failure<>(reason));
+                }
+              });
+      return;
+    }
     services
         .codeCache()
         .submit(
@@ -71,6 +93,21 @@ final class StateLoad {
       download.close();
       closeBuilderAfterWrites();
     }
+  }
+
+  private void downloadOrigin(SavedStateId origin, OriginSink sink) {
+    services
+        .snapshots()
+        .getSavedStates()
+        .findSource(
+            origin,
+            result -> {
+              if (result.source().isPresent() && !isCancelled) {
+                download = services.snapshots().getDownloader().start(result.source().get(), sink);
+              } else {
+                services.environment().scheduler().schedule(ORIGIN_RETRY_DELAY_NS, this::fail);
+              }
+            });
   }
 
   private void continueInitialization(ReplicaRevision revision, Outcome<StateBuilder> outcome) {
@@ -105,7 +142,9 @@ final class StateLoad {
 
   private void fail() {
     closeBuilderAfterWrites();
-    listener.handleState(null, Replica.UNKNOWN_TICK);
+    if (!isCancelled) {
+      listener.handleState(null, Replica.UNKNOWN_TICK);
+    }
   }
 
   private void closeBuilderAfterWrites() {
@@ -118,7 +157,49 @@ final class StateLoad {
             () -> {});
   }
 
-  private final class StateSink implements SnapshotSink {
+  /**
+   * An operator chose the origin, so one that is invalid or has another format fails the change.
+   */
+  private final class OriginSink extends StateSink {
+    private final ReplicaRevision revision;
+    private final String expectedFormat;
+
+    OriginSink(ReplicaRevision revision, String expectedFormat) {
+      this.revision = revision;
+      this.expectedFormat = expectedFormat;
+    }
+
+    @Override
+    public void handleCompletion(long tick) {
+      switch (Outcome.capture(requireNonNull(builder)::finish)) {
+        case Outcome.Success<State>(State state) when state.getFormat().equals(expectedFormat) ->
+            listener.handleState(state, revision.getActivationTick());
+        case Outcome.Success<State>(State state) -> {
+          error =
+              "it has format \"%s\"; expected \"%s\"".formatted(state.getFormat(), expectedFormat);
+          state.close();
+          handleFailure();
+        }
+        case Outcome.Failure<State>(String reason) -> {
+          error = reason;
+          handleFailure();
+        }
+      }
+    }
+
+    @Override
+    public void handleFailure() {
+      if (error != null) {
+        revision.setFailure("cannot start from the saved state: " + error);
+      }
+      fail();
+    }
+  }
+
+  private class StateSink implements SnapshotSink {
+    /** Why the image cannot become a state, or null. */
+    volatile @Nullable String error;
+
     @Override
     public Scheduler.Lane getLane() {
       return Scheduler.Lane.BULK;
@@ -136,6 +217,7 @@ final class StateLoad {
         return true;
       } catch (ComponentException e) {
         LOGGER.error("Cannot restore the state of streamId={}: {}", streamId, e.getMessage());
+        error = e.getMessage();
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package io.bumpless.worker.snapshot;
 
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
@@ -90,7 +91,7 @@ public final class CheckpointStore {
   /** Deletes the snapshots of every component that {@code isAssigned} rejects. */
   public void retainComponents(IntPredicate isAssigned) {
     for (int streamId : new ArrayList<>(snapshotsByStream.keySet())) {
-      if (!isAssigned.test(streamId)) {
+      if (!SavedStateId.isReserved(streamId) && !isAssigned.test(streamId)) {
         deleteRange(streamId, 0, Long.MAX_VALUE);
         snapshotsByStream.remove(streamId);
       }
@@ -123,6 +124,30 @@ public final class CheckpointStore {
         ? null
         : new CheckpointFile.Image(
             environment.storage(), entry.getValue().fileName(), entry.getValue().extent());
+  }
+
+  boolean contains(SavedStateId id) {
+    return getSnapshots(id.streamId()).containsKey(id.tick());
+  }
+
+  /** Returns the saved states on this disk. */
+  List<SavedStateId> listSavedStates() {
+    List<SavedStateId> ids = new ArrayList<>();
+    for (int streamId : snapshotsByStream.keySet()) {
+      if (SavedStateId.isReserved(streamId)) {
+        for (long tick : getTicks(streamId)) {
+          ids.add(new SavedStateId(streamId, tick));
+        }
+      }
+    }
+    return ids;
+  }
+
+  void deleteSavedState(SavedStateId id) {
+    deleteRange(id.streamId(), id.tick(), id.tick() + 1);
+    if (getSnapshots(id.streamId()).isEmpty()) {
+      snapshotsByStream.remove(id.streamId());
+    }
   }
 
   void addFile(CheckpointFile.Index index) {

@@ -68,8 +68,17 @@ public final class CheckpointWriter {
     collected = new ArrayDeque<>();
   }
 
-  /** Returns false if {@code image} was discarded while it was being written. */
-  private boolean removePendingImage(SnapshotImage image) {
+  boolean isPending(int streamId, long tick) {
+    for (SnapshotImage image : pendingImagesByStream.getOrDefault(streamId, List.of())) {
+      if (image.getTick() == tick) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Keeps an unfinished {@code image} out of the store. Returns false if it was not pending. */
+  boolean removePendingImage(SnapshotImage image) {
     List<SnapshotImage> pendingImages = pendingImagesByStream.get(image.getStreamId());
     if (pendingImages == null || !pendingImages.remove(image)) {
       return false;

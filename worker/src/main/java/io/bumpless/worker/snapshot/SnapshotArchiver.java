@@ -4,9 +4,11 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
-import org.agrona.collections.IntHashSet;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Copies the snapshots of components that have one replica to this worker's disk, so that losing
@@ -15,11 +17,14 @@ import org.agrona.collections.IntHashSet;
 public final class SnapshotArchiver {
   private static final long POLL_INTERVAL_NS = 1_000_000_000;
 
+  private record Copy(int streamId, long maximumTick) {}
+
   private final Environment environment;
   private final CheckpointStore store;
   private final SnapshotFinder finder;
   private final SnapshotDownloader downloader;
-  private final IntHashSet busyStreamIds = new IntHashSet();
+  private final Set<Copy> runningCopies =
+      new TreeSet<>(Comparator.comparingInt(Copy::streamId).thenComparingLong(Copy::maximumTick));
   private List<WorkerAssignment.ComponentPlan> plans = List.of();
 
   public SnapshotArchiver(
@@ -42,32 +47,40 @@ public final class SnapshotArchiver {
     this.plans = plans;
   }
 
+  /** Copies the newest snapshot in a range of ticks from {@code workers}, unless that has begun. */
+  void copySnapshot(int streamId, List<String> workers, long minimumTick, long maximumTick) {
+    Copy copy = new Copy(streamId, maximumTick);
+    if (runningCopies.add(copy)) {
+      finder.findStored(
+          streamId,
+          workers,
+          minimumTick,
+          maximumTick,
+          result ->
+              result
+                  .source()
+                  .ifPresentOrElse(
+                      source -> downloader.start(source, new FileSink(copy)),
+                      () -> runningCopies.remove(copy)));
+    }
+  }
+
   private void pollHosts() {
     for (WorkerAssignment.ComponentPlan plan : plans) {
-      int streamId = plan.streamId();
-      if (plan.hosts().size() == 1 && busyStreamIds.add(streamId)) {
-        NavigableSet<Long> ticks = store.getTicks(streamId);
-        finder.findStored(
-            streamId,
-            plan.hosts(),
-            ticks.isEmpty() ? 0 : ticks.last() + 1,
-            result -> {
-              if (result.source().isPresent()) {
-                downloader.start(result.source().get(), new FileSink(streamId));
-              } else {
-                busyStreamIds.remove(streamId);
-              }
-            });
+      if (plan.hosts().size() == 1) {
+        NavigableSet<Long> ticks = store.getTicks(plan.streamId());
+        copySnapshot(
+            plan.streamId(), plan.hosts(), ticks.isEmpty() ? 0 : ticks.last() + 1, Long.MAX_VALUE);
       }
     }
   }
 
   private final class FileSink implements SnapshotSink {
-    private final int streamId;
+    private final Copy copy;
     private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
 
-    FileSink(int streamId) {
-      this.streamId = streamId;
+    FileSink(Copy copy) {
+      this.copy = copy;
     }
 
     @Override
@@ -77,7 +90,7 @@ public final class SnapshotArchiver {
 
     @Override
     public void open(long tick, long sizeBytes) {
-      file.startImage(streamId, tick, sizeBytes);
+      file.startImage(copy.streamId(), tick, sizeBytes);
     }
 
     @Override
@@ -95,15 +108,13 @@ public final class SnapshotArchiver {
               file::finish,
               index -> {
                 store.addFile(index);
-                busyStreamIds.remove(streamId);
+                runningCopies.remove(copy);
               });
     }
 
     @Override
     public void handleFailure() {
-      environment
-          .scheduler()
-          .execute(getLane(), file::discard, () -> busyStreamIds.remove(streamId));
+      environment.scheduler().execute(getLane(), file::discard, () -> runningCopies.remove(copy));
     }
   }
 }

@@ -53,10 +53,15 @@ public final class SnapshotFinder {
   }
 
   /** Like {@link #find}, for snapshots on disk only. */
-  void findStored(int streamId, List<String> workers, long minimumTick, Consumer<Result> onResult) {
+  void findStored(
+      int streamId,
+      List<String> workers,
+      long minimumTick,
+      long maximumTick,
+      Consumer<Result> onResult) {
     SnapshotQuery query =
         new SnapshotQuery(
-            environment.random().nextLong(), streamId, minimumTick, Long.MAX_VALUE, false);
+            environment.random().nextLong(), streamId, minimumTick, maximumTick, false);
     new Search(query, workers, _ -> true, onResult).start();
   }
 

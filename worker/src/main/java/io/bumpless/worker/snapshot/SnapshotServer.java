@@ -63,7 +63,8 @@ public final class SnapshotServer {
   public void handleRead(String sender, ReadSnapshot request) {
     Upload upload = uploads.get(request.transferId());
     if (upload == null) {
-      SnapshotImage image = request.offset() == 0 ? openImage(request) : null;
+      SnapshotImage image =
+          request.offset() == 0 ? openImage(request.streamId(), request.tick()) : null;
       if (image == null) {
         sendReply(sender, new SnapshotUnavailable(request.transferId()));
         return;
@@ -119,14 +120,15 @@ public final class SnapshotServer {
     return offer != null && offer.tick() >= query.minimumTick() ? offer : null;
   }
 
-  private @Nullable SnapshotImage openImage(ReadSnapshot request) {
-    if (request.tick() == ReadSnapshot.CURRENT_TICK) {
-      return liveStates.getOffer(request.streamId()) == null
-          ? null
-          : liveStates.openImage(request.streamId());
+  /**
+   * Returns the snapshot of {@code tick}, which may be {@link ReadSnapshot#CURRENT_TICK}, or null.
+   */
+  @Nullable SnapshotImage openImage(int streamId, long tick) {
+    if (tick == ReadSnapshot.CURRENT_TICK) {
+      return liveStates.getOffer(streamId) == null ? null : liveStates.openImage(streamId);
     }
-    SnapshotImage stored = store.findImage(request.streamId(), request.tick());
-    return stored != null && stored.getTick() == request.tick() ? stored : null;
+    SnapshotImage stored = store.findImage(streamId, tick);
+    return stored != null && stored.getTick() == tick ? stored : null;
   }
 
   private static WorkerPeerMessage readChunk(SnapshotImage image, ReadSnapshot request)

@@ -1,0 +1,72 @@
+package io.bumpless.cli.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
+import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.client.operator.StateClient;
+import io.bumpless.engine.state.StateFile;
+import io.bumpless.protocol.api.StateExport;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bumpless state export}. The file gets its name only once it is complete and verified. */
+@Command(name = "export", description = "Write the current state of a component to a file.")
+final class StateExportCommand extends OperatorCommand {
+  @Parameters(index = "0", paramLabel = "COMPONENT", description = "A running component.")
+  private String component;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The state file to create.")
+  private Path file;
+
+  @Option(names = "--force", description = "Replace FILE if it exists.")
+  private boolean isForced;
+
+  @Override
+  int runCommand(OperatorClient client) throws IOException {
+    Path partialFile = createPartialFile();
+    try {
+      StateClient states = client.getStateClient();
+      output.printProgress("writing a snapshot of " + component + " on a worker");
+      StateExport export = states.createExport(component);
+      try (FileOutputStream target = new FileOutputStream(partialFile.toFile())) {
+        target.write(
+            new StateFile(export.tick(), export.sizeBytes(), export.crc32c()).encodeHeader());
+        states.downloadExport(export, target, new CopyProgress(output, export.sizeBytes()));
+        target.getFD().sync();
+      }
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      states.deleteExport(export);
+      output.printResult(
+          export,
+          () ->
+              "wrote the state of %s after tick %d to %s (%s)"
+                  .formatted(component, export.tick(), file, Text.formatBytes(export.sizeBytes())));
+      return ExitCode.SUCCESS;
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  private Path createPartialFile() throws IOException {
+    if (Files.exists(file) && !(isForced && Files.isRegularFile(file))) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT, file + " exists; --force replaces a regular file");
+    }
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT, directory + " is not a writable directory");
+    }
+    Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
+    partialFile.toFile().deleteOnExit();
+    return partialFile;
+  }
+}

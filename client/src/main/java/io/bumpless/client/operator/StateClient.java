@@ -1,0 +1,171 @@
+package io.bumpless.client.operator;
+
+import io.bumpless.client.operator.ManagerConnections.Call;
+import io.bumpless.protocol.api.StateExport;
+import io.bumpless.protocol.api.StateExportRequest;
+import io.bumpless.protocol.api.StateImport;
+import io.bumpless.protocol.api.StateService;
+import io.bumpless.protocol.http.ApiJson;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Streams state images from and to a cluster, one chunk at a time. It retries and fails like its
+ * {@link OperatorClient}.
+ */
+public final class StateClient {
+  private static final String JSON_TYPE = "application/json";
+  private static final Duration RELAY_TIME = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_CUT_PASS_COUNT = 5;
+  private static final long MIN_ID = 100_000_000_000L;
+
+  private final ManagerConnections connections;
+
+  StateClient(ManagerConnections connections) {
+    this.connections = connections;
+  }
+
+  /** Takes an image of a component's current state, and waits until a worker has written it. */
+  public StateExport createExport(String component) throws IOException {
+    return awaitExport(startExport(component, false));
+  }
+
+  /**
+   * Exports components of one region at its last complete cut, so that all images have one tick.
+   *
+   * @throws ApiException with {@code CONFLICT} if a component is younger than that cut
+   */
+  public Map<String, StateExport> createCutExports(List<String> components) throws IOException {
+    Map<String, StateExport> exports = new LinkedHashMap<>();
+    long cutTick = 0;
+    for (int passCount = 0; passCount < MAX_CUT_PASS_COUNT; passCount++) {
+      boolean isConsistent = true;
+      for (String component : components) {
+        StateExport known = exports.get(component);
+        if (known == null || known.tick() < cutTick) {
+          isConsistent = false;
+          if (known != null) {
+            deleteExport(known);
+          }
+          StateExport export = startExport(component, true);
+          exports.put(component, export);
+          cutTick = Math.max(cutTick, export.tick());
+        }
+      }
+      if (isConsistent) {
+        for (Map.Entry<String, StateExport> entry : exports.entrySet()) {
+          entry.setValue(awaitExport(entry.getValue()));
+        }
+        return exports;
+      }
+    }
+    throw new IOException(
+        "the components had no common cut in " + MAX_CUT_PASS_COUNT + " attempts");
+  }
+
+  /**
+   * Copies the image to {@code target}, and throws if its checksum then differs.
+   *
+   * @param progressListener receives the count of bytes copied so far
+   */
+  public void downloadExport(StateExport export, OutputStream target, LongConsumer progressListener)
+      throws IOException {
+    CRC32C checksum = new CRC32C();
+    for (long offset = 0; offset < export.sizeBytes(); offset += StateService.CHUNK_BYTES) {
+      byte[] chunk = sendCall("GET", getExportPath(export, "/content") + "&offset=" + offset);
+      checksum.update(chunk);
+      target.write(chunk);
+      progressListener.accept(offset + chunk.length);
+    }
+    if (checksum.getValue() != export.crc32c()) {
+      throw new IOException(
+          "the downloaded image has crc32c=%d; expected %d"
+              .formatted(checksum.getValue(), export.crc32c()));
+    }
+  }
+
+  /** Frees the worker's disk space without waiting for the export to expire. */
+  public void deleteExport(StateExport export) throws IOException {
+    sendCall("DELETE", getExportPath(export, ""));
+  }
+
+  /** Registers an image, which {@link #uploadImport} then fills. */
+  public StateImport createImport(long sizeBytes, long crc32c) throws IOException {
+    StateImport stateImport = new StateImport(createId(), sizeBytes, crc32c);
+    sendCall("POST", "/state-imports", ApiJson.writeValue(stateImport));
+    return stateImport;
+  }
+
+  /**
+   * Copies the image from {@code source}, and returns once a worker has verified and fsynced it.
+   */
+  public void uploadImport(
+      StateImport stateImport, InputStream source, LongConsumer progressListener)
+      throws IOException {
+    for (long offset = 0; offset < stateImport.sizeBytes(); offset += StateService.CHUNK_BYTES) {
+      byte[] chunk =
+          new byte[(int) Math.min(StateService.CHUNK_BYTES, stateImport.sizeBytes() - offset)];
+      if (source.readNBytes(chunk, 0, chunk.length) < chunk.length) {
+        throw new EOFException("the image is shorter than sizeBytes=" + stateImport.sizeBytes());
+      }
+      String path = "/state-imports/" + stateImport.id() + "/content?offset=" + offset;
+      connections.sendCall(new Call("PUT", path, "application/octet-stream", chunk, RELAY_TIME));
+      progressListener.accept(offset + chunk.length);
+    }
+  }
+
+  public List<StateImport> listImports() throws IOException {
+    return List.of(ApiJson.readResponse(sendCall("GET", "/state-imports"), StateImport[].class));
+  }
+
+  /** Deletes an import. Workers keep it for as long as a component may need it for recovery. */
+  public void deleteImport(long id) throws IOException {
+    sendCall("DELETE", "/state-imports/" + id);
+  }
+
+  private StateExport startExport(String component, boolean atLastCut) throws IOException {
+    byte[] request = ApiJson.writeValue(new StateExportRequest(createId(), component, atLastCut));
+    return ApiJson.readResponse(sendCall("POST", "/state-exports", request), StateExport.class);
+  }
+
+  private StateExport awaitExport(StateExport started) throws IOException {
+    while (true) {
+      StateExport export =
+          ApiJson.readResponse(sendCall("GET", getExportPath(started, "")), StateExport.class);
+      if (export.isReady()) {
+        return export;
+      }
+      ManagerConnections.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private byte[] sendCall(String method, String path) throws IOException {
+    return sendCall(method, path, new byte[0]);
+  }
+
+  private byte[] sendCall(String method, String path, byte[] json) throws IOException {
+    return connections.sendCall(new Call(method, path, JSON_TYPE, json, RELAY_TIME));
+  }
+
+  private static String getExportPath(StateExport export, String suffix) {
+    return "/state-exports/"
+        + export.id()
+        + suffix
+        + "?worker="
+        + OperatorClient.encodeSegment(export.worker());
+  }
+
+  private static long createId() {
+    return new SecureRandom().nextLong(MIN_ID, 10 * MIN_ID);
+  }
+}

@@ -1,0 +1,77 @@
+package io.bumpless.engine.state;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The header of an exported state file, which one state image follows. It holds a magic number, a
+ * version, the fields below and its own CRC-32C, big-endian.
+ *
+ * @param tick the image is the state after this tick
+ * @param imageCrc32c the unsigned CRC-32C of the image
+ */
+public record StateFile(long tick, long imageBytes, long imageCrc32c) {
+  public static final int HEADER_BYTES = 32;
+
+  private static final int MAGIC = 0x42535446; // "BSTF"
+  private static final int VERSION = 1;
+
+  public byte[] encodeHeader() {
+    byte[] header = new byte[HEADER_BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(header);
+    buffer
+        .putInt(MAGIC)
+        .putInt(VERSION)
+        .putLong(tick)
+        .putLong(imageBytes)
+        .putInt((int) imageCrc32c);
+    buffer.putInt(ImageHeader.computeChecksum(header));
+    return header;
+  }
+
+  /**
+   * Reads a whole file, and returns its header.
+   *
+   * @throws IllegalArgumentException if it is not an intact state file of this version
+   */
+  public static StateFile verifyFile(InputStream file) throws IOException {
+    StateFile header = decodeHeader(file.readNBytes(HEADER_BYTES));
+    CRC32C checksum = new CRC32C();
+    byte[] buffer = new byte[1 << 16];
+    long imageBytes = 0;
+    for (int length = file.read(buffer); length >= 0; length = file.read(buffer)) {
+      checksum.update(buffer, 0, length);
+      imageBytes += length;
+    }
+    if (imageBytes != header.imageBytes()) {
+      throw new IllegalArgumentException(
+          "the image has %d bytes; expected %d".formatted(imageBytes, header.imageBytes()));
+    }
+    if (checksum.getValue() != header.imageCrc32c()) {
+      throw new IllegalArgumentException(
+          "the image is corrupt: it has crc32c=%d; expected %d"
+              .formatted(checksum.getValue(), header.imageCrc32c()));
+    }
+    return header;
+  }
+
+  private static StateFile decodeHeader(byte[] header) {
+    ByteBuffer buffer = ByteBuffer.wrap(header);
+    if (header.length < HEADER_BYTES || buffer.getInt() != MAGIC) {
+      throw new IllegalArgumentException("it is not a state file");
+    }
+    int version = buffer.getInt();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "it has format version " + version + "; this release reads version " + VERSION);
+    }
+    StateFile decoded =
+        new StateFile(buffer.getLong(), buffer.getLong(), Integer.toUnsignedLong(buffer.getInt()));
+    if (buffer.getInt() != ImageHeader.computeChecksum(header)) {
+      throw new IllegalArgumentException("the header checksum is wrong");
+    }
+    return decoded;
+  }
+}

@@ -1,0 +1,110 @@
+package io.bumpless.manager.change;
+
+import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.SavedStates;
+import io.bumpless.manager.state.Transition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.api.ChangeRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The components whose state a change replaces: with the initial state, an import or a restore
+ * point. Each becomes a new component with a new stream, so the old one runs on untouched until the
+ * activation, and a rollback has nothing to undo.
+ */
+final class StateReplacement {
+  private final SortedMap<String, Long> sizesByComponent = new TreeMap<>();
+  private final SortedMap<String, SavedStates.Image> originsByComponent = new TreeMap<>();
+  private final List<String> refusals = new ArrayList<>();
+
+  /** Resolves {@code change}, which asks for {@code network}. */
+  StateReplacement(DesiredState desired, Change change, Network network) {
+    ChangeRequest request = change.request();
+    if (request == null) {
+      resolveRevert(desired, change.submission(), network);
+    } else if (!request.importedStates().isEmpty()) {
+      resolveImports(desired.savedStates(), request.importedStates(), getComponentNames(network));
+    }
+  }
+
+  List<String> getRefusals() {
+    return refusals;
+  }
+
+  /** Returns the size of each component's new state, or 0 for the initial state. */
+  SortedMap<String, Long> getSizesByComponent() {
+    return sizesByComponent;
+  }
+
+  /** Returns the image from which each new stream of {@code transition} starts. */
+  SortedMap<Integer, SavedStates.Image> getOriginsByStream(Transition transition) {
+    SortedMap<Integer, SavedStates.Image> origins = new TreeMap<>();
+    for (Transition.Edit edit : transition.edits()) {
+      SavedStates.Image image = originsByComponent.get(edit.spec().name());
+      if (image != null && edit.revision() != null && edit.revision().definition() != null) {
+        origins.put(edit.streamId(), image);
+      }
+    }
+    return origins;
+  }
+
+  private void resolveImports(SavedStates saved, Map<String, Long> importIds, Set<String> names) {
+    importIds.forEach(
+        (name, importId) -> {
+          Optional<SavedStates.Import> stored = saved.findImport(importId);
+          if (!names.contains(name)) {
+            refusals.add("imported state " + importId + ": the network has no component " + name);
+          } else if (stored.isEmpty()) {
+            refusals.add("component " + name + ": there is no imported state " + importId);
+          } else {
+            addOrigin(name, stored.get().image());
+          }
+        });
+  }
+
+  private void resolveRevert(DesiredState desired, Change.Submission revert, Network network) {
+    NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
+    switch (revert.stateMode()) {
+      case KEEP -> {}
+      case RESET ->
+          diff.components().stream()
+              .filter(edit -> edit.after() != null && edit.changesDefinition())
+              .forEach(edit -> sizesByComponent.put(edit.name(), 0L));
+      case RESTORE -> resolveRestorePoint(desired.savedStates(), revert.revertedId(), network);
+    }
+    if (diff.isEmpty() && sizesByComponent.isEmpty() && refusals.isEmpty()) {
+      refusals.add("the running network has none of the edits of " + revert.revertedId());
+    }
+  }
+
+  private void resolveRestorePoint(SavedStates saved, String changeId, Network network) {
+    Optional<SavedStates.RestorePoint> point = saved.findRestorePoint(changeId);
+    if (point.isEmpty()) {
+      refusals.add(
+          "change " + changeId + " has no restore point: " + RestorePoints.describeRetention());
+      return;
+    }
+    SortedMap<String, SavedStates.Image> images = new TreeMap<>(point.get().imagesByComponent());
+    images.keySet().retainAll(getComponentNames(network));
+    images.forEach(this::addOrigin);
+  }
+
+  private void addOrigin(String component, SavedStates.Image image) {
+    originsByComponent.put(component, image);
+    sizesByComponent.put(component, image.sizeBytes());
+  }
+
+  private static Set<String> getComponentNames(Network network) {
+    return network.components().stream().map(ComponentSpec::name).collect(Collectors.toSet());
+  }
+}

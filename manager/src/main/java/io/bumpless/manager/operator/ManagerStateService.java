@@ -1,0 +1,281 @@
+package io.bumpless.manager.operator;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.SavedStates;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.StateOperation;
+import io.bumpless.protocol.StateResult;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.api.StateExport;
+import io.bumpless.protocol.api.StateExportRequest;
+import io.bumpless.protocol.api.StateImport;
+import io.bumpless.protocol.api.StateService;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Exports and imports state images on the leader. Only their descriptions enter the log. */
+final class ManagerStateService implements StateService {
+  private static final long MAX_IMAGE_BYTES = 1L << 40;
+
+  /** The largest integer that every JSON parser represents exactly. */
+  private static final long MAX_ID = (1L << 53) - 1;
+
+  private final ManagerOperatorService operators;
+  private final StateRelay relay;
+
+  ManagerStateService(ManagerOperatorService operators, StateRelay relay) {
+    this.operators = operators;
+    this.relay = relay;
+  }
+
+  @Override
+  public CompletableFuture<StateExport> startExport(String user, StateExportRequest request) {
+    return operators.compose(
+        context -> {
+          checkRange("id", request.id(), MAX_ID);
+          DeployedComponent component = getComponent(context, request.component());
+          String worker =
+              request.atLastCut()
+                  ? chooseCutHolder(context, component)
+                  : chooseSource(context, component);
+          long tick =
+              request.atLastCut()
+                  ? component.cutTick()
+                  : WorkerPeerMessage.ReadSnapshot.CURRENT_TICK;
+          String description =
+              "exported the state of %s as export %d".formatted(request.component(), request.id());
+          LogEntry.Origin origin = context.createOrigin(user);
+          context.propose(new LogEntry.Audit(description, origin));
+          return operators
+              .waitForProposal(
+                  () -> context.getState().getAdministration().hasAction(origin, description))
+              .thenCompose(
+                  _ ->
+                      requestDescription(
+                          worker,
+                          new StateOperation.OpenExport(request.id(), component.streamId(), tick)));
+        });
+  }
+
+  @Override
+  public CompletableFuture<StateExport> describeExport(String worker, long id) {
+    return callWorker(
+        worker, () -> requestDescription(worker, new StateOperation.DescribeExport(id)));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readExport(String worker, long id, long offset) {
+    return callWorker(
+        worker,
+        () -> {
+          checkOffset(offset);
+          return readParts(worker, id, offset, new ByteArrayOutputStream(CHUNK_BYTES));
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> deleteExport(String worker, long id) {
+    return callWorker(
+        worker, () -> relay.sendOperation(worker, new StateOperation.CloseExport(id)));
+  }
+
+  @Override
+  public CompletableFuture<?> startImport(String user, StateImport request) {
+    return operators.compose(
+        context -> {
+          checkRange("id", request.id(), MAX_ID);
+          checkRange("size_bytes", request.sizeBytes(), MAX_IMAGE_BYTES);
+          Optional<SavedStates.Import> known = getSavedStates(context).findImport(request.id());
+          if (known.isPresent() && !known.get().request().equals(request)) {
+            throw new ApiException(
+                Code.CONFLICT, "imported state " + request.id() + " has other content");
+          }
+          if (known.isEmpty()
+              && getSavedStates(context).imports().size() >= SavedStates.MAX_IMPORT_COUNT) {
+            throw new ApiException(
+                Code.CONFLICT,
+                SavedStates.MAX_IMPORT_COUNT
+                    + " imported states are stored already; delete one first");
+          }
+          if (known.isEmpty()) {
+            context.propose(
+                new LogEntry.AddImport(
+                    request, chooseHolders(context, request.id()), context.createOrigin(user)));
+          }
+          return operators.waitForProposal(
+              () -> getSavedStates(context).findImport(request.id()).isPresent());
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> writeImport(long id, long offset, byte[] chunk) {
+    return operators.compose(
+        context -> {
+          SavedStates.Import stored =
+              getSavedStates(context)
+                  .findImport(id)
+                  .orElseThrow(
+                      () -> new ApiException(Code.NOT_FOUND, "there is no imported state " + id));
+          checkOffset(offset);
+          long expectedBytes = Math.clamp(stored.request().sizeBytes() - offset, 0, CHUNK_BYTES);
+          if (chunk.length != expectedBytes) {
+            throw new ApiException(
+                Code.INVALID,
+                "the chunk at offset=%d has %d bytes; expected %d"
+                    .formatted(offset, chunk.length, expectedBytes));
+          }
+          return writeParts(stored, offset, ByteBuffer.wrap(chunk));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<StateImport>> listImports() {
+    return operators.compose(
+        context ->
+            CompletableFuture.completedFuture(
+                getSavedStates(context).imports().stream()
+                    .map(SavedStates.Import::request)
+                    .toList()));
+  }
+
+  @Override
+  public CompletableFuture<?> deleteImport(String user, long id) {
+    return operators.compose(
+        context -> {
+          context.propose(new LogEntry.DeleteImport(id, context.createOrigin(user)));
+          return operators.waitForProposal(() -> getSavedStates(context).findImport(id).isEmpty());
+        });
+  }
+
+  private <T> CompletableFuture<T> callWorker(String worker, Supplier<CompletableFuture<T>> call) {
+    return operators.compose(
+        context -> {
+          if (!context.topology().getNames(NodeRole.WORKER).contains(worker)) {
+            throw new ApiException(Code.NOT_FOUND, worker + " is not a worker of this cluster");
+          }
+          return call.get();
+        });
+  }
+
+  private CompletableFuture<StateExport> requestDescription(
+      String worker, StateOperation operation) {
+    return relay
+        .sendOperation(worker, operation)
+        .thenApply(result -> ((StateResult.Described) result).export());
+  }
+
+  private CompletableFuture<byte[]> readParts(
+      String worker, long id, long chunkOffset, ByteArrayOutputStream chunk) {
+    return relay
+        .sendOperation(worker, new StateOperation.ReadExport(id, chunkOffset + chunk.size()))
+        .thenCompose(
+            result -> {
+              byte[] part = ((StateResult.Completed) result).bytes();
+              chunk.writeBytes(part);
+              return part.length < StateOperation.PART_BYTES || chunk.size() == CHUNK_BYTES
+                  ? CompletableFuture.completedFuture(chunk.toByteArray())
+                  : readParts(worker, id, chunkOffset, chunk);
+            });
+  }
+
+  private CompletableFuture<Boolean> writeParts(
+      SavedStates.Import stored, long chunkOffset, ByteBuffer chunk) {
+    if (!chunk.hasRemaining()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    long offset = chunkOffset + chunk.position();
+    byte[] part = new byte[Math.min(chunk.remaining(), StateOperation.PART_BYTES)];
+    chunk.get(part);
+    return relay
+        .sendOperation(
+            stored.image().holders().getFirst(),
+            new StateOperation.WriteImport(stored.image().id(), stored.request(), offset, part))
+        .thenCompose(_ -> writeParts(stored, chunkOffset, chunk));
+  }
+
+  private static DeployedComponent getComponent(LeaderContext context, String name) {
+    return context.getState().getDesired().deployment().components().values().stream()
+        .filter(component -> !component.isRemoved() && component.spec().name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new ApiException(Code.NOT_FOUND, "the running network has no component " + name));
+  }
+
+  private static String chooseSource(LeaderContext context, DeployedComponent component) {
+    Observation observation = context.monitor().observe();
+    return component.hosting().hosts().stream()
+        .filter(host -> observation.isCaughtUp(host, component.streamId()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    Code.UNAVAILABLE,
+                    "no replica of " + component.spec().name() + " is up and caught up"));
+  }
+
+  private static String chooseCutHolder(LeaderContext context, DeployedComponent component) {
+    Observation observation = context.monitor().observe();
+    return component.hosting().getHolders().stream()
+        .filter(
+            worker -> observation.hasSnapshot(worker, component.streamId(), component.cutTick()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    Code.CONFLICT,
+                    "no worker that is up has a snapshot of "
+                        + component.spec().name()
+                        + " at the last cut; a new component has none until the next cut"));
+  }
+
+  /** Returns two workers that are up, in different zones if possible. */
+  private static List<String> chooseHolders(LeaderContext context, long importId) {
+    Observation observation = context.monitor().observe();
+    List<Topology.Node> workers = new ArrayList<>(context.topology().nodes());
+    workers.removeIf(
+        node ->
+            !observation.workers().containsKey(node.name())
+                || context.getState().getDesired().drainedNodes().contains(node.name()));
+    if (workers.isEmpty()) {
+      throw new ApiException(Code.UNAVAILABLE, "every worker is down or drained");
+    }
+    Collections.rotate(workers, (int) (importId % workers.size()));
+    Topology.Node first = workers.removeFirst();
+    workers.sort(Comparator.comparing(node -> node.zone().equals(first.zone())));
+    return Stream.concat(Stream.of(first), workers.stream().limit(1))
+        .map(Topology.Node::name)
+        .toList();
+  }
+
+  private static SavedStates getSavedStates(LeaderContext context) {
+    return context.getState().getDesired().savedStates();
+  }
+
+  private static void checkRange(String name, long value, long maxValue) {
+    if (value < 1 || value > maxValue) {
+      throw new ApiException(
+          Code.INVALID, "%s is %d; expected 1 to %d".formatted(name, value, maxValue));
+    }
+  }
+
+  private static void checkOffset(long offset) {
+    if (offset < 0 || offset % CHUNK_BYTES != 0) {
+      throw new ApiException(
+          Code.INVALID, "offset is %d; expected a multiple of %d".formatted(offset, CHUNK_BYTES));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.bumpless.manager.operator;
+
+import io.bumpless.protocol.StateOperation;
+import io.bumpless.protocol.StateResult;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends a {@link StateOperation} to a worker, and repeats it until the worker answers. */
+public final class StateRelay {
+  private static final long RETRY_INTERVAL_NS = 250_000_000;
+  private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private record Call(
+      String worker, StateOperation operation, CompletableFuture<StateResult> result) {}
+
+  private final Environment environment;
+  private final Map<Long, Call> calls = new HashMap<>();
+
+  public StateRelay(Environment environment) {
+    this.environment = environment;
+  }
+
+  public void handleReply(WorkerReport.StateReply reply) {
+    Call call = calls.remove(reply.requestId());
+    if (call == null) {
+      return;
+    }
+    if (reply.result() instanceof StateResult.Refused(String reason)) {
+      call.result()
+          .completeExceptionally(
+              new ApiException(ApiException.Code.CONFLICT, call.worker() + ": " + reason));
+    } else {
+      call.result().complete(reply.result());
+    }
+  }
+
+  /** Completes on the event loop. A refusal or a timeout is an {@link ApiException}. */
+  CompletableFuture<StateResult> sendOperation(String worker, StateOperation operation) {
+    long requestId = environment.random().nextLong();
+    Call call = new Call(worker, operation, new CompletableFuture<>());
+    calls.put(requestId, call);
+    sendAttempt(requestId, 0);
+    return call.result();
+  }
+
+  private void sendAttempt(long requestId, int attemptCount) {
+    Call call = calls.get(requestId);
+    if (call == null) {
+      return;
+    }
+    if (attemptCount == MAX_ATTEMPT_COUNT) {
+      calls.remove(requestId);
+      String message =
+          "%s did not answer within %d ms"
+              .formatted(call.worker(), MAX_ATTEMPT_COUNT * RETRY_INTERVAL_NS / 1_000_000);
+      call.result()
+          .completeExceptionally(
+              new ApiException(ApiException.Code.UNAVAILABLE, message, environment.nodeName()));
+      return;
+    }
+    environment
+        .transport()
+        .send(
+            call.worker(),
+            Transport.TrafficClass.BULK,
+            new WorkerCommand.StateRequest(requestId, call.operation()));
+    environment
+        .scheduler()
+        .schedule(RETRY_INTERVAL_NS, () -> sendAttempt(requestId, attemptCount + 1));
+  }
+}

@@ -1,0 +1,79 @@
+package io.bumpless.manager.state;
+
+import io.bumpless.protocol.SavedStateId;
+import io.bumpless.protocol.api.StateImport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog of the state images that workers keep apart from cuts. Managers hold no image.
+ *
+ * @param restorePoints those of the latest applied changes that have one, oldest first
+ * @param pendingRestorePoint that of the last transition; valid while the transition runs
+ * @param originsByStream the image that replaces the initial state of a component
+ */
+public record SavedStates(
+    List<Import> imports,
+    List<RestorePoint> restorePoints,
+    @Nullable RestorePoint pendingRestorePoint,
+    SortedMap<Integer, Image> originsByStream) {
+  public static final int MAX_IMPORT_COUNT = 16;
+  public static final int MAX_RESTORE_POINT_COUNT = 4;
+
+  static final SavedStates EMPTY =
+      new SavedStates(List.of(), List.of(), null, Collections.emptySortedMap());
+
+  /** One image, and the workers that store it. */
+  public record Image(SavedStateId id, long sizeBytes, List<String> holders) {}
+
+  /** An uploaded image. Its first holder receives the upload. */
+  public record Import(StateImport request, Image image) {}
+
+  /** The state, just before a change, of each component that it redefines, resets or removes. */
+  public record RestorePoint(String changeId, SortedMap<String, Image> imagesByComponent) {}
+
+  public Optional<Import> findImport(long id) {
+    return imports.stream().filter(stored -> stored.request().id() == id).findFirst();
+  }
+
+  public Optional<RestorePoint> findRestorePoint(String changeId) {
+    return restorePoints.stream().filter(point -> point.changeId().equals(changeId)).findFirst();
+  }
+
+  SavedStates withImport(Import added) {
+    List<Import> newImports = Stream.concat(imports.stream(), Stream.of(added)).toList();
+    return new SavedStates(newImports, restorePoints, pendingRestorePoint, originsByStream);
+  }
+
+  SavedStates withoutImport(long id) {
+    List<Import> newImports =
+        imports.stream().filter(stored -> stored.request().id() != id).toList();
+    return new SavedStates(newImports, restorePoints, pendingRestorePoint, originsByStream);
+  }
+
+  /** Adds what a transition saves and loads, and drops the origins of components that are gone. */
+  SavedStates withPreparation(LogEntry.Prepare prepare, Deployment deployment) {
+    SortedMap<Integer, Image> origins = new TreeMap<>(originsByStream);
+    origins.keySet().retainAll(deployment.components().keySet());
+    origins.putAll(prepare.originsByStream());
+    return new SavedStates(imports, restorePoints, prepare.restorePoint(), origins);
+  }
+
+  /** Makes the pending restore point available, and drops the oldest beyond the limit. */
+  SavedStates withActivation() {
+    List<RestorePoint> points = new ArrayList<>(restorePoints);
+    if (pendingRestorePoint != null) {
+      points.add(pendingRestorePoint);
+    }
+    if (points.size() > MAX_RESTORE_POINT_COUNT) {
+      points.removeFirst();
+    }
+    return new SavedStates(imports, List.copyOf(points), null, originsByStream);
+  }
+}

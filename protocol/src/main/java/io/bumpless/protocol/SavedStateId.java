@@ -1,0 +1,30 @@
+package io.bumpless.protocol;
+
+/**
+ * Identifies a saved state: an image that workers keep apart from the snapshots of cuts. It is
+ * stored and transferred as the snapshot of a stream that no component has, so {@code streamId} is
+ * never positive.
+ */
+public record SavedStateId(int streamId, long tick) {
+  private static final int IMPORT_STREAM_ID = 0;
+  private static final int EXPORT_STREAM_ID = -Integer.MAX_VALUE;
+
+  /** Identifies an import by its entry in the managers' log, because a client can reuse an id. */
+  public static SavedStateId ofImport(long logIndex) {
+    return new SavedStateId(IMPORT_STREAM_ID, logIndex);
+  }
+
+  public static SavedStateId ofExport(long exportId) {
+    return new SavedStateId(EXPORT_STREAM_ID, exportId);
+  }
+
+  /** Identifies the state of a component just before the activation of {@code epoch}. */
+  public static SavedStateId ofRestorePoint(int componentStreamId, long epoch) {
+    return new SavedStateId(-componentStreamId, epoch);
+  }
+
+  /** Returns true if the snapshots of {@code streamId} are saved states. */
+  public static boolean isReserved(int streamId) {
+    return streamId <= 0;
+  }
+}

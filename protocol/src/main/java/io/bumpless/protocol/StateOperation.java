@@ -1,0 +1,29 @@
+package io.bumpless.protocol;
+
+import io.bumpless.protocol.api.StateImport;
+
+/** One idempotent step of a state export or import, which a manager relays to a worker. */
+public sealed interface StateOperation {
+  /** One part is in flight at a time, and takes 5 ms on a link of 200 Mbit/s. */
+  int PART_BYTES = 128 * 1024;
+
+  /**
+   * Starts to write the state of a component to the worker's disk.
+   *
+   * @param tick that of a stored snapshot, or {@link WorkerPeerMessage.ReadSnapshot#CURRENT_TICK}
+   */
+  record OpenExport(long exportId, int streamId, long tick) implements StateOperation {}
+
+  /** Asks for the progress of an export. */
+  record DescribeExport(long exportId) implements StateOperation {}
+
+  /** Asks for the part at {@code offset} of an export that is ready. */
+  record ReadExport(long exportId, long offset) implements StateOperation {}
+
+  /** Deletes an export. */
+  record CloseExport(long exportId) implements StateOperation {}
+
+  /** Appends the part at {@code offset} to an import. The last is answered after an fsync. */
+  record WriteImport(SavedStateId id, StateImport stateImport, long offset, byte[] bytes)
+      implements StateOperation {}
+}

@@ -1,0 +1,30 @@
+package io.bumpless.protocol.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The part of the {@link OperatorService} that exports and imports state images. The leader relays
+ * each chunk between the client and one worker and stores none, so a transfer survives its failure.
+ */
+public interface StateService {
+  /** Chunks start at multiples of this, and only the last of an image is shorter. */
+  int CHUNK_BYTES = 1 << 20;
+
+  CompletableFuture<StateExport> startExport(String user, StateExportRequest request);
+
+  CompletableFuture<StateExport> describeExport(String worker, long id);
+
+  CompletableFuture<byte[]> readExport(String worker, long id, long offset);
+
+  CompletableFuture<?> deleteExport(String worker, long id);
+
+  CompletableFuture<?> startImport(String user, StateImport stateImport);
+
+  /** Appends the next chunk. Repeating an earlier one has no effect. */
+  CompletableFuture<?> writeImport(long id, long offset, byte[] chunk);
+
+  CompletableFuture<List<StateImport>> listImports();
+
+  CompletableFuture<?> deleteImport(String user, long id);
+}

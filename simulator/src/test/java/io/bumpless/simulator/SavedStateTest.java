@@ -1,0 +1,250 @@
+package io.bumpless.simulator;
+
+import static io.bumpless.simulator.SavedStateFixture.COMPONENT;
+import static io.bumpless.simulator.SavedStateFixture.createNetwork;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bumpless.engine.StateImages;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.StateExport;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNetwork;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Exports, imports and restore points on the production roles, against the sequential interpreter.
+ */
+class SavedStateTest {
+  /** More than two chunks. */
+  private static final long STATE_BYTES = 2_500_000;
+
+  private static final Network NETWORK = createNetwork(COMPONENT, 1, 0, STATE_BYTES, 3);
+
+  private final SavedStateFixture fixture = new SavedStateFixture(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsTheExactStateOfOneTickToASlowReader(boolean atLastCut) {
+    startNetwork(NETWORK);
+    runSeconds(6);
+    StateExport export = fixture.createExport(atLastCut);
+    Iterator<SimulatedNode> managers = fixture.getNodes(NodeRole.MANAGER).iterator();
+
+    byte[] image =
+        fixture.downloadExport(
+            export,
+            () -> {
+              SimulatedNode manager = managers.next();
+              manager.crash();
+              runSeconds(8);
+              manager.start();
+            });
+
+    fixture.runBeforeTick(
+        export.tick() + 1,
+        interpreter ->
+            assertThat(
+                    Arrays.mismatch(image, StateImages.copyImage(interpreter.getState(COMPONENT))))
+                .isEqualTo(-1));
+    assertThat(fixture.checkHistory()).isZero();
+  }
+
+  @Test
+  void replacesTheStateOfARunningComponentWithoutALateCycle() {
+    byte[] image = startAndExport(NETWORK);
+
+    ChangeStatus change =
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
+
+    fixture.expectState(change, COMPONENT, () -> image);
+    assertThat(fixture.checkHistory()).isZero();
+  }
+
+  @Test
+  void transfersImagesOverALossyNetwork() {
+    startNetwork(NETWORK);
+    fixture
+        .simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(100_000, 5_000_000, 0.05, 0.1));
+    byte[] image = fixture.downloadExport(fixture.createExport(false), () -> {});
+
+    ChangeStatus change =
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
+
+    fixture.expectState(change, COMPONENT, () -> image);
+    fixture.checkHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void recoversFromADeletedImportAfterAPowerLossAndALostDisk(int wipedIndex) {
+    byte[] image = startAndExport(NETWORK);
+    long importId = fixture.importImage(image);
+    ChangeStatus change =
+        fixture.applyNetwork(
+            createNetwork("successor", 1, 0, STATE_BYTES, 1), Map.of("successor", importId), false);
+    fixture.callStateService(service -> service.deleteImport("operator", importId));
+
+    List<SimulatedNode> workers = fixture.getNodes(NodeRole.WORKER);
+    workers.forEach(SimulatedNode::crash);
+    workers.get(wipedIndex).setStorage(new MemoryStorage());
+    runSeconds(2);
+    workers.forEach(SimulatedNode::start);
+
+    fixture.expectState(change, "successor", () -> image);
+    fixture.checkHistory();
+  }
+
+  @Test
+  void doesNotCommitWhileTheImportIsOnOneDisk() {
+    byte[] image = startAndExport(NETWORK);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) ->
+                sender.equals(receiver) || !(message instanceof WorkerPeerMessage.SnapshotChunk));
+
+    ChangeStatus change =
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
+
+    assertThat(change.state()).isEqualTo(ChangeState.ROLLED_BACK);
+    assertThat(change.reason()).contains("is on 1 of 2 required disks");
+  }
+
+  @Test
+  void rollsBackAnImportOfAnotherFormatOrWithInvalidContent() {
+    long importId = fixture.importImage(startAndExport(NETWORK));
+
+    ChangeStatus otherFormat =
+        fixture.applyNetwork(
+            createNetwork(COMPONENT, 1, 7, STATE_BYTES, 3), Map.of(COMPONENT, importId), false);
+    ChangeStatus invalid =
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(new byte[100])), false);
+    ChangeStatus truncated =
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(new byte[3])), false);
+
+    assertThat(List.of(otherFormat, invalid, truncated))
+        .extracting(ChangeStatus::state)
+        .containsOnly(ChangeState.ROLLED_BACK);
+    assertThat(otherFormat.reason()).contains("cannot start from the saved state: it has format");
+    assertThat(invalid.reason()).contains("invalid state image");
+    assertThat(fixture.checkHistory()).isZero();
+  }
+
+  @Test
+  void refusesAnUploadWithAWrongChecksum() {
+    startNetwork(NETWORK);
+
+    assertThatThrownBy(() -> fixture.importImage(new byte[100], 1))
+        .hasMessageContaining("the uploaded image has crc32c=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restoresTheStateFromBeforeAMigration(int replicas) {
+    checkRestoration(
+        createNetwork(COMPONENT, 1, 0, STATE_BYTES, replicas),
+        createNetwork(COMPONENT, 2, 9, STATE_BYTES, replicas),
+        () -> runSeconds(10));
+    assertThat(fixture.checkHistory()).isZero();
+  }
+
+  @Test
+  void restoresARemovedComponentAfterEveryDiskWasReplaced() {
+    checkRestoration(
+        NETWORK,
+        createNetwork("successor", 1, 0, 8, 3),
+        () -> {
+          for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
+            runSeconds(5);
+            worker.crash();
+            worker.setStorage(new MemoryStorage());
+            worker.start();
+          }
+        });
+    fixture.checkHistory();
+  }
+
+  @Test
+  void refusesARestorationPastTheRetentionLimit() {
+    startNetwork(NETWORK);
+    List<ChangeStatus> changes = new ArrayList<>();
+    for (int version = 2; version <= 6; version++) {
+      changes.add(fixture.applyNetwork(createNetwork(COMPONENT, version, 0, STATE_BYTES, 3)));
+    }
+
+    ChangeStatus revert = fixture.restoreState(changes.getFirst(), NETWORK);
+
+    assertThat(revert.state()).isEqualTo(ChangeState.REFUSED);
+    assertThat(revert.reason()).contains("has no restore point: the last 4 are kept");
+  }
+
+  @Test
+  void savesALargeStateOnlyOnRequest() {
+    IntFunction<Network> versions = version -> createNetwork(COMPONENT, version, 0, 65 << 20, 1);
+    startNetwork(versions.apply(1));
+
+    ChangeStatus unsaved = fixture.applyNetwork(versions.apply(2));
+    assertThat(fixture.restoreState(unsaved, versions.apply(1)).reason()).contains("--save-state");
+
+    ChangeStatus saved = fixture.applyNetwork(versions.apply(3), Map.of(), true);
+    assertThat(fixture.restoreState(saved, versions.apply(2)).state())
+        .isEqualTo(ChangeState.APPLIED);
+  }
+
+  @Test
+  void freesTheDiskSpaceOfExpiredImages() {
+    long importId = fixture.importImage(startAndExport(NETWORK));
+    fixture.applyNetwork(NETWORK, Map.of(COMPONENT, importId), false);
+    fixture.callStateService(service -> service.deleteImport("operator", importId));
+    for (int version = 1; version <= 5; version++) {
+      fixture.applyNetwork(createNetwork("small", version, 0, 8, 3));
+    }
+
+    runSeconds(310);
+
+    assertThat(fixture.getNodes(NodeRole.WORKER))
+        .allSatisfy(
+            worker -> assertThat(worker.getStorage().getSizeBytes()).isLessThan(STATE_BYTES / 100));
+  }
+
+  private void checkRestoration(Network before, Network after, Runnable beforeRevert) {
+    startNetwork(before);
+    ChangeStatus change = fixture.applyNetwork(after);
+    CompletableFuture<byte[]> image = fixture.captureState(change.activationTick());
+    beforeRevert.run();
+    fixture.expectState(fixture.restoreState(change, before), COMPONENT, image::join);
+  }
+
+  private byte[] startAndExport(Network network) {
+    startNetwork(network);
+    return fixture.downloadExport(fixture.createExport(false), () -> {});
+  }
+
+  private void startNetwork(Network network) {
+    assertThat(fixture.applyNetwork(network).state()).isEqualTo(ChangeState.APPLIED);
+    runSeconds(1);
+  }
+
+  private void runSeconds(int seconds) {
+    fixture.simulation.runFor(Duration.ofSeconds(seconds));
+  }
+}
