@@ -10,6 +10,7 @@ import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.OperatorService;
@@ -63,9 +64,11 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   @Override
   public void handleMessage(String sender, Message message) {
     if (message instanceof WorkerReport.FetchArtifact(String sha256, int offset)) {
-      environment
-          .transport()
-          .send(sender, Transport.TrafficClass.BULK, state.getArtifacts().getChunk(sha256, offset));
+      WorkerCommand.ArtifactChunk chunk = state.getArtifacts().getChunk(sha256, offset);
+      // A follower may lag, so only the leader can deny that a JAR exists.
+      if (chunk.totalBytes() >= 0 || leader != null) {
+        environment.transport().send(sender, Transport.TrafficClass.BULK, chunk);
+      }
     } else if (message instanceof WorkerReport.StateReply reply) {
       stateRelay.handleReply(reply);
     } else if (leader != null) {

@@ -35,7 +35,7 @@ public sealed interface WorkerCommand extends Message {
   /** Asks for a {@link WorkerReport.StateReply}. */
   record StateRequest(long requestId, StateOperation operation) implements WorkerCommand {}
 
-  /** Part of a JAR; {@code totalBytes} is -1 if the manager does not have it. */
+  /** Part of a JAR; {@code totalBytes} is -1 if the leader does not have it. */
   record ArtifactChunk(String sha256, int totalBytes, int offset, byte[] bytes)
       implements WorkerCommand {}
 }

@@ -51,7 +51,7 @@ final class StateReplacement {
     SortedMap<Integer, SavedStates.Image> origins = new TreeMap<>();
     for (Transition.Edit edit : transition.edits()) {
       SavedStates.Image image = originsByComponent.get(edit.spec().name());
-      if (image != null && edit.revision() != null && edit.revision().definition() != null) {
+      if (image != null && !edit.isRemoval()) {
         origins.put(edit.streamId(), image);
       }
     }

@@ -60,12 +60,12 @@ public final class SavedStateLayout {
    */
   private void addOrigin(Deployment overlap, int streamId, SavedStates.Image image) {
     DeployedComponent component = overlap.components().get(streamId);
-    if (component == null
-        || component.revisions().getFirst().epoch() != component.creationEpoch()) {
+    if (component == null) {
       return;
     }
     originsByStream.put(streamId, image.id());
-    if (component.cutTick() < overlap.getActivationTick(component.creationEpoch())) {
+    if (component.revisions().getFirst().epoch() == component.creationEpoch()
+        && component.cutTick() < overlap.getActivationTick(component.creationEpoch())) {
       addImage(image);
       addHolders(image.id(), component.hosting().getHolders());
     }

@@ -38,7 +38,8 @@ final class AdmissionCheck {
       }
     }
     newTasks.putAll(oldTasks);
-    edits.forEach(this::applyEdit);
+    // Removals apply first, because replacing a state adds the name again.
+    edits.stream().sorted(Comparator.comparing(edit -> !edit.isRemoval())).forEach(this::applyEdit);
   }
 
   /**
@@ -76,8 +77,8 @@ final class AdmissionCheck {
   private void applyEdit(Transition.Edit edit) {
     String name = edit.spec().name();
     Mode.Task old = oldTasks.get(name);
-    if (edit.revision() != null && edit.revision().definition() == null) {
-      newTasks.remove(name, old); // A state reset has already added the name again.
+    if (edit.isRemoval()) {
+      newTasks.remove(name);
     } else {
       newTasks.put(
           name,
@@ -85,7 +86,9 @@ final class AdmissionCheck {
               edit.spec(),
               old != null && edit.targets().isEmpty() ? old.hosts() : edit.targets(),
               Math.max(edit.profile().stateBytes(), old == null ? 0 : old.stateBytes()),
-              edit.profile().stateFormat()));
+              // Like a migrated state, a replaced one is held beside the old until the switch.
+              edit.profile().stateFormat()
+                  + (request.resetNames().contains(name) ? " (replaced)" : "")));
     }
   }
 

@@ -91,7 +91,7 @@ final class PlanReporter {
       return;
     }
     long stateBytes = request.observation().getStateBytes(old);
-    if (edit.revision() != null && edit.revision().definition() == null) {
+    if (edit.isRemoval()) {
       removed.add(name);
       if (stateBytes > 0) {
         deletedState.put(name, stateBytes);

@@ -37,5 +37,9 @@ public record Transition(
       ComponentSpec spec,
       ComponentProfile profile,
       List<String> targets,
-      WorkerAssignment.@Nullable Revision revision) {}
+      WorkerAssignment.@Nullable Revision revision) {
+    public boolean isRemoval() {
+      return revision != null && revision.definition() == null;
+    }
+  }
 }

@@ -1,12 +1,10 @@
 package io.bumpless.worker.code;
 
 import io.bumpless.protocol.WorkerCommand;
-import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -17,16 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /** The JARs on this worker's disk. A missing or corrupt one is fetched from any manager. */
 public final class ArtifactStore {
   private static final String FILE_PREFIX = "artifact-";
-  private static final long RETRY_INTERVAL_NS = 300_000_000;
+  private static final int MAX_FETCH_COUNT = 3;
 
   private final Environment environment;
   private final List<String> managers;
-  private final Map<String, Fetch> fetches = new HashMap<>();
+  private final Map<String, ArtifactFetch> fetches = new HashMap<>();
 
   public ArtifactStore(Environment environment, List<String> managers) {
     this.environment = environment;
@@ -34,9 +33,9 @@ public final class ArtifactStore {
   }
 
   public void handleChunk(WorkerCommand.ArtifactChunk chunk) {
-    Fetch fetch = fetches.get(chunk.sha256());
-    if (fetch != null && chunk.totalBytes() >= 0) {
-      fetch.addChunk(chunk);
+    ArtifactFetch fetch = fetches.get(chunk.sha256());
+    if (fetch != null) {
+      fetch.handleChunk(chunk);
     }
   }
 
@@ -49,21 +48,51 @@ public final class ArtifactStore {
     }
   }
 
-  /** Passes the JAR whose content has the hash {@code sha256} to {@code onRead}. */
-  void read(String sha256, Consumer<byte[]> onRead) {
+  /** Passes the JAR with the hash {@code sha256}, or why it is unavailable, to {@code onRead}. */
+  void read(String sha256, Consumer<Outcome<byte[]>> onRead) {
+    loadOrFetch(() -> readFile(sha256), sha256, 0, onRead);
+  }
+
+  /** Runs {@code load} on the control lane, and fetches the JAR if that finds no intact one. */
+  private void loadOrFetch(
+      Callable<Optional<byte[]>> load,
+      String sha256,
+      int fetchCount,
+      Consumer<Outcome<byte[]>> onRead) {
     environment
         .scheduler()
         .submit(
             Scheduler.Lane.CONTROL,
-            () -> readFile(sha256),
-            jar ->
-                jar.ifPresentOrElse(
-                    onRead,
-                    () -> {
-                      Fetch fetch = new Fetch(sha256, onRead);
-                      fetches.put(sha256, fetch);
-                      fetch.requestFromNextManagerIfStalled(0);
-                    }));
+            load,
+            jar -> {
+              if (jar.isPresent()) {
+                onRead.accept(new Outcome.Success<>(jar.get()));
+              } else if (fetchCount == MAX_FETCH_COUNT) {
+                onRead.accept(
+                    new Outcome.Failure<>(
+                        "the managers' copy of the JAR " + sha256 + " has another SHA-256"));
+              } else {
+                startFetch(sha256, fetchCount + 1, onRead);
+              }
+            });
+  }
+
+  private void startFetch(String sha256, int fetchCount, Consumer<Outcome<byte[]>> onRead) {
+    ArtifactFetch fetch =
+        new ArtifactFetch(
+            environment,
+            managers,
+            sha256,
+            outcome -> {
+              fetches.remove(sha256);
+              if (outcome instanceof Outcome.Success<byte[]>(byte[] jar)) {
+                loadOrFetch(() -> writeFileIfIntact(sha256, jar), sha256, fetchCount, onRead);
+              } else {
+                onRead.accept(outcome);
+              }
+            });
+    fetches.put(sha256, fetch);
+    fetch.start();
   }
 
   private Optional<byte[]> readFile(String sha256) throws IOException, NoSuchAlgorithmException {
@@ -71,68 +100,27 @@ public final class ArtifactStore {
         environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
       byte[] jar = new byte[(int) file.getSize()];
       file.read(0, ByteBuffer.wrap(jar));
-      String actualSha256 =
-          HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
-      return actualSha256.equals(sha256) ? Optional.of(jar) : Optional.empty();
+      return hasSha256(jar, sha256) ? Optional.of(jar) : Optional.empty();
     }
   }
 
-  private void writeFile(String sha256, byte[] jar) throws IOException {
+  private Optional<byte[]> writeFileIfIntact(String sha256, byte[] jar)
+      throws IOException, NoSuchAlgorithmException {
+    if (!hasSha256(jar, sha256)) {
+      return Optional.empty();
+    }
     environment.storage().delete(FILE_PREFIX + sha256);
     try (StorageFile file =
         environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
       file.write(0, ByteBuffer.wrap(jar));
       file.sync();
     }
+    return Optional.of(jar);
   }
 
-  private final class Fetch {
-    private final String sha256;
-    private final Consumer<byte[]> onRead;
-    private final ByteArrayOutputStream jar = new ByteArrayOutputStream();
-    private int managerIndex = environment.random().nextInt(managers.size());
-
-    Fetch(String sha256, Consumer<byte[]> onRead) {
-      this.sha256 = sha256;
-      this.onRead = onRead;
-    }
-
-    void addChunk(WorkerCommand.ArtifactChunk chunk) {
-      if (chunk.offset() != jar.size()) {
-        return;
-      }
-      jar.writeBytes(chunk.bytes());
-      if (jar.size() < chunk.totalBytes()) {
-        requestChunk();
-      } else {
-        fetches.remove(sha256);
-        environment
-            .scheduler()
-            .execute(
-                Scheduler.Lane.CONTROL,
-                () -> writeFile(sha256, jar.toByteArray()),
-                () -> read(sha256, onRead));
-      }
-    }
-
-    void requestFromNextManagerIfStalled(int previousSize) {
-      if (fetches.get(sha256) != this) {
-        return;
-      }
-      int size = jar.size();
-      if (size == previousSize) {
-        managerIndex = (managerIndex + 1) % managers.size();
-        requestChunk();
-      }
-      environment
-          .scheduler()
-          .schedule(RETRY_INTERVAL_NS, () -> requestFromNextManagerIfStalled(size));
-    }
-
-    private void requestChunk() {
-      environment
-          .transport()
-          .send(managers.get(managerIndex), new WorkerReport.FetchArtifact(sha256, jar.size()));
-    }
+  private static boolean hasSha256(byte[] jar, String sha256) throws NoSuchAlgorithmException {
+    return HexFormat.of()
+        .formatHex(MessageDigest.getInstance("SHA-256").digest(jar))
+        .equals(sha256);
   }
 }

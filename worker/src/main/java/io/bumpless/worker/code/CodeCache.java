@@ -64,8 +64,15 @@ public final class CodeCache {
     if (waiters.size() == 1) {
       artifacts.read(
           sha256,
-          jar ->
-              submitCall(() -> ComponentCode.loadJar(jar), loaded -> finishLoad(sha256, loaded)));
+          outcome -> {
+            switch (outcome) {
+              case Outcome.Success<byte[]>(byte[] jar) ->
+                  submitCall(
+                      () -> ComponentCode.loadJar(jar), loaded -> finishLoad(sha256, loaded));
+              case Outcome.Failure<byte[]>(String reason) ->
+                  finishLoad(sha256, new Outcome.Failure<>(reason));
+            }
+          });
     }
   }
 

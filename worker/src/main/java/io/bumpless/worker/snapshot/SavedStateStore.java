@@ -54,7 +54,7 @@ public final class SavedStateStore {
 
   /** Writes a snapshot of {@code state} as {@code id}, if the assignment asks for it. */
   public void saveIfAssigned(SavedStateId id, State state) {
-    if (isAssigned(id) && isMissing(id)) {
+    if (isAssigned(id)) {
       writer.write(new LiveImage(id.streamId(), id.tick(), state.openSnapshot()));
     }
   }
@@ -63,7 +63,7 @@ public final class SavedStateStore {
   public void discardRestorePoints(int componentStreamId) {
     int streamId = SavedStateId.ofRestorePoint(componentStreamId, 0).streamId();
     writer.discardPendingImages(streamId);
-    store.deleteRange(streamId, 0, Long.MAX_VALUE);
+    store.revokeRange(streamId, 0, Long.MAX_VALUE);
   }
 
   boolean isAssigned(SavedStateId id) {
