@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Whether a change keeps every deadline and fits the workers' memory.
@@ -59,14 +60,24 @@ public record Admission(
           after.isSchedulable()
               ? "during the change: " + during.describeMiss()
               : "after the change: " + after.describeMiss();
-      if (!during.isOverloaded()
-          && !MissSearch.findsMiss(overlapLoad)
-          && (after.isSchedulable() || !MissSearch.findsMiss(newLoad))) {
-        warnings.add("deadlines hold in every simulated schedule, but are not proven " + miss);
+      Optional<String> simulatedMiss =
+          during.isOverloaded() ? Optional.empty() : MissSearch.findMiss(overlapLoad);
+      if (!during.isOverloaded() && simulatedMiss.isEmpty() && !after.isSchedulable()) {
+        simulatedMiss = MissSearch.findMiss(newLoad);
+      }
+      if (!during.isOverloaded() && simulatedMiss.isEmpty()) {
+        long provenWaitUs =
+            LongStream.of(
+                    during.getProvenInputWaitUs(oldMode.timing()),
+                    during.getProvenInputWaitUs(newMode.timing()),
+                    after.getProvenInputWaitUs(newMode.timing()))
+                .min()
+                .orElseThrow();
+        warnings.add(describePartialProof(provenWaitUs) + "; " + miss);
       } else if (after.relieves(before)) {
         warnings.add("no worse than the running network, but unschedulable " + miss);
       } else {
-        refusals.add("unschedulable " + miss);
+        refusals.add("unschedulable " + miss + simulatedMiss.map("; "::concat).orElse(""));
       }
     }
     return new Admission(
@@ -96,6 +107,14 @@ public record Admission(
         marginDuringUs,
         marginAfterUs,
         isVotingAllowed);
+  }
+
+  private static String describePartialProof(long provenWaitUs) {
+    return "deadlines hold in every simulated schedule, but are not proven"
+        + (provenWaitUs < 0
+            ? ""
+            : " unless every input arrives within %s of the start of its tick"
+                .formatted(CycleBound.formatDuration(provenWaitUs)));
   }
 
   private static boolean hasVotingReplicas(Mode mode) {

@@ -1,5 +1,7 @@
 package io.bumpless.model.analysis;
 
+import java.util.function.LongUnaryOperator;
+
 /**
  * The latest time at which a processor that never idles with work pending finishes its work, if
  * each piece of work may arrive at any time up to its latest release.
@@ -8,10 +10,13 @@ package io.bumpless.model.analysis;
  * least b. So it ends by the maximum, over b, of b plus that work.
  */
 final class BusyWindow {
+  private final LongUnaryOperator durationUs;
   private long unreleasedUs;
   private long endUs = Long.MIN_VALUE;
 
-  BusyWindow(long totalCostUs) {
+  /** {@code durationUs} gives the time that the processor takes for a cost. */
+  BusyWindow(long totalCostUs, LongUnaryOperator durationUs) {
+    this.durationUs = durationUs;
     unreleasedUs = totalCostUs;
   }
 
@@ -21,7 +26,7 @@ final class BusyWindow {
    * @param blockingUs lower-priority work that may hold the processor at {@code releaseUs}
    */
   long addRelease(long releaseUs, long costUs, long blockingUs) {
-    endUs = Math.max(endUs, releaseUs + blockingUs + unreleasedUs);
+    endUs = Math.max(endUs, releaseUs + durationUs.applyAsLong(blockingUs + unreleasedUs));
     unreleasedUs -= costUs;
     return endUs;
   }

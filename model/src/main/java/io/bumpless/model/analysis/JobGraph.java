@@ -10,15 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of one tick in one mode, and the propagation of their bounds along the edges. */
 final class JobGraph {
-  /** The share of a core that low-priority rehearsal and transfer threads take from steps. */
-  private static final int PREPARATION_LOAD_PERCENT = 10;
-
   private final Mode mode;
   private final CostModel costs;
   private final Map<String, Replicas> components = new LinkedHashMap<>();
@@ -27,21 +23,15 @@ final class JobGraph {
       new PriorityQueue<>((first, second) -> Long.compare(first.releaseUs, second.releaseUs));
 
   JobGraph(
-      Mode mode,
-      CostModel costs,
-      Function<String, WorkerDemand> workers,
-      Set<String> preparingWorkers,
-      boolean isVotingAllowed) {
+      Mode mode, CostModel costs, Function<String, WorkerDemand> workers, boolean isVotingAllowed) {
     this.mode = mode;
     this.costs = costs;
     for (Mode.Task task : mode.tasks()) {
       Replicas replicas = new Replicas(task, isVotingAllowed);
       components.put(task.name(), replicas);
       long costUs = CostModel.getStepUs(task.spec());
-      long preparationUs = Math.ceilDiv(costUs * PREPARATION_LOAD_PERCENT, 100);
       for (String host : task.hosts()) {
-        long hostCostUs = costUs + (preparingWorkers.contains(host) ? preparationUs : 0);
-        Job job = new Job(replicas, workers.apply(host), hostCostUs);
+        Job job = new Job(replicas, workers.apply(host), costUs);
         replicas.jobs.add(job);
         jobsByWorker.computeIfAbsent(job.worker, _ -> new ArrayList<>()).add(job);
       }

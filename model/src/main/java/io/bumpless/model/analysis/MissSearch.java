@@ -1,14 +1,16 @@
 package io.bumpless.model.analysis;
 
 import io.bumpless.model.SubstationSpec;
-import io.bumpless.model.Timing;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Looks for a schedule that really misses a deadline, where the bound only says that one might.
@@ -29,6 +31,9 @@ final class MissSearch {
   private static final int RESERVE_PERCENT = 10;
 
   private static final long SEED = 1;
+
+  /** The cycle with the least margin in one schedule. */
+  record Outcome(String substation, long marginUs) {}
 
   /**
    * Worst-case durations. Each group is sealed as late as possible, except with {@code
@@ -66,14 +71,23 @@ final class MissSearch {
 
   private MissSearch() {}
 
-  /** Returns true if a simulated cycle misses its deadline, or comes close to it. */
-  static boolean findsMiss(Workload workload) {
-    Timing timing = workload.graphs().getLast().getMode().timing();
-    return findLeastMarginUs(workload) < timing.deadlineUs() * RESERVE_PERCENT / 100;
+  /** Describes a schedule in which a cycle misses its deadline or comes close, if one is found. */
+  static Optional<String> findMiss(Workload workload) {
+    long deadlineUs = workload.graphs().getLast().getMode().timing().deadlineUs();
+    return simulateSchedules(workload)
+        .filter(outcome -> outcome.marginUs() < deadlineUs * RESERVE_PERCENT / 100)
+        .findFirst()
+        .map(
+            outcome ->
+                "a simulated cycle of substation %s takes %s, and must leave %d%% of its deadline"
+                    .formatted(
+                        outcome.substation(),
+                        CycleBound.formatDuration(deadlineUs - outcome.marginUs()),
+                        RESERVE_PERCENT));
   }
 
-  /** Returns the least margin of any cycle in a fixed series of adverse schedules. */
-  static long findLeastMarginUs(Workload workload) {
+  /** Lazily runs a fixed series of adverse schedules. */
+  static Stream<Outcome> simulateSchedules(Workload workload) {
     List<JobGraph> ticks = workload.listTicks(2);
     long stepCount =
         ticks.stream()
@@ -83,15 +97,20 @@ final class MissSearch {
     int scenarioCount =
         Math.clamp(MAX_STEP_COUNT / stepCount, MIN_SCENARIO_COUNT, MAX_SCENARIO_COUNT);
     RandomGenerator random = new SplittableRandom(SEED);
-    long marginUs = Long.MAX_VALUE;
-    for (int index = 0; index < scenarioCount; index++) {
-      String lostWorker = workload.workers().get(index / 2 % workload.workers().size()).name;
-      double earlyProbability = index < 2 * workload.workers().size() && index % 2 == 0 ? 0 : 0.5;
-      Scenario scenario = new WorstCase(random, earlyProbability, lostWorker);
-      Map<String, Long> marginsUs =
-          ScheduleSimulation.computeMarginsUs(workload.costs(), ticks, scenario);
-      marginUs = Math.min(marginUs, Collections.min(marginsUs.values()));
-    }
-    return marginUs;
+    return IntStream.range(0, scenarioCount)
+        .mapToObj(
+            index -> {
+              String lostWorker =
+                  workload.workers().get(index / 2 % workload.workers().size()).name;
+              double earlyProbability =
+                  index < 2 * workload.workers().size() && index % 2 == 0 ? 0 : 0.5;
+              Scenario scenario = new WorstCase(random, earlyProbability, lostWorker);
+              Map<String, Long> marginsUs =
+                  ScheduleSimulation.computeMarginsUs(workload.costs(), ticks, scenario);
+
+              Map.Entry<String, Long> worst =
+                  Collections.min(marginsUs.entrySet(), Map.Entry.comparingByValue());
+              return new Outcome(worst.getKey(), worst.getValue());
+            });
   }
 }

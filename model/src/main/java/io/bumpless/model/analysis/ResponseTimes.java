@@ -1,5 +1,6 @@
 package io.bumpless.model.analysis;
 
+import io.bumpless.model.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,6 +96,14 @@ record ResponseTimes(
             .allMatch(
                 cycle ->
                     cycle.getMarginUs() >= requiredMarginsUs.getOrDefault(cycle.substation(), 0L));
+  }
+
+  /**
+   * Returns how early every input must arrive for all deadlines to be proven; negative if no time
+   * is early enough. Sealing earlier by some time lowers each bound by at least that time.
+   */
+  long getProvenInputWaitUs(Timing timing) {
+    return isBounded ? timing.inputWaitUs() + Math.min(0, getMarginUs()) : -1;
   }
 
   /** Says why this is not schedulable. */

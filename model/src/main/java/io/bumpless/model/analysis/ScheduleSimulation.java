@@ -68,13 +68,13 @@ final class ScheduleSimulation {
   }
 
   private static final class Processor {
-    final int zoneIndex;
+    final WorkerDemand worker;
     final List<Input> inbox = new ArrayList<>();
     final Queue<Step> readySteps = new PriorityQueue<>();
     boolean isTurnScheduled;
 
-    Processor(int zoneIndex) {
-      this.zoneIndex = zoneIndex;
+    Processor(WorkerDemand worker) {
+      this.worker = worker;
     }
   }
 
@@ -144,7 +144,8 @@ final class ScheduleSimulation {
           if (producer != null) {
             producer.readers().add(new Input(step, producer.neededCount()));
           } else {
-            long hopUs = scenario.getDurationUs(costs.getGatewayHopUs(step.processor.zoneIndex));
+            long hopUs =
+                scenario.getDurationUs(costs.getGatewayHopUs(step.processor.worker.zoneIndex));
             sendCopy(new Input(step, 1), requireNonNull(sealedTimesUs.get(name)) + hopUs);
           }
         }
@@ -160,7 +161,7 @@ final class ScheduleSimulation {
         continue;
       }
       Processor processor =
-          processors.computeIfAbsent(job.worker.name, _ -> new Processor(job.worker.zoneIndex));
+          processors.computeIfAbsent(job.worker.name, _ -> new Processor(job.worker));
       Step step = new Step(processor, output, tick, scenario.getDurationUs(job.costUs));
       output.copies().add(step);
       for (Step previousStep : previous == null ? List.<Step>of() : previous.copies()) {
@@ -204,12 +205,14 @@ final class ScheduleSimulation {
     Queue<Step> ready = processor.readySteps;
     List<Step> slice = new ArrayList<>();
     long endUs = nowUs;
+    long sliceCostUs = 0;
     while (!ready.isEmpty()
         && endUs < nowUs + CostModel.SLICE_US
         && (slice.isEmpty() || ready.element().tick <= slice.getFirst().tick)) {
       Step step = ready.remove();
       slice.add(step);
-      endUs += step.costUs;
+      sliceCostUs += step.costUs;
+      endUs = nowUs + processor.worker.getDurationUs(sliceCostUs);
       finishStep(step);
     }
     for (Step step : slice) {
@@ -232,11 +235,11 @@ final class ScheduleSimulation {
   }
 
   private void sendOutput(Step step, long sentUs) {
-    int zoneIndex = step.processor.zoneIndex;
+    int zoneIndex = step.processor.worker.zoneIndex;
     step.deliveredUs = sentUs + scenario.getDurationUs(costs.getDeliveryUs(zoneIndex));
     for (Input reader : step.output.readers()) {
       if (reader.step.processor != step.processor) {
-        long hopUs = costs.getHopUs(zoneIndex, reader.step.processor.zoneIndex);
+        long hopUs = costs.getHopUs(zoneIndex, reader.step.processor.worker.zoneIndex);
         sendCopy(reader, sentUs + scenario.getDurationUs(hopUs));
       }
     }

@@ -12,22 +12,27 @@ final class WorkerDemand {
   /** Assumed releases are rounded up to this, so that the iteration ends after few passes. */
   private static final long RELEASE_QUANTUM_US = 100;
 
+  /** The share of a core that low-priority rehearsal and transfer threads take from steps. */
+  private static final int PREPARATION_LOAD_PERCENT = 10;
+
   private record Work(long releaseUs, long costUs) {}
 
   final String name;
   final int zoneIndex;
   private final long periodUs;
+  private final int slowdownPercent;
 
   /** By component: the latest release and highest cost of its step at any earlier tick. */
   private final Map<String, Work> assumptions = new HashMap<>();
 
   private final Queue<Work> earlierWork =
       new PriorityQueue<>(Comparator.comparingLong(Work::releaseUs));
-  private BusyWindow window = new BusyWindow(0);
+  private BusyWindow window = new BusyWindow(0, this::getDurationUs);
   private long maxLoadUs;
   private long maxCostUs;
 
-  WorkerDemand(String name, int zoneIndex, long periodUs) {
+  WorkerDemand(String name, int zoneIndex, long periodUs, boolean isPreparing) {
+    slowdownPercent = isPreparing ? PREPARATION_LOAD_PERCENT : 0;
     this.name = name;
     this.zoneIndex = zoneIndex;
     this.periodUs = periodUs;
@@ -41,7 +46,12 @@ final class WorkerDemand {
 
   /** Returns the stepping time of one tick in the heaviest mode. */
   long getLoadUs() {
-    return maxLoadUs;
+    return getDurationUs(maxLoadUs);
+  }
+
+  /** Returns the time in which this worker runs steps that cost {@code costUs} together. */
+  long getDurationUs(long costUs) {
+    return costUs + costUs * slowdownPercent / 100;
   }
 
   /**
@@ -57,7 +67,7 @@ final class WorkerDemand {
         totalUs += work.costUs();
       }
     }
-    window = new BusyWindow(totalUs);
+    window = new BusyWindow(totalUs, this::getDurationUs);
   }
 
   /**

@@ -21,12 +21,12 @@ record Workload(CostModel costs, List<JobGraph> graphs, List<WorkerDemand> worke
     long periodUs = 1_000_000 / modes.getLast().timing().rateHz();
     Map<String, WorkerDemand> workers = new LinkedHashMap<>();
     Function<String, WorkerDemand> createWorker =
-        name -> new WorkerDemand(name, costs.getZoneIndex(name), periodUs);
+        name ->
+            new WorkerDemand(
+                name, costs.getZoneIndex(name), periodUs, preparingWorkers.contains(name));
     Function<String, WorkerDemand> getWorker = name -> workers.computeIfAbsent(name, createWorker);
     List<JobGraph> graphs =
-        modes.stream()
-            .map(mode -> new JobGraph(mode, costs, getWorker, preparingWorkers, isVotingAllowed))
-            .toList();
+        modes.stream().map(mode -> new JobGraph(mode, costs, getWorker, isVotingAllowed)).toList();
     return new Workload(costs, graphs, List.copyOf(workers.values()), periodUs);
   }
 

@@ -92,6 +92,18 @@ class AdmissionTest {
   }
 
   @Test
+  void refusalOfAChainAcrossWorkersNamesASimulatedMiss() {
+    List<Mode.Task> tasks =
+        List.of(createTask("c0", 29_999, "sub", "w0"), createTask("c1", 29_999, "c0", "w1"));
+    Mode mode = new Mode(TIMING, List.of(new SubstationSpec("sub", "c1", null)), tasks);
+
+    assertThat(Admission.analyzeChange(TOPOLOGY, EMPTY, mode).deadlineRefusals())
+        .singleElement()
+        .asString()
+        .contains("a simulated cycle of substation sub takes");
+  }
+
+  @Test
   void singleReplicaIsAWarning() {
     Admission admission = Admission.analyzeChange(TOPOLOGY, EMPTY, createChain(1, 5));
 

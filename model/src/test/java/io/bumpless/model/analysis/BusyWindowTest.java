@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class BusyWindowTest {
   @Test
   void simultaneousFifoJobsAllHaveTheirTotalCostAsBound() {
-    BusyWindow window = new BusyWindow(79 + 11 + 1);
+    BusyWindow window = new BusyWindow(79 + 11 + 1, costUs -> costUs);
 
     assertThat(LongStream.of(79, 11, 1).map(cost -> window.addRelease(0, cost, 0)))
         .containsExactly(91L, 91L, 91L);
@@ -26,7 +26,7 @@ class BusyWindowTest {
 
   @Test
   void workThatMustHaveFinishedDoesNotDelayALaterRelease() {
-    BusyWindow window = new BusyWindow(10 + 5 + 2);
+    BusyWindow window = new BusyWindow(10 + 5 + 2, costUs -> costUs);
 
     assertThat(window.addRelease(0, 10, 0)).isEqualTo(17);
     assertThat(window.addRelease(4, 5, 0)).isEqualTo(17);

@@ -70,7 +70,12 @@ class ResponseTimesPropertyTest {
       CostModel costs = new CostModel(Networks.createTopology(workerCount, 0));
       Workload workload = Workload.create(costs, List.of(grid), Set.of(), true);
       long boundUs = grid.timing().deadlineUs() - ResponseTimes.compute(workload).getMarginUs();
-      long simulatedUs = grid.timing().deadlineUs() - MissSearch.findLeastMarginUs(workload);
+      long simulatedUs =
+          grid.timing().deadlineUs()
+              - MissSearch.simulateSchedules(workload)
+                  .mapToLong(MissSearch.Outcome::marginUs)
+                  .min()
+                  .orElseThrow();
       long sealedUs = costs.getSealedUs(grid.timing());
       ratios.accept((double) boundUs / simulatedUs);
       ratiosAfterSealing.accept((double) (boundUs - sealedUs) / (simulatedUs - sealedUs));
@@ -78,6 +83,31 @@ class ResponseTimesPropertyTest {
     System.out.printf("bound / simulated: %s; after sealing: %s%n", ratios, ratiosAfterSealing);
     assertThat(ratios.getMin()).isGreaterThanOrEqualTo(1);
     assertThat(ratios.getMax()).isLessThanOrEqualTo(1.5);
+  }
+
+  @Test
+  void deadlinesAreProvenAtTheReportedInputWait() {
+    int conditionalCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      RandomGenerator random = new SplittableRandom(seed);
+      int workerCount = random.nextInt(1, 8);
+      CostModel costs = new CostModel(Networks.createTopology(workerCount, 0));
+      Mode mode = new RandomModes(random, workerCount).createGraph(Networks.TIMING);
+      ResponseTimes times =
+          ResponseTimes.compute(Workload.create(costs, List.of(mode), Set.of(), true));
+      long waitUs = times.getProvenInputWaitUs(mode.timing());
+      if (!times.isSchedulable() && waitUs >= 0) {
+        conditionalCount++;
+        Timing timing = new Timing(mode.timing().rateHz(), mode.timing().deadlineUs(), waitUs);
+        Mode earlier = new Mode(timing, mode.substations(), mode.tasks());
+        assertThat(
+                ResponseTimes.compute(Workload.create(costs, List.of(earlier), Set.of(), true))
+                    .getMarginUs())
+            .as("margin with seed=%d", seed)
+            .isNotNegative();
+      }
+    }
+    assertThat(conditionalCount).isGreaterThan(SEED_COUNT / 50);
   }
 
   private static Workload createWorkload(RandomGenerator random, int workerCount) {
