@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -34,8 +35,15 @@ public final class HistoryMerger {
         .sorted(Comparator.comparingLong(ChangeRecord::submittedUs))
         .forEachOrdered(change -> changes.putIfAbsent(change.id(), change));
     RunRecord run = histories.getFirst().run();
-    List<String> errors =
-        histories.stream().flatMap(history -> history.run().errors().stream()).toList();
+    List<String> errors = new ArrayList<>();
+    for (History history : histories) {
+      errors.addAll(history.run().errors());
+      for (ChangeRecord change : history.changes()) {
+        if (!haveSameOutcome(change, changes.getOrDefault(change.id(), change))) {
+          errors.add("the shards saw different outcomes of change " + change.id());
+        }
+      }
+    }
     output.prepare();
     mergeCycles(shards, output);
     output.writeHistory(
@@ -46,6 +54,12 @@ public final class HistoryMerger {
             histories.getFirst().faults(),
             AbsentLinkRow.mergeRows(
                 histories.stream().flatMap(history -> history.absentLinks().stream()))));
+  }
+
+  private static boolean haveSameOutcome(ChangeRecord first, ChangeRecord second) {
+    return first.state() == second.state()
+        && Objects.equals(first.epoch(), second.epoch())
+        && Objects.equals(first.activationTick(), second.activationTick());
   }
 
   private static void mergeCycles(List<HistoryDirectory> shards, HistoryDirectory output)
