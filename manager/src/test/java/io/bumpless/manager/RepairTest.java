@@ -85,6 +85,25 @@ class RepairTest {
   }
 
   @Test
+  void postponesRepairOfAZoneAndReturnsReplicasToIt() {
+    ManagerFixture large = new ManagerFixture(6);
+    large.applyChange("initial");
+    Deployment before = large.getDeployment();
+    List<String> zoneWorkers = List.of("worker-1", "worker-3", "worker-5");
+
+    zoneWorkers.forEach(large::crashNodes);
+    large.runSeconds(3 * REPAIR_SECONDS);
+    assertThat(large.getDeployment()).isEqualTo(before);
+
+    large.runSeconds(9 * REPAIR_SECONDS);
+    assertThat(large.getHosts("control-1")).hasSize(2).doesNotContainAnyElementsOf(zoneWorkers);
+
+    zoneWorkers.forEach(large::startNodes);
+    large.runSeconds(5);
+    assertThat(large.getHosts("control-1")).hasSize(2).filteredOn(zoneWorkers::contains).hasSize(1);
+  }
+
+  @Test
   void drainsAWorkerUntilItIsSafeToStop() {
     TestNetwork.Component filter = cluster.network.getComponent("filter-0");
     filter.replicas = 1;

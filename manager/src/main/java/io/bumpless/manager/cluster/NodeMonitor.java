@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,14 @@ public final class NodeMonitor {
   private static final long MAX_RESEND_INTERVAL_NS = 2_000_000_000;
 
   /**
-   * Multiplies the repair delay while most workers are down. That is usually an outage or a
-   * partition that will end, and the remaining workers could not carry the whole network.
+   * Multiplies the repair delay while most workers of the cluster or of a zone are down. That is
+   * usually an outage or a partition that will end, and the remaining workers might not carry the
+   * load.
    */
   private static final int OUTAGE_DELAY_FACTOR = 12;
+
+  /** Fewer workers down in one zone are machine failures, and cheap to repair. */
+  private static final int MIN_ZONE_OUTAGE_WORKERS = 3;
 
   private static final class NodeState {
     final Topology.Node node;
@@ -44,6 +49,7 @@ public final class NodeMonitor {
     long nextAssignNs;
     long resendIntervalNs;
     long answeredPollNs = Long.MIN_VALUE / 2;
+    long lastOutageNs;
     long clockOffsetUs;
     long clusterRevision;
     WorkerReport.@Nullable Status workerStatus;
@@ -61,7 +67,6 @@ public final class NodeMonitor {
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private @Nullable Layout layout;
   private boolean isBuildingLayout;
-  private long lastOutageNs;
 
   public NodeMonitor(Environment environment, Topology topology, ManagerSettings settings) {
     this.environment = environment;
@@ -106,9 +111,13 @@ public final class NodeMonitor {
 
   /** Polls every worker, with its checkpoint instructions if {@code cutsByWorker} has any. */
   public void pollWorkers(Map<String, List<WorkerCommand.Cut>> cutsByWorker) {
-    if (areMostWorkersDown()) {
-      lastOutageNs = getMonotonicNs();
-    }
+    List<NodeState> workers =
+        nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
+    recordOutage(workers, 1);
+    workers.stream()
+        .collect(Collectors.groupingBy(state -> state.node.zone()))
+        .values()
+        .forEach(zoneWorkers -> recordOutage(zoneWorkers, MIN_ZONE_OUTAGE_WORKERS));
     for (String worker : topology.getNames(NodeRole.WORKER)) {
       environment
           .transport()
@@ -258,14 +267,15 @@ public final class NodeMonitor {
   /** The repair delay starts again after an outage, because its nodes return one by one. */
   private boolean isLost(NodeState state) {
     long silenceNs = getSilenceNs(state);
-    return Math.min(silenceNs, getMonotonicNs() - lastOutageNs) > repairDelayNs
+    return Math.min(silenceNs, getMonotonicNs() - state.lastOutageNs) > repairDelayNs
         || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
   }
 
-  private boolean areMostWorkersDown() {
-    List<NodeState> workers =
-        nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
-    return 2 * workers.stream().filter(this::isUp).count() < workers.size();
+  private void recordOutage(List<NodeState> workers, int minDownCount) {
+    long downCount = workers.stream().filter(state -> !isUp(state)).count();
+    if (downCount >= minDownCount && 2 * downCount > workers.size()) {
+      workers.forEach(state -> state.lastOutageNs = getMonotonicNs());
+    }
   }
 
   private long getSilenceNs(NodeState state) {

@@ -11,6 +11,7 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.plan.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ final class RepairPlanner {
   private final Topology topology;
   private final Observation observation;
   private final Set<String> eligibleWorkers;
+  private final int eligibleZoneCount;
   private final Map<String, String> zonesByNode = new HashMap<>();
 
   RepairPlanner(Topology topology, Observation observation, DesiredState desired) {
@@ -51,6 +53,7 @@ final class RepairPlanner {
     eligibleWorkers.removeAll(observation.lostNodes());
     desired.drainedNodes().forEach(eligibleWorkers::remove);
     topology.nodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
+    eligibleZoneCount = countZones(eligibleWorkers);
   }
 
   /** Returns the hostings that should change, by stream. */
@@ -109,7 +112,20 @@ final class RepairPlanner {
             || component.spec().nodes().stream()
                 .filter(eligibleWorkers::contains)
                 .allMatch(hosts::contains))
+        && isSpreadOverZones(component)
         && !needsArchive(component.hosting());
+  }
+
+  private boolean isSpreadOverZones(DeployedComponent component) {
+    List<String> hosts = component.hosting().hosts();
+    return component.spec().nodes().containsAll(hosts)
+        || countZones(hosts) >= Math.min(hosts.size(), eligibleZoneCount);
+  }
+
+  private int countZones(Collection<String> workers) {
+    Set<String> zones = new HashSet<>();
+    workers.forEach(worker -> zones.add(zonesByNode.get(worker)));
+    return zones.size();
   }
 
   private Hosting planHosting(DeployedComponent component, List<String> targets) {

@@ -21,7 +21,7 @@ import java.util.Set;
  * <p>In order of preference: the workers that the operator named; the current ones, so that little
  * moves; those of the region's previous component, so that its stages need no network hop; and the
  * least loaded ones. Each new replica goes to a zone that the component does not use yet, if there
- * is one.
+ * is one, and so does a current replica that shares its zone.
  */
 public final class Placement {
 
@@ -43,10 +43,15 @@ public final class Placement {
     WorkerLoad(Topology.Node node) {
       this.node = node;
     }
+
+    boolean hasMemoryFor(Request request) {
+      return CostModel.getPeakBytes(stateBytes + request.stateBytes()) <= node.memoryBytes();
+    }
   }
 
   private final Map<String, WorkerLoad> eligibleWorkers = new LinkedHashMap<>();
   private final double maxAffinityLoadUs;
+  private final long zoneCount;
 
   private Placement(
       Topology topology, Set<String> eligibleNames, Timing timing, List<Request> requests) {
@@ -55,6 +60,8 @@ public final class Placement {
         eligibleWorkers.put(node.name(), new WorkerLoad(node));
       }
     }
+    zoneCount =
+        eligibleWorkers.values().stream().map(worker -> worker.node.zone()).distinct().count();
     double totalUs =
         requests.stream()
             .mapToLong(request -> getStepUs(request) * request.spec().replicas())
@@ -81,10 +88,8 @@ public final class Placement {
     }
     for (int index = 0; index < requests.size(); index++) {
       Request request = requests.get(index);
-      placement.addHosts(
-          request,
-          hostLists.get(index),
-          hostsByRegion.getOrDefault(request.regionKey(), List.of()));
+      List<String> regionHosts = hostsByRegion.getOrDefault(request.regionKey(), List.of());
+      placement.addHosts(request, hostLists.get(index), regionHosts);
       hostsByRegion.put(request.regionKey(), hostLists.get(index));
     }
     return hostLists;
@@ -103,39 +108,65 @@ public final class Placement {
 
   private void addHosts(Request request, List<String> hosts, List<String> regionHosts) {
     while (hosts.size() < Math.min(request.spec().replicas(), eligibleWorkers.size())) {
-      List<String> usedZones =
-          hosts.stream()
-              .map(host -> requireNonNull(eligibleWorkers.get(host)).node.zone())
-              .toList();
-      WorkerLoad best = null;
-      int bestPenalty = Integer.MAX_VALUE;
-      for (WorkerLoad worker : eligibleWorkers.values()) {
-        int penalty =
-            (hosts.contains(worker.node.name()) ? 8 : 0)
-                + (CostModel.getPeakBytes(worker.stateBytes + request.stateBytes())
-                        > worker.node.memoryBytes()
-                    ? 4
-                    : 0)
-                + (usedZones.contains(worker.node.zone()) ? 2 : 0)
-                + (regionHosts.contains(worker.node.name())
-                        && worker.stepUs + getStepUs(request) <= maxAffinityLoadUs
-                    ? 0
-                    : 1);
-        if (best == null
-            || penalty < bestPenalty
-            || (penalty == bestPenalty && worker.stepUs < best.stepUs)) {
-          best = worker;
-          bestPenalty = penalty;
-        }
-      }
-      assign(request, hosts, requireNonNull(best));
+      assign(request, hosts, findBestWorker(request, hosts, regionHosts));
     }
+    spreadOverZones(request, hosts, regionHosts);
     if (hosts.size() < request.spec().replicas()) {
       getPreferredHosts(request).stream()
           .filter(name -> !eligibleWorkers.containsKey(name))
           .limit(request.spec().replicas() - hosts.size())
           .forEach(hosts::add);
     }
+  }
+
+  /** Moves replicas that share a zone, as after the outage of another zone, to unused zones. */
+  private void spreadOverZones(Request request, List<String> hosts, List<String> regionHosts) {
+    for (int index = hosts.size() - 1; index > 0; index--) {
+      List<String> usedZones = getZones(hosts);
+      if (usedZones.indexOf(usedZones.get(index)) == index
+          || Set.copyOf(usedZones).size() >= zoneCount
+          || request.spec().nodes().contains(hosts.get(index))) {
+        continue;
+      }
+      WorkerLoad best = findBestWorker(request, hosts, regionHosts);
+      if (best.hasMemoryFor(request) && !usedZones.contains(best.node.zone())) {
+        WorkerLoad previous = requireNonNull(eligibleWorkers.get(hosts.remove(index)));
+        previous.stepUs -= getStepUs(request);
+        previous.stateBytes -= request.stateBytes();
+        assign(request, hosts, best);
+      }
+    }
+  }
+
+  private WorkerLoad findBestWorker(Request request, List<String> hosts, List<String> regionHosts) {
+    List<String> usedZones = getZones(hosts);
+    WorkerLoad best = null;
+    int bestPenalty = Integer.MAX_VALUE;
+    for (WorkerLoad worker : eligibleWorkers.values()) {
+      boolean hasAffinity =
+          regionHosts.contains(worker.node.name())
+              && worker.stepUs + getStepUs(request) <= maxAffinityLoadUs;
+      int penalty =
+          (hosts.contains(worker.node.name()) ? 8 : 0)
+              + (worker.hasMemoryFor(request) ? 0 : 4)
+              + (usedZones.contains(worker.node.zone()) ? 2 : 0)
+              + (hasAffinity ? 0 : 1);
+      if (best == null
+          || penalty < bestPenalty
+          || (penalty == bestPenalty && worker.stepUs < best.stepUs)) {
+        best = worker;
+        bestPenalty = penalty;
+      }
+    }
+    return requireNonNull(best);
+  }
+
+  private List<String> getZones(List<String> hosts) {
+    List<String> zones = new ArrayList<>(hosts.size());
+    for (String host : hosts) {
+      zones.add(requireNonNull(eligibleWorkers.get(host)).node.zone());
+    }
+    return zones;
   }
 
   private static void assign(Request request, List<String> hosts, WorkerLoad worker) {

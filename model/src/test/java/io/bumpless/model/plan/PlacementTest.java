@@ -33,6 +33,22 @@ class PlacementTest {
   }
 
   @Test
+  void replicaThatSharesAZoneMovesToAnUnusedZone() {
+    assertThat(chooseHosts(Set.of("w0", "w3", "w5"), createRequest(SMALL, "a", "w0", "w3")))
+        .containsExactly(List.of("w0", "w5"));
+  }
+
+  @Test
+  void replicaThatSharesAZoneStaysIfTheUnusedZoneLacksMemory() {
+    Placement.Request shared = new Placement.Request(SMALL, 2 * GIB, List.of("w0", "w3"), "a");
+    Placement.Request other =
+        new Placement.Request(createComponent("other", 5, 1, "sub"), 2 * GIB, List.of("w5"), "b");
+
+    assertThat(chooseHosts(Set.of("w0", "w3", "w5"), shared, other))
+        .containsExactly(List.of("w0", "w3"), List.of("w5"));
+  }
+
+  @Test
   void lostHostIsKeptWithoutASubstitute() {
     assertThat(chooseHosts(Set.of("w0"), createRequest(SMALL, "a", "w0", "w1")))
         .containsExactly(List.of("w0", "w1"));
