@@ -27,6 +27,8 @@ public final class NodeJvm {
           // first change deoptimizes the cycle path, which made cycles late. For heavy numeric
           // components on dedicated cores, add -XX:TieredStopAtLevel=4 to the extra options.
           "-XX:TieredStopAtLevel=1",
+          // Code that runs once per tick or per change would otherwise stay interpreted for long.
+          "-XX:CompileThresholdScaling=0.2",
           "-Dio.netty.leakDetection.level=disabled",
           // The performance counters are a mapped file, and writing one can wait for the disk.
           "-XX:-UsePerfData",

@@ -7,6 +7,7 @@ import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /** Runs a role's messages, timers and completions on one event loop, in turns, beside its lanes. */
 final class RoleLoop implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleLoop.class);
-  private static final long SLOW_ACTION_MS = 5;
+  private static final long SLOW_ACTION_NS = 2_000_000;
+  private static final boolean IS_TIMED = LOGGER.isDebugEnabled();
 
   /** A class, because creating a lambda is a native call without the optimizing compiler. */
   private record Delivery(Role role, String sender, Message message) implements Runnable {
@@ -112,7 +114,7 @@ final class RoleLoop implements Scheduler {
       T result = task.call();
       enqueueAction(
           () -> {
-            long startNs = System.nanoTime();
+            long startNs = readCpuNs();
             onCompletion.accept(result);
             logIfSlow(onCompletion, startNs);
           });
@@ -126,7 +128,7 @@ final class RoleLoop implements Scheduler {
       return;
     }
     try {
-      long startNs = System.nanoTime();
+      long startNs = readCpuNs();
       action.run();
       logIfSlow(cause, startNs);
       openTurn();
@@ -149,7 +151,7 @@ final class RoleLoop implements Scheduler {
       return;
     }
     try {
-      long startNs = System.nanoTime();
+      long startNs = readCpuNs();
       boolean hasWork = role.finishTurn();
       flusher.run();
       logIfSlow(role, startNs);
@@ -162,10 +164,15 @@ final class RoleLoop implements Scheduler {
     }
   }
 
+  private static long readCpuNs() {
+    return IS_TIMED ? ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() : 0;
+  }
+
   private static void logIfSlow(Object cause, long startNs) {
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-    if (elapsedMs >= SLOW_ACTION_MS) {
-      LOGGER.debug("{} held the event loop for {} ms", cause.getClass().getName(), elapsedMs);
+    long cpuNs = readCpuNs() - startNs;
+    if (cpuNs >= SLOW_ACTION_NS) {
+      LOGGER.debug(
+          "{} used {} us of CPU time on the event loop", cause.getClass().getName(), cpuNs / 1000);
     }
   }
 }
