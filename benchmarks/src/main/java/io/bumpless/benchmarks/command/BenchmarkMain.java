@@ -23,7 +23,9 @@ import picocli.CommandLine.ScopeType;
       CompareCommand.class,
       GenerateCommand.class,
       PlotCommand.class,
+      JarSwapCommand.class,
       RooflineCommand.class,
+      StateCommand.class,
       SweepCommand.class,
     })
 public final class BenchmarkMain {

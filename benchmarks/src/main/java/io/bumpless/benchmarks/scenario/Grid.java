@@ -64,6 +64,11 @@ public final class Grid {
     getComponent(name).parameters.put(parameter, value);
   }
 
+  /** Loads the probe {@code name} from the JAR {@code fileName} in the scenario's directory. */
+  public void setArtifact(String name, String fileName) {
+    getComponent(name).artifact = fileName;
+  }
+
   public void upgradeComponent(String name) {
     getComponent(name).version++;
   }

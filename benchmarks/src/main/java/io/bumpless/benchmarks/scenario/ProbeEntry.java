@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One editable {@code probe} component of a {@link Grid}. */
 final class ProbeEntry {
@@ -17,6 +18,7 @@ final class ProbeEntry {
   List<String> workers;
   boolean isPinned;
   int version = 1;
+  @Nullable String artifact;
 
   ProbeEntry(String name, List<String> workers, boolean isPinned) {
     this.name = name;
@@ -38,6 +40,9 @@ final class ProbeEntry {
             + parameters.getOrDefault("writes_per_tick", 0L)
             + parameters.getOrDefault("busy_us", 0L));
     document.put("params", parameters);
+    if (artifact != null) {
+      document.put("artifact", artifact);
+    }
     if (isPinned) {
       document.put("nodes", workers);
     }

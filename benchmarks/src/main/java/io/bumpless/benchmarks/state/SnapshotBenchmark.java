@@ -20,7 +20,7 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
-/** Both snapshot designs, while a reader copies the image at an even pace over 90 s of ticks. */
+/** Both snapshot designs, while a reader copies the image at an even pace in simulated time. */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.SingleShotTime)
 @OutputTimeUnit(TimeUnit.MILLISECONDS)
@@ -29,23 +29,29 @@ import org.openjdk.jmh.annotations.Warmup;
 @Fork(1)
 @SuppressWarnings("NullAway.Init") // JMH sets the parameters and calls the setup methods.
 public class SnapshotBenchmark {
-  private static final int TICK_COUNT = 1800;
-  private static final int WRITES_PER_TICK = 4000;
+  private static final int RATE_HZ = 20;
 
-  /** The writes are dense in 16 MiB, over 3 for each word, and sparse in 2 GiB. */
   @Param({"16", "2048"})
   public long stateMib;
+
+  /** A link of 200 Mbit/s, and the pace of a checkpoint. */
+  @Param({"24", "64"})
+  public long readerMibPerSecond;
+
+  @Param({"4000"})
+  public int writesPerTick;
 
   @Param public SnapshotPolicy policy;
 
   private RunningProbe probe;
-  private final long[] stepNs = new long[TICK_COUNT];
+  private long[] stepNs;
   private long openNs;
   private long extraBytes;
 
   @Setup(Level.Trial)
   public void createState() {
-    probe = new RunningProbe(stateMib, WRITES_PER_TICK);
+    probe = new RunningProbe(stateMib, writesPerTick);
+    stepNs = new long[(int) Math.ceilDiv(stateMib * RATE_HZ, readerMibPerSecond)];
   }
 
   @Benchmark
@@ -54,9 +60,9 @@ public class SnapshotBenchmark {
     try (Snapshot snapshot = probe.getState().openSnapshot(policy)) {
       openNs = System.nanoTime() - openStartNs;
       ByteBuffer part =
-          ByteBuffer.allocate((int) Math.ceilDiv(snapshot.getSizeBytes(), TICK_COUNT));
+          ByteBuffer.allocate((int) Math.ceilDiv(snapshot.getSizeBytes(), stepNs.length));
       long offset = 0;
-      for (int tick = 0; tick < TICK_COUNT; tick++) {
+      for (int tick = 0; tick < stepNs.length; tick++) {
         long startNs = System.nanoTime();
         probe.runSteps(1);
         stepNs[tick] = System.nanoTime() - startNs;
@@ -73,8 +79,8 @@ public class SnapshotBenchmark {
     System.out.printf(
         "open %d us, median step %d us, slowest step %d us, extra memory %.1f%%, total ",
         openNs / 1000,
-        stepNs[TICK_COUNT / 2] / 1000,
-        stepNs[TICK_COUNT - 1] / 1000,
+        stepNs[stepNs.length / 2] / 1000,
+        stepNs[stepNs.length - 1] / 1000,
         100.0 * extraBytes / (stateMib << 20));
     FreedMemory.release(Long.MAX_VALUE);
   }

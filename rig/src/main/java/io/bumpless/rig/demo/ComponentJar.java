@@ -18,14 +18,16 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
 /** Packs a built-in type into a JAR of its own, as its author's build would. */
-final class ComponentJar {
+public final class ComponentJar {
   private static final List<String> BUNDLED_PACKAGES =
       List.of("io/bumpless/components/", "org/ejml/", "pabeles/");
 
   private ComponentJar() {}
 
-  static void writeJar(Path file, String typeClassName) throws IOException {
+  /** The JAR records its own file name, so JARs with different names have different hashes. */
+  public static void writeJar(Path file, String typeClassName) throws IOException {
     try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
+      jar.setComment(String.valueOf(file.getFileName()));
       jar.putNextEntry(new JarEntry("META-INF/services/" + ComponentType.class.getName()));
       jar.write(typeClassName.getBytes(StandardCharsets.UTF_8));
       addClass(jar, typeClassName.replace('.', '/'), new HashSet<>());

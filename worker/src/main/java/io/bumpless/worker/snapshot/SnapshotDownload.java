@@ -8,9 +8,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One snapshot transfer. The destination pulls chunks, so the source keeps no queue for it. */
 public final class SnapshotDownload {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
+  private static final long MIN_LOGGED_BYTES = 64 << 20;
   private static final long MAX_UNWRITTEN_BYTES = 8 << 20;
   private static final long RETRY_INTERVAL_NS = 600_000_000;
 
@@ -31,6 +35,7 @@ public final class SnapshotDownload {
   private long requestedBytes;
   private long receivedBytes;
   private long writtenBytes;
+  private long startNs;
   private long lastActivityNs;
   private int retryCount;
   private boolean isClosed;
@@ -55,6 +60,15 @@ public final class SnapshotDownload {
 
   /** Ends the transfer and frees the source's snapshot. The sink gets no further callback. */
   public void close() {
+    if (!isClosed && sizeBytes >= MIN_LOGGED_BYTES) {
+      LOGGER.info(
+          "A transfer from {} ended: streamId={} writtenBytes={} sizeBytes={} durationMs={}",
+          source.worker(),
+          source.streamId(),
+          writtenBytes,
+          sizeBytes,
+          (lastActivityNs - startNs) / 1_000_000);
+    }
     isClosed = true;
     requests.values().forEach(request -> window.release(request.windowBytes()));
     requests.clear();
@@ -74,6 +88,9 @@ public final class SnapshotDownload {
       }
       if (requests.isEmpty()) {
         lastActivityNs = nowNs;
+      }
+      if (requestedBytes == 0) {
+        startNs = nowNs;
       }
       Request request = new Request(length, Math.min(length, sizeBytes - requestedBytes), nowNs);
       window.acquire(request.windowBytes());
