@@ -7,12 +7,8 @@ public sealed interface StateOperation {
   /** One part is in flight at a time, and takes 5 ms on a link of 200 Mbit/s. */
   int PART_BYTES = 128 * 1024;
 
-  /**
-   * Starts to write the state of a component to the worker's disk.
-   *
-   * @param tick that of a stored snapshot, or {@link WorkerPeerMessage.ReadSnapshot#CURRENT_TICK}
-   */
-  record OpenExport(long exportId, int streamId, long tick) implements StateOperation {}
+  /** Starts to write the current state of a replica to the worker's disk. */
+  record OpenExport(long exportId, int streamId) implements StateOperation {}
 
   /** Asks for the progress of an export. */
   record DescribeExport(long exportId) implements StateOperation {}

@@ -117,8 +117,8 @@ final class SavedStateFixture {
     return awaitChange(expectedNetwork, service -> service.revertChange("operator", request));
   }
 
-  StateExport createExport(boolean atLastCut) {
-    StateExportRequest request = new StateExportRequest(nextId++, COMPONENT, atLastCut);
+  StateExport createExport() {
+    StateExportRequest request = new StateExportRequest(nextId++, COMPONENT);
     String worker = callStateService(service -> service.startExport("operator", request)).worker();
     simulation.runFor(Duration.ofSeconds(1));
     return callStateService(service -> service.describeExport(worker, request.id()));

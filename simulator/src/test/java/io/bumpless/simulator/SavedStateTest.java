@@ -38,12 +38,11 @@ class SavedStateTest {
 
   private final SavedStateFixture fixture = new SavedStateFixture(1);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void exportsTheExactStateOfOneTickToASlowReader(boolean atLastCut) {
+  @Test
+  void exportsTheExactStateOfOneTickToASlowReader() {
     startNetwork(NETWORK);
     runSeconds(6);
-    StateExport export = fixture.createExport(atLastCut);
+    StateExport export = fixture.createExport();
     Iterator<SimulatedNode> managers = fixture.getNodes(NodeRole.MANAGER).iterator();
 
     byte[] image =
@@ -83,7 +82,7 @@ class SavedStateTest {
         .simulation
         .getNetwork()
         .setConditions(new SimulatedNetwork.Conditions(100_000, 5_000_000, 0.05, 0.1));
-    byte[] image = fixture.downloadExport(fixture.createExport(false), () -> {});
+    byte[] image = fixture.downloadExport(fixture.createExport(), () -> {});
 
     ChangeStatus change =
         fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
@@ -236,7 +235,7 @@ class SavedStateTest {
 
   private byte[] startAndExport(Network network) {
     startNetwork(network);
-    return fixture.downloadExport(fixture.createExport(false), () -> {});
+    return fixture.downloadExport(fixture.createExport(), () -> {});
   }
 
   private void startNetwork(Network network) {

@@ -12,9 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
@@ -26,7 +24,6 @@ public final class StateClient {
   private static final String JSON_TYPE = "application/json";
   private static final Duration RELAY_TIME = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int MAX_CUT_PASS_COUNT = 5;
   private static final long MIN_ID = 100_000_000_000L;
 
   private final ManagerConnections connections;
@@ -37,40 +34,14 @@ public final class StateClient {
 
   /** Takes an image of a component's current state, and waits until a worker has written it. */
   public StateExport createExport(String component) throws IOException {
-    return awaitExport(startExport(component, false));
-  }
-
-  /**
-   * Exports components of one region at its last complete cut, so that all images have one tick.
-   *
-   * @throws ApiException with {@code CONFLICT} if a component is younger than that cut
-   */
-  public Map<String, StateExport> createCutExports(List<String> components) throws IOException {
-    Map<String, StateExport> exports = new LinkedHashMap<>();
-    long cutTick = 0;
-    for (int passCount = 0; passCount < MAX_CUT_PASS_COUNT; passCount++) {
-      boolean isConsistent = true;
-      for (String component : components) {
-        StateExport known = exports.get(component);
-        if (known == null || known.tick() < cutTick) {
-          isConsistent = false;
-          if (known != null) {
-            deleteExport(known);
-          }
-          StateExport export = startExport(component, true);
-          exports.put(component, export);
-          cutTick = Math.max(cutTick, export.tick());
-        }
-      }
-      if (isConsistent) {
-        for (Map.Entry<String, StateExport> entry : exports.entrySet()) {
-          entry.setValue(awaitExport(entry.getValue()));
-        }
-        return exports;
-      }
+    byte[] request = ApiJson.writeValue(new StateExportRequest(createId(), component));
+    StateExport export =
+        ApiJson.readResponse(sendCall("POST", "/state-exports", request), StateExport.class);
+    while (!export.isReady()) {
+      ManagerConnections.sleep(POLL_INTERVAL);
+      export = ApiJson.readResponse(sendCall("GET", getExportPath(export, "")), StateExport.class);
     }
-    throw new IOException(
-        "the components had no common cut in " + MAX_CUT_PASS_COUNT + " attempts");
+    return export;
   }
 
   /**
@@ -131,22 +102,6 @@ public final class StateClient {
   /** Deletes an import. Workers keep it for as long as a component may need it for recovery. */
   public void deleteImport(long id) throws IOException {
     sendCall("DELETE", "/state-imports/" + id);
-  }
-
-  private StateExport startExport(String component, boolean atLastCut) throws IOException {
-    byte[] request = ApiJson.writeValue(new StateExportRequest(createId(), component, atLastCut));
-    return ApiJson.readResponse(sendCall("POST", "/state-exports", request), StateExport.class);
-  }
-
-  private StateExport awaitExport(StateExport started) throws IOException {
-    while (true) {
-      StateExport export =
-          ApiJson.readResponse(sendCall("GET", getExportPath(started, "")), StateExport.class);
-      if (export.isReady()) {
-        return export;
-      }
-      ManagerConnections.sleep(POLL_INTERVAL);
-    }
   }
 
   private byte[] sendCall(String method, String path) throws IOException {

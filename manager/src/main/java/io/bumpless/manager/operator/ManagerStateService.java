@@ -9,7 +9,6 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
-import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.api.StateExport;
@@ -48,14 +47,7 @@ final class ManagerStateService implements StateService {
         context -> {
           checkRange("id", request.id(), MAX_ID);
           DeployedComponent component = getComponent(context, request.component());
-          String worker =
-              request.atLastCut()
-                  ? chooseCutHolder(context, component)
-                  : chooseSource(context, component);
-          long tick =
-              request.atLastCut()
-                  ? component.cutTick()
-                  : WorkerPeerMessage.ReadSnapshot.CURRENT_TICK;
+          String worker = chooseSource(context, component);
           String description =
               "exported the state of %s as export %d".formatted(request.component(), request.id());
           LogEntry.Origin origin = context.createOrigin(user);
@@ -67,7 +59,7 @@ final class ManagerStateService implements StateService {
                   _ ->
                       requestDescription(
                           worker,
-                          new StateOperation.OpenExport(request.id(), component.streamId(), tick)));
+                          new StateOperation.OpenExport(request.id(), component.streamId())));
         });
   }
 
@@ -225,21 +217,6 @@ final class ManagerStateService implements StateService {
                 new ApiException(
                     Code.UNAVAILABLE,
                     "no replica of " + component.spec().name() + " is up and caught up"));
-  }
-
-  private static String chooseCutHolder(LeaderContext context, DeployedComponent component) {
-    Observation observation = context.monitor().observe();
-    return component.hosting().getHolders().stream()
-        .filter(
-            worker -> observation.hasSnapshot(worker, component.streamId(), component.cutTick()))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    Code.CONFLICT,
-                    "no worker that is up has a snapshot of "
-                        + component.spec().name()
-                        + " at the last cut; a new component has none until the next cut"));
   }
 
   /** Returns two workers that are up, in different zones if possible. */

@@ -28,8 +28,7 @@ public final class ApiJson {
           "resetState",
           "restoreState",
           "importedStates",
-          "saveState",
-          "atLastCut");
+          "saveState");
 
   private static final JsonMapper RESPONSE_MAPPER =
       createBuilder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();

@@ -12,15 +12,10 @@ final class ChecksummedImage implements SnapshotImage {
   private final SavedStateId id;
   private final SnapshotImage source;
   private final CRC32C checksum = new CRC32C();
-  private volatile boolean isCorrupt;
 
   ChecksummedImage(SavedStateId id, SnapshotImage source) {
     this.id = id;
     this.source = source;
-  }
-
-  boolean isCorrupt() {
-    return isCorrupt;
   }
 
   long getCrc32c() {
@@ -51,9 +46,6 @@ final class ChecksummedImage implements SnapshotImage {
   public boolean read(long offset, byte[] target, int length) throws IOException {
     boolean isIntact = source.read(offset, target, length);
     checksum.update(target, 0, length);
-    if (!isIntact) {
-      isCorrupt = true;
-    }
     return isIntact;
   }
 

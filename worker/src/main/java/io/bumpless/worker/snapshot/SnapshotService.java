@@ -92,8 +92,8 @@ public final class SnapshotService {
                     Transport.TrafficClass.BULK,
                     new WorkerReport.StateReply(request.requestId(), result));
     switch (request.operation()) {
-      case StateOperation.OpenExport(long exportId, int streamId, long tick) ->
-          onResult.accept(exporter.openExport(exportId, streamId, tick));
+      case StateOperation.OpenExport(long exportId, int streamId) ->
+          onResult.accept(exporter.openExport(exportId, streamId));
       case StateOperation.DescribeExport(long exportId) ->
           onResult.accept(exporter.describeExport(exportId));
       case StateOperation.ReadExport(long exportId, long offset) ->

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
+import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.api.StateExport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.worker.scheduling.Pacer;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * memory that it retains does not depend on the speed of its reader.
  */
 final class StateExporter {
-  private static final int MAX_EXPORT_COUNT = 4_096;
+  private static final int MAX_EXPORT_COUNT = 64;
 
   /** No further export starts while the open ones occupy this much disk space. */
   private static final long MAX_OPEN_BYTES = 8L << 30;
@@ -60,7 +61,7 @@ final class StateExporter {
     this.pacer = pacer;
   }
 
-  StateResult openExport(long exportId, int streamId, long tick) {
+  StateResult openExport(long exportId, int streamId) {
     if (!exports.containsKey(exportId)) {
       long openBytes =
           exports.values().stream().mapToLong(open -> open.source.getSizeBytes()).sum();
@@ -69,9 +70,9 @@ final class StateExporter {
             "%d exports of %d bytes in all are open already; an unread one expires after %d minutes"
                 .formatted(exports.size(), openBytes, IDLE_TIMEOUT.toMinutes()));
       }
-      SnapshotImage image = server.openImage(streamId, tick);
+      SnapshotImage image = server.openImage(streamId, WorkerPeerMessage.ReadSnapshot.CURRENT_TICK);
       if (image == null) {
-        return new StateResult.Refused("the requested state is no longer on this worker");
+        return new StateResult.Refused("the replica has no state at present");
       }
       ChecksummedImage source = new ChecksummedImage(SavedStateId.ofExport(exportId), image);
       exports.put(exportId, new Export(image.getTick(), source));
@@ -84,10 +85,6 @@ final class StateExporter {
     Export export = renewExport(exportId);
     if (export == null) {
       return refuseUnknownExport(exportId);
-    }
-    if (export.source.isCorrupt()) {
-      closeExport(exportId);
-      return new StateResult.Refused("the snapshot was deleted or is corrupt");
     }
     boolean isReady = export.file != null;
     return new StateResult.Described(
