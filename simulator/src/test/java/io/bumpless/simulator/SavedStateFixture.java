@@ -184,8 +184,7 @@ final class SavedStateFixture {
    */
   int checkHistory() {
     simulation.runFor(Duration.ofSeconds(2));
-    feed.setSubstations(List.of());
-    assertThat(simulation.runUntil(feed::isDrained, TIMEOUT)).isTrue();
+    feed.drainCycles();
     assertThat(feed.getLastTick()).isGreaterThan(actionsByTick.lastKey());
     int lateCount = 0;
     try (Interpreter interpreter = new Interpreter(_ -> ComponentCode.getBuiltIn())) {

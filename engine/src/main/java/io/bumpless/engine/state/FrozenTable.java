@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * ever waits for the other.
  *
  * <p>The entries of each chunk form a linked list. When a list grows too long, one last entry
- * preserves the whole chunk, which bounds memory and the reader's work.
+ * preserves the whole chunk, which bounds memory and the reader's work. A run of consecutive writes
+ * is preserved ahead in doubling entries, so a rewritten range costs little more than its size.
  */
 public final class FrozenTable implements RecordSource {
   // The head of a chunk is the position of its newest entry, then its count of logged words.
@@ -35,6 +36,10 @@ public final class FrozenTable implements RecordSource {
   private final int maxLoggedWords;
   private final AtomicLongArray heads;
   private volatile long releasedWordCount;
+
+  // The newest contiguous range of preserved words. Only the stepping thread uses it.
+  private long runStartWord;
+  private long runEndWord;
 
   FrozenTable(StoredTable table, SlabAllocator log, SnapshotPolicy policy) {
     this.log = log;
@@ -81,6 +86,21 @@ public final class FrozenTable implements RecordSource {
   void preserve(long wordIndex, long count) {
     long endWord = Math.min(wordIndex + count, wordCount);
     long startWord = Math.max(wordIndex, releasedWordCount);
+    boolean continuesRun = startWord >= runStartWord && startWord <= runEndWord;
+    if (continuesRun && endWord > runEndWord) {
+      long chunkEnd = Math.min((((endWord - 1) >>> chunkShift) + 1) << chunkShift, wordCount);
+      endWord = Math.clamp(2 * runEndWord - runStartWord, endWord, chunkEnd);
+      appendEntries(runEndWord, endWord);
+      runEndWord = endWord;
+    } else if (!continuesRun && startWord < endWord) {
+      appendEntries(startWord, endWord);
+      runStartWord = startWord;
+      runEndWord = endWord;
+    }
+  }
+
+  private void appendEntries(long firstWord, long endWord) {
+    long startWord = firstWord;
     while (startWord < endWord) {
       int chunk = (int) (startWord >>> chunkShift);
       long chunkEnd = Math.min((chunk + 1L) << chunkShift, wordCount);
