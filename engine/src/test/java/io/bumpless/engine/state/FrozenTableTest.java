@@ -30,7 +30,9 @@ class FrozenTableTest {
         overwriteRange(12_345, WORD_COUNT / 2, 1);
       }
 
-      assertThat(snapshot.getExtraBytes()).isLessThan(tables.getSizeBytes() * 55 / 100);
+      // A slab of 1 MiB holds 15 chunks with their headers, and the last slab is partly empty.
+      long rangeBytes = tables.getSizeBytes() / 2;
+      assertThat(snapshot.getExtraBytes()).isLessThan(rangeBytes * 16 / 15 + (1 << 20));
       assertUnchanged(snapshot);
     }
   }
