@@ -28,6 +28,15 @@ public final class State implements AutoCloseable {
     return tables.getSizeBytes();
   }
 
+  /** Returns the size to which the tables can grow. */
+  public long getMaxSizeBytes() {
+    long wordCount = 0;
+    for (TableLayout table : tables.getLayout().getTables()) {
+      wordCount += table.getMaxWordCount();
+    }
+    return wordCount * Long.BYTES;
+  }
+
   /** Returns the format, as in the profile of an instance. */
   public String getFormat() {
     return tables.getLayout().toString();

@@ -16,7 +16,7 @@ public final class Publication {
   private static final int BACKLOG_ENTRIES_PER_TURN = 32;
 
   /** Sweeps for which subscriptions to a stream that this node does not publish are remembered. */
-  private static final int MAX_UNATTACHED_SWEEPS = 8;
+  private static final int MAX_UNATTACHED_SWEEPS = 1;
 
   private final int streamId;
   private final StreamHub hub;

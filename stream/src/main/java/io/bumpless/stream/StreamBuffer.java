@@ -1,50 +1,51 @@
 package io.bumpless.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive entries of one stream in two growable rings, one of headers and one of payloads.
- * Appending allocates nothing once the rings fit the retained range.
+ * Consecutive entries of one stream, in a growable ring of slots. Appending allocates nothing once
+ * the ring fits the retained range.
  */
 public final class StreamBuffer implements StreamSource {
   private static final int EPOCH = 0;
   private static final int ACTIVATION_TICK = 1;
   private static final int PROVENANCE = 2;
-  private static final int POSITION = 3;
-  private static final int KIND_AND_LENGTH = 4;
-  private static final int FIELD_COUNT = 5;
-  private static final int INITIAL_ENTRY_CAPACITY = 1;
+  private static final int KIND_AND_LENGTH = 3;
+
+  /** Where {@link #largePayloads} holds the payload, or the next payload that is large. */
+  private static final int POSITION = 4;
+
+  private static final int SLOT_BYTES = SlotPool.HEADER_WORDS * Long.BYTES + SlotPool.PAYLOAD_BYTES;
   private static final int MAX_ANTICIPATED_BYTES = 64 * 1024;
-  private static final int INITIAL_PAYLOAD_CAPACITY = 32;
   private static final int CACHE_LINE_BYTES = 64;
   private static final ValueKind[] KINDS = ValueKind.values();
 
-  private final int usualEntryCapacity;
-  private int entryCapacity = INITIAL_ENTRY_CAPACITY;
-  private long[] headers = new long[INITIAL_ENTRY_CAPACITY * FIELD_COUNT];
-  private byte[] payloads = new byte[INITIAL_PAYLOAD_CAPACITY];
+  private final SlotPool pool;
+  private final int usualCapacity;
+  private SlotPool.Column column;
 
-  /**
-   * Duplicates the array's length, whose cache miss would otherwise precede that of each access.
-   */
-  private int payloadMask = INITIAL_PAYLOAD_CAPACITY - 1;
+  // Copies of the column's fields, which would cost each entry two more cache misses.
+  private long[] headers = {};
+  private byte[] payloads = {};
+  private int capacity;
+  private int columnCount;
+  private int columnIndex;
 
+  private @Nullable PayloadRing largePayloads;
   private long firstTick;
   private long endTick;
+  private boolean isClosed;
 
-  /** Position after the newest payload. Positions only grow; the ring offset is their remainder. */
-  private long endPosition;
-
-  private long firstPosition;
-
-  public StreamBuffer() {
-    this(INITIAL_ENTRY_CAPACITY);
-  }
-
-  /** Creates a buffer that grows straight to {@code usualEntryCapacity}, a power of two. */
-  public StreamBuffer(int usualEntryCapacity) {
-    this.usualEntryCapacity = usualEntryCapacity;
+  /** {@code usualCapacity} is a count of entries, and a power of two. */
+  StreamBuffer(SlotPool pool, int usualCapacity) {
+    this.pool = pool;
+    this.usualCapacity = usualCapacity;
+    column = pool.allocateColumn(usualCapacity);
+    copyColumnFields();
   }
 
   @Override
@@ -59,7 +60,8 @@ public final class StreamBuffer implements StreamSource {
 
   /** Returns the bytes that the retained entries occupy. */
   public long getSizeBytes() {
-    return endPosition - firstPosition + (endTick - firstTick) * FIELD_COUNT * Long.BYTES;
+    return (endTick - firstTick) * SLOT_BYTES
+        + (largePayloads == null ? 0 : largePayloads.getSizeBytes());
   }
 
   @Override
@@ -67,20 +69,20 @@ public final class StreamBuffer implements StreamSource {
     if (tick < firstTick || tick >= endTick) {
       return false;
     }
-    int index = getHeaderIndex(tick);
-    long kindAndLength = headers[index + KIND_AND_LENGTH];
+    int slot = getSlot(tick);
+    int index = slot * SlotPool.HEADER_WORDS;
     target.setHeader(
         tick,
         headers[index + EPOCH],
         headers[index + ACTIVATION_TICK],
         headers[index + PROVENANCE]);
-    target
-        .value()
-        .wrap(
-            KINDS[(int) (kindAndLength >>> 32)],
-            payloads,
-            getOffset(headers[index + POSITION]),
-            (int) kindAndLength);
+    ValueKind kind = KINDS[(int) (headers[index + KIND_AND_LENGTH] >>> 32)];
+    int length = (int) headers[index + KIND_AND_LENGTH];
+    if (length <= SlotPool.PAYLOAD_BYTES) {
+      target.value().wrap(kind, payloads, slot * SlotPool.PAYLOAD_BYTES, length);
+    } else {
+      requireNonNull(largePayloads).read(headers[index + POSITION], kind, length, target.value());
+    }
     return true;
   }
 
@@ -88,42 +90,44 @@ public final class StreamBuffer implements StreamSource {
   public void append(Entry entry) {
     if (entry.tick() != endTick) {
       throw new IllegalArgumentException("tick=" + entry.tick() + " is not endTick=" + endTick);
+    } else if (isClosed) {
+      throw new IllegalStateException("the buffer is closed");
+    }
+    if (endTick - firstTick == capacity) {
+      resize(2 * capacity);
     }
     Value value = entry.value();
-    if (endTick - firstTick == entryCapacity) {
-      // Growing in few steps keeps a cluster's first seconds free of long collections.
-      int growth = Math.max(2, usualEntryCapacity / entryCapacity);
-      resize(
-          entryCapacity * growth,
-          Math.max(
-              payloads.length, Math.min(payloads.length, MAX_ANTICIPATED_BYTES / growth) * growth));
-    }
-    while (findPosition(value.length()) + value.length() - firstPosition > payloads.length) {
-      resize(entryCapacity, Math.max(payloads.length, Integer.highestOneBit(value.length())) * 2);
-    }
-    long position = findPosition(value.length());
-    System.arraycopy(value.array(), value.offset(), payloads, getOffset(position), value.length());
-    endPosition = position + value.length();
-    int index = getHeaderIndex(endTick++);
+    int slot = getSlot(endTick++);
+    int index = slot * SlotPool.HEADER_WORDS;
     headers[index + EPOCH] = entry.epoch();
     headers[index + ACTIVATION_TICK] = entry.activationTick();
     headers[index + PROVENANCE] = entry.provenance();
-    headers[index + POSITION] = position;
     headers[index + KIND_AND_LENGTH] = ((long) value.kind().ordinal() << 32) | value.length();
+    if (value.length() <= SlotPool.PAYLOAD_BYTES) {
+      System.arraycopy(
+          value.array(), value.offset(), payloads, slot * SlotPool.PAYLOAD_BYTES, value.length());
+      headers[index + POSITION] = largePayloads == null ? 0 : largePayloads.getEndPosition();
+    } else {
+      headers[index + POSITION] = appendLargePayload(value);
+    }
   }
 
   /** Drops every entry, and continues at {@code tick}. */
   public void reset(long tick) {
     firstTick = tick;
     endTick = tick;
-    firstPosition = endPosition;
+    largePayloads = null;
   }
 
   /** Drops the entries before {@code tick}. */
   public void discardBefore(long tick) {
     firstTick = Math.clamp(tick, firstTick, endTick);
-    firstPosition =
-        firstTick == endTick ? endPosition : headers[getHeaderIndex(firstTick) + POSITION];
+    if (largePayloads != null) {
+      largePayloads.discardBefore(
+          firstTick == endTick
+              ? largePayloads.getEndPosition()
+              : headers[getSlot(firstTick) * SlotPool.HEADER_WORDS + POSITION]);
+    }
   }
 
   /** Drops the entries from {@code tick} on. */
@@ -133,57 +137,82 @@ public final class StreamBuffer implements StreamSource {
 
   /** Returns the memory that a past backlog took. */
   public void trimCapacity() {
-    if (entryCapacity > 256 && (endTick - firstTick) * 8 < entryCapacity) {
-      resize(INITIAL_ENTRY_CAPACITY, INITIAL_PAYLOAD_CAPACITY);
+    if (capacity > 4 * usualCapacity && (endTick - firstTick) * 8 < capacity && !isClosed) {
+      StreamBuffer trimmed = new StreamBuffer(pool, usualCapacity);
+      trimmed.reset(firstTick);
+      for (Entry entry = new Entry(); read(trimmed.endTick, entry); ) {
+        trimmed.append(entry);
+      }
+      pool.releaseColumn(column);
+      column = trimmed.column;
+      copyColumnFields();
+      largePayloads = trimmed.largePayloads;
     }
   }
 
-  /** Starts to load the memory of the next append. The result has no meaning. */
-  public int prefetchEnd() {
-    int index = getHeaderIndex(endTick);
-    return (int) (headers[index] + headers[index + FIELD_COUNT - 1])
-        + payloads[getOffset(endPosition)]
-        + payloads[getOffset(endPosition + CACHE_LINE_BYTES - 1)];
-  }
-
-  /** Starts to load the newest entry, for comparing a later copy. The result has no meaning. */
-  int prefetchNewest() {
-    return (int) headers[getHeaderIndex(endTick - 1)]
-        + payloads[getOffset(endPosition - CACHE_LINE_BYTES)];
-  }
-
-  /** Returns the next position at which {@code length} bytes do not wrap around the ring. */
-  private long findPosition(int length) {
-    int offset = getOffset(endPosition);
-    return offset + length <= payloads.length
-        ? endPosition
-        : endPosition + payloads.length - offset;
-  }
-
-  private void resize(int minimumEntryCapacity, int minimumPayloadCapacity) {
-    StreamBuffer resized = new StreamBuffer();
-    resized.entryCapacity = minimumEntryCapacity;
-    resized.headers = new long[minimumEntryCapacity * FIELD_COUNT];
-    resized.payloads = new byte[minimumPayloadCapacity];
-    resized.payloadMask = minimumPayloadCapacity - 1;
-    resized.reset(firstTick);
-    Entry entry = new Entry();
-    while (read(resized.endTick, entry)) {
-      resized.append(entry);
+  /** Drops every entry, and gives the slots to other buffers. */
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      reset(endTick);
+      pool.releaseColumn(column);
     }
-    entryCapacity = resized.entryCapacity;
-    headers = resized.headers;
-    payloads = resized.payloads;
-    payloadMask = resized.payloadMask;
-    firstPosition = resized.firstPosition;
-    endPosition = resized.endPosition;
   }
 
-  private int getHeaderIndex(long tick) {
-    return (int) (tick & (entryCapacity - 1)) * FIELD_COUNT;
+  /** Starts to load the slot of {@code tick}. The result has no meaning. */
+  public int prefetchSlot(long tick) {
+    int slot = getSlot(tick);
+    int index = slot * SlotPool.HEADER_WORDS;
+    int offset = slot * SlotPool.PAYLOAD_BYTES;
+    return (int) (headers[index] + headers[index + POSITION])
+        + payloads[offset]
+        + payloads[offset + CACHE_LINE_BYTES - 1];
   }
 
-  private int getOffset(long position) {
-    return (int) (position & payloadMask);
+  private long appendLargePayload(Value value) {
+    if (largePayloads == null) {
+      largePayloads =
+          new PayloadRing(
+              (int)
+                  Math.min(
+                      MAX_ANTICIPATED_BYTES,
+                      (long) Integer.highestOneBit(value.length()) * capacity));
+    }
+    return largePayloads.append(value);
+  }
+
+  private void resize(int newCapacity) {
+    StreamBuffer resized = new StreamBuffer(pool, newCapacity);
+    for (long tick = firstTick; tick < endTick; tick++) {
+      int source = getSlot(tick);
+      int target = resized.getSlot(tick);
+      System.arraycopy(
+          headers,
+          source * SlotPool.HEADER_WORDS,
+          resized.headers,
+          target * SlotPool.HEADER_WORDS,
+          SlotPool.HEADER_WORDS);
+      System.arraycopy(
+          payloads,
+          source * SlotPool.PAYLOAD_BYTES,
+          resized.payloads,
+          target * SlotPool.PAYLOAD_BYTES,
+          SlotPool.PAYLOAD_BYTES);
+    }
+    pool.releaseColumn(column);
+    column = resized.column;
+    copyColumnFields();
+  }
+
+  private void copyColumnFields() {
+    headers = column.slab().headers;
+    payloads = column.slab().payloads;
+    capacity = column.slab().rowCount;
+    columnCount = column.slab().columnCount;
+    columnIndex = column.index();
+  }
+
+  private int getSlot(long tick) {
+    return (int) (tick & (capacity - 1)) * columnCount + columnIndex;
   }
 }

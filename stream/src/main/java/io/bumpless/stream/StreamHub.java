@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class StreamHub {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamHub.class);
   private static final long SWEEP_INTERVAL_NS = 200_000_000;
+  private static final long PUBLICATION_SWEEP_INTERVAL_NS = 1_600_000_000;
 
   /** An older request is from a node with a bad link, which wrongly takes its peers for dead. */
   private static final long MAX_REPLAY_REQUEST_AGE_TICKS = 6;
@@ -33,6 +34,7 @@ public final class StreamHub {
   private final Entry receivedEntry = new Entry();
   private final Entry comparisonEntry = new Entry();
   private final Entry backlogEntry = new Entry();
+  private final SlotPool slotPool = new SlotPool();
   private final Prefetcher prefetcher = new Prefetcher();
   private final int[] endOffsets = new int[Prefetcher.MAX_TARGET_COUNT];
   private final Subscription[] prefetchedSubscriptions = new Subscription[endOffsets.length];
@@ -47,6 +49,11 @@ public final class StreamHub {
   /** Starts the periodic renewal of subscriptions. */
   public void start() {
     environment.scheduler().scheduleRepeating(SWEEP_INTERVAL_NS, this::sweep);
+    environment
+        .scheduler()
+        .scheduleRepeating(
+            PUBLICATION_SWEEP_INTERVAL_NS,
+            () -> publications.values().removeIf(Publication::sweep));
   }
 
   /** Replaces the publishers of the streams that this node reads. */
@@ -67,6 +74,11 @@ public final class StreamHub {
   public List<String> getPublishers(int streamId) {
     StreamRoute route = routes.get(streamId);
     return route == null ? List.of() : route.publishers();
+  }
+
+  /** Returns a buffer that starts with {@code usualCapacity} entries, a power of two. */
+  public StreamBuffer createBuffer(int usualCapacity) {
+    return new StreamBuffer(slotPool, usualCapacity);
   }
 
   /** Starts serving {@code source}, also to subscribers whose requests came earlier. */
@@ -174,6 +186,11 @@ public final class StreamHub {
     return outbox;
   }
 
+  /** Returns the likely tick of the entries that are about to be delivered. */
+  long getPrefetchTick() {
+    return receivedEntry.tick();
+  }
+
   Entry getComparisonEntry() {
     return comparisonEntry;
   }
@@ -214,6 +231,7 @@ public final class StreamHub {
       offset = EntryBatch.skipEntry(batch, offset);
       endOffsets[entryCount++] = offset;
     }
+    EntryBatch.readEntry(batch, firstOffset, endOffsets[0], receivedEntry);
     prefetcher.prefetch(prefetchedSubscriptions, subscribedCount);
     return entryCount;
   }
@@ -229,6 +247,5 @@ public final class StreamHub {
 
   private void sweep() {
     subscriptions.values().forEach(Subscription::sweep);
-    publications.values().removeIf(Publication::sweep);
   }
 }

@@ -35,7 +35,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
 
   private final int streamId;
   private final StreamHub hub;
-  private final StreamBuffer buffer = new StreamBuffer(BUFFER_TICKS);
+  private final StreamBuffer buffer;
   // Arrays, because a list costs each entry another cache miss.
   private StreamReader[] readers = {};
   private Upstream[] upstreams = {};
@@ -47,6 +47,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
   Subscription(int streamId, StreamHub hub) {
     this.streamId = streamId;
     this.hub = hub;
+    this.buffer = hub.createBuffer(BUFFER_TICKS);
     this.vote = new CopyVote(streamId, buffer, () -> Arrays.asList(upstreams));
   }
 
@@ -118,6 +119,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
     isWorkingSetStale = true;
     if (remaining.isEmpty()) {
       hub.removeSubscription(streamId);
+      buffer.close();
     }
   }
 
@@ -208,7 +210,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
 
   @Override
   public int prefetchData() {
-    return buffer.prefetchNewest() + buffer.prefetchEnd();
+    return buffer.prefetchSlot(hub.getPrefetchTick());
   }
 
   private void collectWorkingSet(List<Object> objects) {

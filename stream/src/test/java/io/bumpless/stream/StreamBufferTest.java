@@ -14,7 +14,7 @@ class StreamBufferTest {
   @Test
   void agreesWithMapAfterRandomAppendsAndDiscards() {
     Random random = new Random(1);
-    StreamBuffer buffer = new StreamBuffer();
+    StreamBuffer buffer = new StreamBuffer(new SlotPool(), 2);
     NavigableMap<Long, byte[]> expected = new TreeMap<>();
     Entry entry = new Entry();
     buffer.reset(1_000);
@@ -47,6 +47,30 @@ class StreamBufferTest {
                   buffer.read(each.getKey(), entry)
                       && entry.provenance() == each.getValue().length
                       && Arrays.equals(entry.value().copyPayload(), each.getValue()));
+    }
+  }
+
+  @Test
+  void buffersOfOneSlabKeepTheirOwnEntriesWhileOthersGrowAndClose() {
+    SlotPool pool = new SlotPool();
+    StreamBuffer[] buffers = new StreamBuffer[70];
+    Arrays.setAll(buffers, _ -> new StreamBuffer(pool, 4));
+    Random random = new Random(2);
+    Entry entry = new Entry();
+    for (int step = 0; step < 5_000; step++) {
+      int index = random.nextInt(buffers.length);
+      if (random.nextInt(12) == 0) {
+        buffers[index].close();
+        buffers[index] = new StreamBuffer(pool, 4);
+      }
+      entry.setHeader(buffers[index].getEndTick(), 1, 2, index);
+      entry.value().wrap(ValueKind.PRESENT, new byte[] {(byte) index, (byte) entry.tick()}, 0, 2);
+      buffers[index].append(entry);
+
+      for (int tick = 0; buffers[index].read(tick, entry); tick++) {
+        assertThat(entry.provenance()).isEqualTo(index);
+        assertThat(entry.value().copyPayload()).containsExactly(index, tick);
+      }
     }
   }
 }

@@ -190,12 +190,13 @@ class StreamHubTest {
   private final class HubRole implements Role, StreamListener {
     private final String name;
     private final StreamHub hub;
-    private final StreamBuffer buffer = new StreamBuffer();
+    private final StreamBuffer buffer;
     private final Publication publication;
 
     HubRole(Environment environment) {
       name = environment.nodeName();
       hub = new StreamHub(environment, this);
+      buffer = hub.createBuffer(16);
       buffer.reset(FIRST_TICK);
       publication = hub.publish(STREAM_ID, buffer);
       roles.put(name, this);

@@ -45,13 +45,14 @@ final class ScriptedEdge implements Role, StreamReader {
   private final Map<Integer, List<Output>> outputsByStreamId = new TreeMap<>();
   private final Environment environment;
   private final StreamHub hub;
-  private final StreamBuffer inputs = new StreamBuffer();
+  private final StreamBuffer inputs;
   private final Publication publication;
   private long version;
 
   ScriptedEdge(Environment environment) {
     this.environment = environment;
     hub = new StreamHub(environment, StreamListener.NONE);
+    inputs = hub.createBuffer(16);
     inputs.reset(FIRST_TICK);
     publication = hub.publish(INPUT, inputs);
   }

@@ -31,7 +31,13 @@ public final class BoundComponent {
   private final Component component;
   private final StateLayout layout;
   private final StepContext context;
+
+  // Copies of the definition's fields, which lies on another memory page.
   private final int sameTickInputCount;
+  private final boolean stepsWhenAbsent;
+  private final boolean failsWithInput;
+  private final long wcetUs;
+
   private @Nullable TableSet boundTables;
 
   /**
@@ -42,6 +48,9 @@ public final class BoundComponent {
   public BoundComponent(Supplier<ComponentType> type, ComponentDefinition definition) {
     this.definition = definition;
     sameTickInputCount = definition.inputs().size();
+    stepsWhenAbsent = definition.stepWhenAbsent();
+    failsWithInput = definition.onFailedInput() == ComponentDefinition.FailedInputPolicy.FAIL;
+    wcetUs = definition.wcetUs();
     declarations = new Declarations(this, definition);
     context = new StepContext(definition.name(), declarations.getInputNames().size());
     component = callWithSetupBudget("", () -> type.get().create(declarations));
@@ -108,11 +117,10 @@ public final class BoundComponent {
 
   /** Returns the marker that replaces a step with {@code inputs}, or PRESENT if the step runs. */
   public ValueKind classifyInputs(Value[] inputs) {
-    boolean isStepping = definition.stepWhenAbsent();
+    boolean isStepping = stepsWhenAbsent;
     for (int i = 0; i < sameTickInputCount; i++) {
       ValueKind kind = inputs[i].kind();
-      if (kind == ValueKind.FAILED
-          && definition.onFailedInput() == ComponentDefinition.FailedInputPolicy.FAIL) {
+      if (kind == ValueKind.FAILED && failsWithInput) {
         return ValueKind.FAILED;
       }
       isStepping |= kind == ValueKind.PRESENT;
@@ -128,7 +136,7 @@ public final class BoundComponent {
   public @Nullable Throwable tryStep(TableSet tables, long tick, Value[] inputs, Value output) {
     context.reset(tick, inputs);
     boundTables = tables;
-    ExecutionBudget.arm(definition.wcetUs());
+    ExecutionBudget.arm(wcetUs);
     try {
       component.step(context);
     } catch (Throwable e) {
@@ -163,7 +171,7 @@ public final class BoundComponent {
 
   /** Adds the objects that a step uses to {@code objects}. */
   public void collectWorkingSet(List<Object> objects) {
-    Collections.addAll(objects, this, definition, component);
+    Collections.addAll(objects, this, component);
     objects.addAll(declarations.getTableHandles());
     context.collectWorkingSet(objects);
   }

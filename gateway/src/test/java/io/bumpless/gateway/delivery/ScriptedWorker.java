@@ -37,7 +37,7 @@ final class ScriptedWorker implements Role, StreamListener {
     this.sealer = sealer;
     this.hub = new StreamHub(environment, this);
     for (int streamId = 0; streamId < STREAM_COUNT; streamId++) {
-      buffers.add(new StreamBuffer());
+      buffers.add(hub.createBuffer(16));
       buffers.getLast().reset(sealer.endTick);
       publications.add(hub.publish(streamId, buffers.getLast()));
     }

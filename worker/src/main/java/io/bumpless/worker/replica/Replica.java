@@ -11,7 +11,6 @@ import io.bumpless.stream.Entry;
 import io.bumpless.stream.StreamReader;
 import io.bumpless.worker.scheduling.Steppable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,7 +33,6 @@ final class Replica implements Steppable {
   private final WorkingSet workingSet = new WorkingSet();
   private final Runnable reconcileAction = this::reconcile;
   private final List<ReplicaRevision> revisions = new ArrayList<>(2);
-  private final Entry outputEntry = new Entry();
   private final ReplicaOutput output;
   private final ReplicaCheckpoints checkpoints;
   private final StateRecovery recovery;
@@ -43,6 +41,7 @@ final class Replica implements Steppable {
   private long failedStepCount;
   private boolean isClosed;
   private boolean isQueued;
+  private boolean isSettled;
 
   /** The state after the tick before {@link #nextTick}. */
   private @Nullable State state;
@@ -72,12 +71,14 @@ final class Replica implements Steppable {
       return;
     }
     RevisionInputs inputs = requireNonNull(current.getInputs());
-    if (!inputs.read(nextTick, current.getIdentity(), outputEntry)
+    StepEntries entries = services.stepEntries();
+    Entry outputEntry = entries.output;
+    if (!inputs.read(nextTick, current.getIdentity(), entries)
         || !epochs.isPlanned(outputEntry.epoch())) {
       return;
     }
     requireNonNull(current.getInstance())
-        .step(state, nextTick, inputs.getValues(), outputEntry.value());
+        .step(state, nextTick, entries.values, outputEntry.value());
     checkpoints.writeIfDue(nextTick++, state);
     output.publish(outputEntry);
     if (outputEntry.value().kind() == ValueKind.FAILED) {
@@ -101,7 +102,7 @@ final class Replica implements Steppable {
 
   private void collectWorkingSet(List<Object> objects) {
     if (state != null && current != null) {
-      Collections.addAll(objects, checkpoints, outputEntry, outputEntry.value());
+      objects.add(checkpoints);
       current.collectStepWorkingSet(objects);
       state.collectWorkingSet(objects);
       output.collectWorkingSet(objects);
@@ -224,6 +225,7 @@ final class Replica implements Steppable {
   }
 
   void requestReconcile() {
+    isSettled = false;
     services.deferredWork().enqueue(reconcileAction);
   }
 
@@ -273,6 +275,12 @@ final class Replica implements Steppable {
     if (rehearsal != null && state != null && isNewestRevisionPrepared()) {
       rehearsal.startIfReady(revisions.getLast());
     }
+    isSettled =
+        state != null
+            && rehearsal == null
+            && current == revisions.getLast()
+            && isNewestRevisionPrepared()
+            && state.getMaxSizeBytes() < StatusBuilder.MIN_REPORTED_STATE_BYTES;
     workingSet.rebuild(this::collectWorkingSet);
     enqueueIfReady();
   }
@@ -315,6 +323,14 @@ final class Replica implements Steppable {
         || (hasPendingRevision()
             && revisions.getLast().getDefinition() != null
             && !isNewestRevisionPrepared());
+  }
+
+  /**
+   * Returns false if the replica is running normally. Polls ask this first, because it reads no
+   * other object.
+   */
+  boolean hasStatus() {
+    return !isSettled || failedStepCount > 0 || services.stepScheduler().isOverdue(nextTick);
   }
 
   boolean isLagging() {

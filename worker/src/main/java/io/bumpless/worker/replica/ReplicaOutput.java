@@ -17,7 +17,7 @@ final class ReplicaOutput {
   private static final int USUAL_RETAINED_TICKS = 128;
   private static final long MAX_RETAINED_BYTES = 512L << 20;
 
-  private final StreamBuffer buffer = new StreamBuffer(USUAL_RETAINED_TICKS);
+  private final StreamBuffer buffer;
   private final Publication publication;
 
   /** The end tick at each of the last sweeps at which it had advanced. */
@@ -26,6 +26,7 @@ final class ReplicaOutput {
   private int sweepIndex;
 
   ReplicaOutput(StreamHub hub, int streamId) {
+    buffer = hub.createBuffer(USUAL_RETAINED_TICKS);
     publication = hub.publish(streamId, buffer);
   }
 
@@ -63,6 +64,7 @@ final class ReplicaOutput {
 
   void close() {
     publication.close();
+    buffer.close();
   }
 
   boolean takeSubscriberChange() {
@@ -75,6 +77,6 @@ final class ReplicaOutput {
   }
 
   int prefetchData() {
-    return buffer.prefetchEnd();
+    return buffer.prefetchSlot(buffer.getEndTick());
   }
 }

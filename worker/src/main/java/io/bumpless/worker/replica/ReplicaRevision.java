@@ -67,8 +67,7 @@ final class ReplicaRevision implements StreamReader {
 
   /** Adds the objects that a step uses beyond those that made it ready. */
   void collectStepWorkingSet(List<Object> objects) {
-    if (inputs != null && loaded != null) {
-      inputs.collectStepWorkingSet(objects);
+    if (loaded != null) {
       objects.add(loaded);
       loaded.instance().collectWorkingSet(objects);
     }

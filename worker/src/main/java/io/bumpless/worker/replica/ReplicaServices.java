@@ -13,6 +13,7 @@ public record ReplicaServices(
     Environment environment,
     StreamHub hub,
     StepScheduler stepScheduler,
+    StepEntries stepEntries,
     DeferredWork deferredWork,
     Pacer pacer,
     CodeCache codeCache,

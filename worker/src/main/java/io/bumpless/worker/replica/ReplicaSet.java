@@ -43,6 +43,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
             environment,
             hub,
             new StepScheduler(clock, hub::getNewestTick, pacer),
+            new StepEntries(),
             new DeferredWork(clock),
             pacer,
             codeCache,

@@ -1,6 +1,5 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.model.Value;
 import io.bumpless.stream.Entry;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.StreamReader;
@@ -9,11 +8,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
-/** The input streams of one revision of a replica, and their entries at the tick being stepped. */
+/** The input streams of one revision of a replica. */
 final class RevisionInputs {
   private final Subscription[] subscriptions;
-  private final Entry[] entries;
-  private final Value[] values;
   private final StreamReader reader;
 
   /** The input that was last found missing. Checking it first keeps a large fan-in linear. */
@@ -22,12 +19,8 @@ final class RevisionInputs {
   RevisionInputs(StreamHub hub, List<Integer> streamIds, StreamReader reader) {
     this.reader = reader;
     subscriptions = new Subscription[streamIds.size()];
-    entries = new Entry[streamIds.size()];
-    values = new Value[streamIds.size()];
     for (int index = 0; index < subscriptions.length; index++) {
       subscriptions[index] = hub.subscribe(streamIds.get(index), reader);
-      entries[index] = new Entry();
-      values[index] = entries[index].value();
     }
   }
 
@@ -49,12 +42,14 @@ final class RevisionInputs {
   }
 
   /**
-   * Reads a complete tick into {@link #getValues}, and gives {@code output} the inputs' epoch and
-   * the provenance that follows from theirs and {@code identity}.
+   * Reads a complete tick into {@code step}, and gives its output the inputs' epoch and the
+   * provenance that follows from theirs and {@code identity}.
    *
    * @return false if the inputs have different epochs; a step would mix versions
    */
-  boolean read(long tick, long identity, Entry output) {
+  boolean read(long tick, long identity, StepEntries step) {
+    step.ensureInputCount(subscriptions.length);
+    Entry[] entries = step.inputs;
     long provenance = identity;
     for (int index = 0; index < subscriptions.length; index++) {
       subscriptions[index].read(tick, entries[index]);
@@ -64,12 +59,8 @@ final class RevisionInputs {
       provenance =
           Long.rotateLeft(provenance * 0x9E3779B97F4A7C15L, 29) + entries[index].provenance();
     }
-    output.setHeader(tick, entries[0].epoch(), entries[0].activationTick(), provenance);
+    step.output.setHeader(tick, entries[0].epoch(), entries[0].activationTick(), provenance);
     return true;
-  }
-
-  Value[] getValues() {
-    return values;
   }
 
   /** Tells the subscriptions that the reader may require older entries than before. */
@@ -88,12 +79,5 @@ final class RevisionInputs {
   /** Adds the objects that {@link #isComplete} uses. */
   void collectWorkingSet(List<Object> objects) {
     Collections.addAll(objects, this, subscriptions);
-  }
-
-  /** Adds the objects that {@link #read} fills. */
-  void collectStepWorkingSet(List<Object> objects) {
-    Collections.addAll(objects, entries, values);
-    objects.addAll(Arrays.asList(entries));
-    objects.addAll(Arrays.asList(values));
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects what managers need to know of a worker's replicas. */
 public final class StatusBuilder {
-  private static final long MIN_REPORTED_STATE_BYTES = 1 << 20;
+  static final long MIN_REPORTED_STATE_BYTES = 1 << 20;
 
   /** One failure rolls a change back, and each may hold a stack trace. */
   private static final int MAX_FAILURE_COUNT = 8;
@@ -42,6 +42,9 @@ public final class StatusBuilder {
   }
 
   void addReplica(Replica replica) {
+    if (!replica.hasStatus()) {
+      return;
+    }
     int streamId = replica.getPlan().streamId();
     failedStepCount += replica.getFailedStepCount();
     if (replica.isLagging()) {
