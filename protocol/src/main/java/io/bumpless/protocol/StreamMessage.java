@@ -25,6 +25,9 @@ public sealed interface StreamMessage extends Message {
   /** The publisher has nothing before each position, although the subscriber asked for it. */
   record Expired(List<Position> firstPositions) implements StreamMessage {}
 
+  /** Answers a subscription: each position is the next one that the publisher will compute. */
+  record Pending(List<Position> positions) implements StreamMessage {}
+
   /**
    * Asks the publisher to recompute and retain a stream from {@code position}; nobody else has it.
    *

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * outputs leave it.
  */
 final class CopyVote {
+  /** A publisher that stays at one tick for this many sweeps is treated as dead. */
+  private static final int MAX_PENDING_SWEEPS = 25;
+
   /** A copy that differs from the buffered one, until a third copy settles it. */
   private record Dispute(Upstream upstream, Entry entry) {}
 
@@ -42,6 +45,11 @@ final class CopyVote {
    * Whether a publisher that can still send the awaited copy has delivered since the last sweep.
    */
   private boolean isRetransmissionExpected;
+
+  /** Whether a publisher has announced the awaited copy since the last sweep. */
+  private boolean isCopyPending;
+
+  private int stalledSweepCount;
 
   CopyVote(int streamId, StreamBuffer buffer, Supplier<List<Upstream>> upstreams) {
     this.streamId = streamId;
@@ -88,6 +96,19 @@ final class CopyVote {
   /** Notes a copy that {@link #isOutOfOrder}: its publisher is alive, so the vote waits for it. */
   void addOutOfOrderCopy(Upstream upstream) {
     isRetransmissionExpected |= upstream.retainedTick <= confirmedEndTick;
+  }
+
+  /**
+   * Notes that a publisher will compute {@code tick} next. It may be waiting for a dispute
+   * upstream, which the only delivering publisher has passed by trusting its own wrong copy.
+   */
+  void addPendingCopy(long tick) {
+    isCopyPending |= tick == confirmedEndTick && stalledSweepCount < MAX_PENDING_SWEEPS;
+  }
+
+  /** Returns true if the vote has waited a whole sweep for the copy of {@code upstream}. */
+  boolean isCopyOverdue(Upstream upstream) {
+    return stalledSweepCount > 0 && upstream != proposer;
   }
 
   /** Drops the entries before {@code tick}, which no reader requires, without a vote. */
@@ -150,17 +171,18 @@ final class CopyVote {
 
   /**
    * Handles entries that have waited a whole sweep for an equal copy: differing copies are
-   * recomputed, and the copies of the only running publisher are confirmed.
+   * recomputed, and single copies are confirmed if no other publisher answers within another sweep.
    */
   void sweep() {
-    boolean isStalled = confirmedEndTick < endTickAtLastSweep;
-    if (isStalled && disputedTick == confirmedEndTick) {
+    stalledSweepCount = confirmedEndTick < endTickAtLastSweep ? stalledSweepCount + 1 : 0;
+    if (stalledSweepCount > 0 && disputedTick == confirmedEndTick) {
       requestRecomputation();
-    } else if (isStalled && !isRetransmissionExpected) {
+    } else if (stalledSweepCount > 1 && !isRetransmissionExpected && !isCopyPending) {
       isSuspended = true;
       confirmedEndTick = buffer.getEndTick();
     }
     isRetransmissionExpected = false;
+    isCopyPending = false;
     endTickAtLastSweep = buffer.getEndTick();
     if (dispute != null && dispute.entry.tick() < buffer.getFirstTick()) {
       dispute = null;

@@ -26,6 +26,7 @@ final class PeerOutbox {
   private final Deque<Publication.Cursor> backlog = new ArrayDeque<>();
   private final List<StreamMessage.Position> subscribePositions = new ArrayList<>();
   private final List<StreamMessage.Position> expiredPositions = new ArrayList<>();
+  private final List<StreamMessage.Position> pendingPositions = new ArrayList<>();
   private final IntHashSet unsubscribeIds = new IntHashSet();
   private boolean isWritable = true;
 
@@ -69,6 +70,10 @@ final class PeerOutbox {
     expiredPositions.add(new StreamMessage.Position(streamId, firstTick));
   }
 
+  void addPending(int streamId, long tick) {
+    pendingPositions.add(new StreamMessage.Position(streamId, tick));
+  }
+
   void send(StreamMessage message) {
     transport.send(name, message);
   }
@@ -95,6 +100,10 @@ final class PeerOutbox {
     if (!expiredPositions.isEmpty()) {
       send(new StreamMessage.Expired(List.copyOf(expiredPositions)));
       expiredPositions.clear();
+    }
+    if (!pendingPositions.isEmpty()) {
+      send(new StreamMessage.Pending(List.copyOf(pendingPositions)));
+      pendingPositions.clear();
     }
     if (batch.getSizeBytes() > 0) {
       sendBatch();

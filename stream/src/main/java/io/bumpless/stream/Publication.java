@@ -71,6 +71,9 @@ public final class Publication {
     }
     cursor.nextTick = tick;
     cursor.enqueueBacklog();
+    if (source != null && source.getEndTick() == tick) {
+      peer.addPending(streamId, tick);
+    }
   }
 
   void removeSubscriber(PeerOutbox peer) {

@@ -125,6 +125,14 @@ public final class StreamHub {
           }
         }
       }
+      case StreamMessage.Pending(var positions) -> {
+        for (StreamMessage.Position position : positions) {
+          Subscription subscription = subscriptions.get(position.streamId());
+          if (subscription != null) {
+            subscription.handlePending(position.tick());
+          }
+        }
+      }
       case StreamMessage.Replay(var position, long sendersNewestTick) -> {
         if (newestTick - sendersNewestTick <= MAX_REPLAY_REQUEST_AGE_TICKS) {
           listener.handleReplay(position.streamId(), position.tick());

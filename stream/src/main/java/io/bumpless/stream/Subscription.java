@@ -182,6 +182,10 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
     }
   }
 
+  void handlePending(long tick) {
+    vote.addPendingCopy(tick);
+  }
+
   /** Subscribes again to silent publishers, which may have restarted or lost the request. */
   void sweep() {
     long previousEndTick = getEndTick();
@@ -192,7 +196,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
       if (upstream.retainedTick != 0 && ++upstream.retainedTickAge > MAX_RETAINED_TICK_AGE) {
         upstream.retainedTick = 0;
       }
-      if (!upstream.isDelivering) {
+      if (!upstream.isDelivering || vote.isCopyOverdue(upstream)) {
         requestFrom(upstream);
       }
       upstream.isDelivering = false;

@@ -1,0 +1,84 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One worker computes from a corrupt input, in a whole cluster with cuts and repair. */
+class WrongReplicaTest {
+  private boolean isCorruptionDue;
+  private int verdictCount;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 6));
+  }
+
+  /** Odd seeds have a dead third replica, which may cost time but no wrong command. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noCommandIsWrong(long seed) {
+    Simulation simulation = new Simulation(seed);
+    var random = simulation.splitRandom();
+    simulation.getNetwork().addFilter(this::inspectMessage);
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 5);
+    SubstationFeed feed =
+        new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
+    SimulatedOperator operator =
+        new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
+    int thirdHostCount = random.nextInt(1, 4);
+    operator.applyNetwork(
+        new RegionalNetwork(2, 1, 0)
+            .createNetwork(
+                definition ->
+                    new ComponentSpec(
+                        definition,
+                        3,
+                        List.of(
+                            "worker-0",
+                            "worker-1",
+                            "worker-" + (2 + random.nextInt(thirdHostCount))))));
+    simulation.runFor(Duration.ofMillis(random.nextInt(500, 6_000)));
+    boolean isThirdDead = seed % 2 == 1;
+    if (isThirdDead) {
+      simulation.getNode("worker-1").crash();
+      simulation.runFor(Duration.ofMillis(random.nextInt(7_000)));
+    }
+
+    isCorruptionDue = true;
+    simulation.runFor(Duration.ofSeconds(10));
+    long recoveredTick = isThirdDead ? feed.getLastTick() : 0;
+    simulation.runFor(Duration.ofSeconds(1));
+
+    new HistoryChecker(feed).checkHistory(operator.getActivations());
+    assertThat(verdictCount).isPositive();
+    assertThat(
+            feed.getResults().values().stream()
+                .filter(result -> SubstationFeed.isMissed(result) && result.tick() > recoveredTick)
+                .count())
+        .as("missed cycles")
+        .isZero();
+  }
+
+  private boolean inspectMessage(String sender, String receiver, Message message) {
+    if (isCorruptionDue
+        && sender.startsWith("gateway")
+        && receiver.equals("worker-0")
+        && message instanceof StreamMessage.Entries(byte[] batch)) {
+      batch[batch.length - 1] ^= 1;
+      isCorruptionDue = false;
+    }
+    if (message instanceof StreamMessage.Outvoted || message instanceof StreamMessage.Disputed) {
+      verdictCount++;
+    }
+    return true;
+  }
+}
