@@ -3,6 +3,7 @@ package io.bumpless.engine;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
+import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
 import java.util.List;
 
