@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
     description = "Run and manage single nodes.",
     subcommands = {
       NodeStartCommand.class,
+      NodeStopCommand.class,
       NodeAddCommand.class,
       NodeReplaceCommand.class,
       DrainCommand.class,

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** A cluster on this machine whose processes and data outlive the command that starts it. */
 public final class LocalCluster {
@@ -105,7 +106,12 @@ public final class LocalCluster {
 
   /** Stops the running nodes with SIGTERM, or SIGKILL after a timeout, and returns their names. */
   public List<String> stopNodes() {
+    return stopNodes(_ -> true);
+  }
+
+  public List<String> stopNodes(Predicate<String> isSelected) {
     Map<String, ProcessHandle> processes = findProcesses();
+    processes.keySet().removeIf(isSelected.negate());
     processes.values().forEach(ProcessHandle::destroy);
     long deadlineNs = System.nanoTime() + STOP_TIMEOUT.toNanos();
     for (ProcessHandle process : processes.values()) {
