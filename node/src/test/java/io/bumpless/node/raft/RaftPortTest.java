@@ -78,10 +78,11 @@ class RaftPortTest {
         foreign.resolve("authority.pem"),
         Files.readAllBytes(directory.getAuthorityDirectory().resolve("certificate.pem")));
     refused.add(Credential.readDirectory(foreign));
+    refused.add(null);
 
     for (Credential credential : refused) {
       try (RaftClient client = createClient(credential)) {
-        assertThatThrownBy(() -> listGroups(client), "%s", credential.identity())
+        assertThatThrownBy(() -> listGroups(client), "credential %d", refused.indexOf(credential))
             .isInstanceOf(StatusRuntimeException.class)
             .hasMessageNotContaining("DEADLINE_EXCEEDED");
       }
@@ -105,7 +106,9 @@ class RaftPortTest {
     GrpcConfigKeys.TLS.setConf(
         parameters,
         new GrpcTlsConfig(
-            credential.getKeyManager(), credential.createTrustManager(_ -> true), true));
+            credential == null ? null : credential.getKeyManager(),
+            serverCredential.createTrustManager(_ -> true),
+            credential != null));
     RaftProperties properties = new RaftProperties();
     RaftClientConfigKeys.Rpc.setRequestTimeout(properties, TimeDuration.ONE_MINUTE);
     return RaftClient.newBuilder()

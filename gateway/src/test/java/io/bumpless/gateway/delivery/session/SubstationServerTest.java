@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,22 @@ class SubstationServerTest {
         .asString()
         .contains("the limit is 65536");
     assertThat(submittedSubstations).isEmpty();
+  }
+
+  @Test
+  void mutatedBatchesAreRejectedOrReachOnlyTheSendersSubstation() {
+    Random random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      byte[] batch = createInputs(0, random.nextInt(64)).batch();
+      for (int count = 1 + random.nextInt(3); count > 0; count--) {
+        batch[random.nextInt(batch.length)] = (byte) random.nextInt();
+      }
+      server.handleRequest("a", new SubstationRequest.Inputs(SESSION_ID, batch));
+      server.startNextSecond();
+    }
+
+    assertThat(Set.copyOf(submittedSubstations)).containsOnly("a");
+    assertThat(replies).hasAtLeastOneElementOfType(SubstationReply.Rejected.class);
   }
 
   @Test
