@@ -10,6 +10,7 @@ import io.bumpless.cli.operator.CommitCommand;
 import io.bumpless.cli.operator.ExplainCommand;
 import io.bumpless.cli.operator.HistoryCommand;
 import io.bumpless.cli.operator.PlanCommand;
+import io.bumpless.cli.operator.ReplayCommand;
 import io.bumpless.cli.operator.RevertCommand;
 import io.bumpless.cli.operator.SafeguardCommand;
 import io.bumpless.cli.operator.StateCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       ExplainCommand.class,
+      ReplayCommand.class,
       CredentialCommand.class,
       DoctorCommand.class,
       PmuCommand.class,

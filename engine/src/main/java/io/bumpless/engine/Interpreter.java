@@ -108,6 +108,20 @@ public final class Interpreter implements AutoCloseable {
       long tick,
       Function<String, byte @Nullable []> payloads,
       BiPredicate<String, String> isLinkAbsent) {
+    runTick(tick, payloads, isLinkAbsent, _ -> null);
+  }
+
+  /**
+   * Steps a part of a larger network, or one that starts in the middle of its history.
+   *
+   * @param recordedOutputs returns a producer's output of the previous tick, or null; asked where
+   *     this interpreter has not computed it
+   */
+  public void runTick(
+      long tick,
+      Function<String, byte @Nullable []> payloads,
+      BiPredicate<String, String> isLinkAbsent,
+      Function<String, byte @Nullable []> recordedOutputs) {
     for (Map.Entry<String, Value> input : sensorInputs.entrySet()) {
       setPayload(input.getValue(), payloads.apply(input.getKey()));
     }
@@ -122,7 +136,8 @@ public final class Interpreter implements AutoCloseable {
       int inputIndex = definition.inputs().size();
       for (String producer : definition.delayedInputs()) {
         boolean isAbsent = isLinkAbsent.test(producer, definition.name());
-        node.inputs[inputIndex++] = isAbsent ? absent : getNode(producer).previousOutput;
+        node.inputs[inputIndex++] =
+            isAbsent ? absent : getDelayedInput(producer, tick, recordedOutputs);
       }
       node.instance.step(node.state, tick, node.inputs, node.output);
     }
@@ -162,6 +177,16 @@ public final class Interpreter implements AutoCloseable {
   public void close() {
     nodes.values().forEach(node -> node.state.close());
     FreedMemory.release(Long.MAX_VALUE);
+  }
+
+  private Value getDelayedInput(
+      String producer, long tick, Function<String, byte @Nullable []> recordedOutputs) {
+    if (tick == lastTick + 1 && nodes.containsKey(producer)) {
+      return getNode(producer).previousOutput;
+    }
+    Value recorded = new Value();
+    setPayload(recorded, recordedOutputs.apply(producer));
+    return recorded;
   }
 
   private Instance loadInstance(ComponentDefinition definition) {
@@ -206,7 +231,9 @@ public final class Interpreter implements AutoCloseable {
         node.inputs[inputIndex++] = sensorInput != null ? sensorInput : getOutput(input);
       }
       for (String producer : definition.delayedInputs()) {
-        getNode(producer).hasDelayedConsumer = true;
+        if (nodes.containsKey(producer)) {
+          getNode(producer).hasDelayedConsumer = true;
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateImport;
 
 /** One idempotent step of a state export or import, which a manager relays to a worker. */
@@ -22,4 +23,10 @@ public sealed interface StateOperation {
   /** Appends the part at {@code offset} to an import. The last is answered after an fsync. */
   record WriteImport(SavedStateId id, StateImport stateImport, long offset, byte[] bytes)
       implements StateOperation {}
+
+  /** Asks for the snapshots from which a replay could start. */
+  record FindSnapshots(SnapshotQuery query) implements StateOperation {}
+
+  /** Asks for the part at {@code offset} of one of those snapshots. */
+  record ReadSnapshot(int streamId, long tick, long offset) implements StateOperation {}
 }

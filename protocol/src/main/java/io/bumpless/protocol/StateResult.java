@@ -1,6 +1,8 @@
 package io.bumpless.protocol;
 
 import io.bumpless.protocol.api.StateExport;
+import io.bumpless.protocol.api.StoredSnapshot;
+import java.util.List;
 
 /** A worker's answer to a {@link StateOperation}. */
 public sealed interface StateResult {
@@ -12,4 +14,7 @@ public sealed interface StateResult {
 
   /** The operation cannot succeed. */
   record Refused(String reason) implements StateResult {}
+
+  /** The answer to a {@link StateOperation.FindSnapshots}. */
+  record Found(List<StoredSnapshot> snapshots) implements StateResult {}
 }

@@ -146,6 +146,7 @@ public final class Worker implements Role {
   }
 
   private void applyAssignment(AssignmentUpdate update) {
+    services.snapshots().getStore().getArchive().setRateHz(update.assignment().timing().rateHz());
     replicas.applyAssignment(update);
     reporter.scheduleReport();
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param change the change that created {@code epoch}; null if the managers did not list it
  * @param input null if the tick was sealed without the substation's input
  * @param provenance like {@code commandHex}, null if the output has none
+ * @param upstream null if the managers did not supply the network of that tick
  */
 record CycleExplanation(
     String substation,
@@ -33,12 +34,17 @@ record CycleExplanation(
     @Nullable String provenance,
     List<String> presentInputs,
     List<String> absentInputs,
-    List<AbsentLink> absentLinks) {
+    List<AbsentLink> absentLinks,
+    @Nullable UpstreamExplanation upstream) {
 
   record Input(int sizeBytes, long crc) {}
 
   static CycleExplanation describeCycle(
-      String substation, long tick, SubstationReply.LoggedCycle cycle, List<ChangeStatus> changes) {
+      String substation,
+      long tick,
+      SubstationReply.LoggedCycle cycle,
+      List<ChangeStatus> changes,
+      @Nullable UpstreamExplanation upstream) {
     CycleRecord record = new CycleRecord();
     record.readFrom(BatchBuffer.wrap(cycle.record()));
     long digest = record.inputDigest();
@@ -58,7 +64,8 @@ record CycleExplanation(
         output == ValueKind.ABSENT ? null : HexFormat.of().toHexDigits(record.provenance()),
         cycle.presentInputs(),
         cycle.absentInputs(),
-        cycle.absentLinks());
+        cycle.absentLinks(),
+        upstream);
   }
 
   String formatText() {
@@ -79,8 +86,13 @@ record CycleExplanation(
         "command",
         switch (output) {
           case PRESENT -> requireNonNull(commandHex);
-          case ABSENT -> "none: command_from had no output";
-          case FAILED -> "none: a component failed";
+          case ABSENT -> "none: command_from had no input, or produced no output";
+          case FAILED ->
+              "none: a component failed; `bumpless replay "
+                  + substation
+                  + " --from "
+                  + tick
+                  + "` shows why";
         });
     if (provenance != null) {
       rows.put("provenance", provenance);
@@ -92,8 +104,9 @@ record CycleExplanation(
         joinNames(
             absentLinks.stream().map(link -> link.producer() + " -> " + link.consumer()).toList()));
     return rows.entrySet().stream()
-        .map(row -> "%-16s%s".formatted(row.getKey(), Text.escapeControls(row.getValue())))
-        .collect(Collectors.joining("\n"));
+            .map(row -> "%-16s%s".formatted(row.getKey(), Text.escapeControls(row.getValue())))
+            .collect(Collectors.joining("\n"))
+        + (upstream == null ? "" : "\n\n" + upstream.formatText());
   }
 
   private static String joinNames(List<String> names) {

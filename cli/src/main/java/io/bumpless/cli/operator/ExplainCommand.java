@@ -2,22 +2,27 @@ package io.bumpless.cli.operator;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.history.RecordedTick;
+import io.bumpless.cli.history.RecordedTicks;
+import io.bumpless.cli.history.TickArgument;
+import io.bumpless.cli.history.Upstream;
 import io.bumpless.client.operator.OperatorClient;
-import io.bumpless.client.substation.CycleLookup;
+import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeStatus;
-import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.protocol.api.NetworkHistory;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** {@code bumpless explain}. */
+/** {@code bumpless explain}. It shows what it can get, also while the managers are down. */
 @Command(
     name = "explain",
     description =
-        "Show a past cycle's input and command, or why it had none. Exit 1 if no gateway has it.")
+        "Show a past cycle's inputs, component versions and command, or why it had none. Exit 1 if no gateway has it.")
 public final class ExplainCommand extends OperatorCommand {
   @Parameters(
       index = "0",
@@ -25,47 +30,54 @@ public final class ExplainCommand extends OperatorCommand {
       description = "A current or former substation.")
   private String substation;
 
-  @Parameters(index = "1", paramLabel = "TICK", description = "Unix time in seconds times rate_hz.")
-  private long tick;
+  @Parameters(index = "1", paramLabel = "TICK", description = TickArgument.DESCRIPTION)
+  private String tickText;
 
   @Override
   int runCommand(OperatorClient client) throws IOException {
-    if (tick < 0 || tick == Long.MAX_VALUE) {
-      throw new CommandException(ExitCode.INVALID_INPUT, "TICK " + tick + " is out of range");
+    long tick =
+        TickArgument.isNumber(tickText)
+            ? Long.parseLong(tickText)
+            : TickArgument.parseTick("TICK", tickText, client.getNetworkHistory(0, 0).timing());
+    try (HistoryClient gateways = connectGateways()) {
+      SubstationReply.LoggedCycle cycle =
+          gateways
+              .findCycle(substation, tick)
+              .orElseThrow(
+                  () ->
+                      new CommandException(
+                          ExitCode.FAILURE,
+                          "no gateway has substation %s at tick %d: it was not in the network then, the tick is unfinished, or its retention is over"
+                              .formatted(substation, tick)));
+      List<ChangeStatus> changes = List.of();
+      UpstreamExplanation upstream = null;
+      try {
+        changes = client.listChanges(0);
+        upstream = describeUpstream(client.getNetworkHistory(tick, tick), gateways, tick);
+      } catch (IOException | ApiException e) {
+        output.printProgress("warning: the managers did not supply the history: " + e.getMessage());
+      }
+      CycleExplanation explanation =
+          CycleExplanation.describeCycle(substation, tick, cycle, changes, upstream);
+      output.printResult(explanation, explanation::formatText);
     }
-    CycleExplanation explanation =
-        CycleExplanation.describeCycle(substation, tick, findCycle(), readChanges(client));
-    output.printResult(explanation, explanation::formatText);
     return ExitCode.SUCCESS;
   }
 
-  private SubstationReply.LoggedCycle findCycle() throws IOException {
-    ClusterDirectory directory = getClusterDirectory();
-    try {
-      return CycleLookup.findCycle(
-              directory.readCluster(), readCredential(directory), substation, tick, getTimeout())
-          .orElseThrow(
-              () ->
-                  new CommandException(
-                      ExitCode.FAILURE,
-                      "no gateway has substation "
-                          + substation
-                          + " at tick "
-                          + tick
-                          + ": it was not in the network then, the tick is unfinished, or its retention is over"));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("interrupted while waiting for the gateways", e);
+  private @Nullable UpstreamExplanation describeUpstream(
+      NetworkHistory history, HistoryClient gateways, long tick) {
+    Upstream upstream = Upstream.findUpstream(history, substation, tick).orElse(null);
+    if (upstream == null) {
+      output.printProgress("warning: the managers do not have the network of tick " + tick);
+      return null;
     }
-  }
-
-  /** The cycle is worth showing even while the managers are down. */
-  private List<ChangeStatus> readChanges(OperatorClient client) {
+    RecordedTick recorded = null;
     try {
-      return client.listChanges(0);
-    } catch (IOException | ApiException e) {
-      output.printProgress("warning: the managers did not list the changes: " + e.getMessage());
-      return List.of();
+      recorded =
+          new RecordedTicks(gateways::retrieveHistory, tick).readTick(upstream.groups(), tick);
+    } catch (IOException | CommandException e) {
+      output.printProgress("warning: the input payloads are unavailable: " + e.getMessage());
     }
+    return UpstreamExplanation.describeUpstream(upstream, recorded);
   }
 }

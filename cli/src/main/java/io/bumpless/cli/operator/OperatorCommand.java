@@ -5,6 +5,7 @@ import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.Credential;
@@ -53,6 +54,11 @@ abstract class OperatorCommand implements Callable<Integer> {
       throw new CommandException(
           getExitCode(e.getCode()), Text.escapeControls(String.valueOf(e.getMessage())));
     }
+  }
+
+  HistoryClient connectGateways() throws IOException {
+    ClusterDirectory directory = getClusterDirectory();
+    return new HistoryClient(directory.readCluster(), readCredential(directory), getTimeout());
   }
 
   ClusterDirectory getClusterDirectory() {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 /** Formats values for a terminal. */
 final class Text {
   private static final int MAX_LISTED_NAMES = 8;
+  private static final int MAX_HEX_DIGITS = 64;
   private static final List<String> SIZE_UNITS =
       List.of("B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
 
@@ -49,6 +50,13 @@ final class Text {
 
   static String formatTime(long unixUs) {
     return Instant.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(unixUs)).toString();
+  }
+
+  /** Shortens a long payload; {@code --json} prints all of it. */
+  static String abbreviateHex(String hex) {
+    return hex.length() <= MAX_HEX_DIGITS
+        ? hex
+        : hex.substring(0, MAX_HEX_DIGITS) + "... (" + hex.length() / 2 + " bytes)";
   }
 
   static String formatEnum(Enum<?> value) {

@@ -9,6 +9,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
@@ -45,6 +46,7 @@ public final class OperatorClient implements AutoCloseable {
   private static final Duration LONG_POLL_TIME = Duration.ofMillis(500);
 
   private static final Duration PLANNING_TIME = Duration.ofSeconds(5);
+  private static final Duration LARGE_RESPONSE_TIME = Duration.ofSeconds(10);
   private static final String JSON_TYPE = "application/json";
 
   private final ManagerConnections connections;
@@ -71,6 +73,19 @@ public final class OperatorClient implements AutoCloseable {
   public void uploadArtifact(String sha256, byte[] jar) throws IOException {
     connections.sendCall(
         new Call("PUT", "/artifacts/" + sha256, "application/java-archive", jar, Duration.ZERO));
+  }
+
+  public byte[] downloadArtifact(String sha256) throws IOException {
+    return connections.sendCall(
+        new Call("GET", "/artifacts/" + sha256, JSON_TYPE, new byte[0], LARGE_RESPONSE_TIME));
+  }
+
+  /** Returns the versions that ran at some tick from {@code fromTick} to {@code toTick}. */
+  public NetworkHistory getNetworkHistory(long fromTick, long toTick) throws IOException {
+    return getJson(
+        "/network-history?from_tick=" + fromTick + "&to_tick=" + toTick,
+        LARGE_RESPONSE_TIME,
+        NetworkHistory.class);
   }
 
   /** Reports what applying {@code network} would do, and changes nothing. */

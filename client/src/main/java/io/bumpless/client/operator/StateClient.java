@@ -1,10 +1,12 @@
 package io.bumpless.client.operator;
 
 import io.bumpless.client.operator.ManagerConnections.Call;
+import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExport;
 import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StateService;
+import io.bumpless.protocol.api.StoredSnapshot;
 import io.bumpless.protocol.http.ApiJson;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.io.OutputStream;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
@@ -68,6 +71,29 @@ public final class StateClient {
   /** Frees the worker's disk space without waiting for the export to expire. */
   public void deleteExport(StateExport export) throws IOException {
     sendCall("DELETE", getExportPath(export, ""));
+  }
+
+  /** Returns the snapshots from which a replay could start. */
+  public List<StoredSnapshot> findSnapshots(SnapshotQuery query) throws IOException {
+    return List.of(
+        ApiJson.readResponse(
+            sendCall("POST", "/snapshot-queries", ApiJson.writeValue(query)),
+            StoredSnapshot[].class));
+  }
+
+  /** Passes the chunks of {@code snapshot}, which its worker has verified, to {@code consumer}. */
+  public void downloadSnapshot(StoredSnapshot snapshot, Consumer<byte[]> consumer)
+      throws IOException {
+    String path =
+        "/snapshot-content?worker="
+            + OperatorClient.encodeSegment(snapshot.worker())
+            + "&stream_id="
+            + snapshot.streamId()
+            + "&tick="
+            + snapshot.tick();
+    for (long offset = 0; offset < snapshot.sizeBytes(); offset += StateService.CHUNK_BYTES) {
+      consumer.accept(sendCall("GET", path + "&offset=" + offset));
+    }
   }
 
   /** Registers an image, which {@link #uploadImport} then fills. */

@@ -16,6 +16,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
@@ -80,6 +81,21 @@ public final class ManagerOperatorService implements OperatorService {
           }
           return waitForProposal(() -> context.getState().getArtifacts().isComplete(sha256));
         });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readArtifact(String sha256) {
+    return compose(
+        context ->
+            CompletableFuture.completedFuture(context.getState().getArtifacts().readJar(sha256)));
+  }
+
+  @Override
+  public CompletableFuture<NetworkHistory> getNetworkHistory(long fromTick, long toTick) {
+    return compose(
+        context ->
+            CompletableFuture.completedFuture(
+                context.getState().getHistory().selectTicks(fromTick, toTick)));
   }
 
   @Override

@@ -11,10 +11,12 @@ import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExport;
 import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StateService;
+import io.bumpless.protocol.api.StoredSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +24,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -50,11 +54,7 @@ final class ManagerStateService implements StateService {
           String worker = chooseSource(context, component);
           String description =
               "exported the state of %s as export %d".formatted(request.component(), request.id());
-          LogEntry.Origin origin = context.createOrigin(user);
-          context.propose(new LogEntry.Audit(description, origin));
-          return operators
-              .waitForProposal(
-                  () -> context.getState().getAdministration().hasAction(origin, description))
+          return auditAction(context, user, description)
               .thenCompose(
                   _ ->
                       requestDescription(
@@ -75,7 +75,11 @@ final class ManagerStateService implements StateService {
         worker,
         () -> {
           checkOffset(offset);
-          return readParts(worker, id, offset, new ByteArrayOutputStream(CHUNK_BYTES));
+          return readParts(
+              worker,
+              partOffset -> new StateOperation.ReadExport(id, partOffset),
+              offset,
+              new ByteArrayOutputStream(CHUNK_BYTES));
         });
   }
 
@@ -153,6 +157,57 @@ final class ManagerStateService implements StateService {
         });
   }
 
+  @Override
+  public CompletableFuture<List<StoredSnapshot>> findSnapshots(String user, SnapshotQuery query) {
+    String description =
+        "requested snapshots of %d components up to tick %d"
+            .formatted(query.streamIds().size(), query.maxTick());
+    return operators.compose(
+        context ->
+            auditAction(context, user, description)
+                .thenCompose(
+                    _ -> querySnapshots(context.monitor().observe().workers().keySet(), query)));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readSnapshot(
+      String worker, int streamId, long tick, long offset) {
+    return callWorker(
+        worker,
+        () -> {
+          checkOffset(offset);
+          return readParts(
+              worker,
+              partOffset -> new StateOperation.ReadSnapshot(streamId, tick, partOffset),
+              offset,
+              new ByteArrayOutputStream());
+        });
+  }
+
+  private CompletableFuture<List<StoredSnapshot>> querySnapshots(
+      Set<String> workers, SnapshotQuery query) {
+    List<StoredSnapshot> snapshots = new ArrayList<>();
+    return CompletableFuture.allOf(
+            workers.stream()
+                .map(
+                    worker ->
+                        relay
+                            .sendOperation(worker, new StateOperation.FindSnapshots(query))
+                            .exceptionally(_ -> new StateResult.Found(List.of()))
+                            .thenAccept(
+                                result ->
+                                    snapshots.addAll(((StateResult.Found) result).snapshots())))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> snapshots);
+  }
+
+  private CompletableFuture<?> auditAction(LeaderContext context, String user, String description) {
+    LogEntry.Origin origin = context.createOrigin(user);
+    context.propose(new LogEntry.Audit(description, origin));
+    return operators.waitForProposal(
+        () -> context.getState().getAdministration().hasAction(origin, description));
+  }
+
   private <T> CompletableFuture<T> callWorker(String worker, Supplier<CompletableFuture<T>> call) {
     return operators.compose(
         context -> {
@@ -171,16 +226,19 @@ final class ManagerStateService implements StateService {
   }
 
   private CompletableFuture<byte[]> readParts(
-      String worker, long id, long chunkOffset, ByteArrayOutputStream chunk) {
+      String worker,
+      LongFunction<StateOperation> createRead,
+      long chunkOffset,
+      ByteArrayOutputStream chunk) {
     return relay
-        .sendOperation(worker, new StateOperation.ReadExport(id, chunkOffset + chunk.size()))
+        .sendOperation(worker, createRead.apply(chunkOffset + chunk.size()))
         .thenCompose(
             result -> {
               byte[] part = ((StateResult.Completed) result).bytes();
               chunk.writeBytes(part);
               return part.length < StateOperation.PART_BYTES || chunk.size() == CHUNK_BYTES
                   ? CompletableFuture.completedFuture(chunk.toByteArray())
-                  : readParts(worker, id, chunkOffset, chunk);
+                  : readParts(worker, createRead, chunkOffset, chunk);
             });
   }
 

@@ -2,6 +2,8 @@ package io.bumpless.manager.state;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
+import io.bumpless.protocol.api.ApiException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,19 @@ public final class Artifacts {
     Stored stored =
         chunksBySha256.getOrDefault(sha256, Collections.emptyNavigableMap()).get(offset);
     return stored == null ? new ArtifactChunk(sha256, -1, offset, new byte[0]) : stored.chunk();
+  }
+
+  /** Returns a whole JAR, or throws an {@link ApiException}. */
+  public byte[] readJar(String sha256) {
+    if (!isComplete(sha256)) {
+      throw new ApiException(
+          ApiException.Code.NOT_FOUND, "the managers do not store the JAR with SHA-256 " + sha256);
+    }
+    ByteBuffer jar = ByteBuffer.allocate(getChunk(sha256, 0).totalBytes());
+    while (jar.hasRemaining()) {
+      jar.put(getChunk(sha256, jar.position()).bytes());
+    }
+    return jar.array();
   }
 
   public long getTotalBytes() {

@@ -14,6 +14,7 @@ import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateImport;
@@ -33,19 +34,28 @@ public final class ClusterState {
       List<Change> changes,
       List<Artifacts.Stored> artifacts,
       List<ChangeStatus.Rehearsal> heldRehearsals,
-      Administration administration) {
+      Administration administration,
+      NetworkHistory history) {
     public static final Snapshot EMPTY =
-        new Snapshot(DesiredState.EMPTY, List.of(), List.of(), List.of(), Administration.EMPTY);
+        new Snapshot(
+            DesiredState.EMPTY,
+            List.of(),
+            List.of(),
+            List.of(),
+            Administration.EMPTY,
+            NetworkHistory.EMPTY);
   }
 
   private final ChangeQueue changes;
   private final Artifacts artifacts;
   private final AdministrationLog administration;
   private DesiredState desired;
+  private NetworkHistory history;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
 
   public ClusterState(Snapshot snapshot) {
     desired = snapshot.desired();
+    history = snapshot.history();
     changes = new ChangeQueue(snapshot.changes());
     artifacts = new Artifacts(snapshot.artifacts());
     heldRehearsals = snapshot.heldRehearsals();
@@ -58,11 +68,16 @@ public final class ClusterState {
         changes.getAll(),
         artifacts.getAll(),
         heldRehearsals,
-        administration.createSnapshot());
+        administration.createSnapshot(),
+        history);
   }
 
   public DesiredState getDesired() {
     return desired;
+  }
+
+  public NetworkHistory getHistory() {
+    return history;
   }
 
   public ChangeQueue getChanges() {
@@ -243,6 +258,14 @@ public final class ClusterState {
       revertInQueuedChanges(change, apply.epoch().number());
     }
     auditStateReplacement(change, apply.unixUs());
+    history =
+        HistoryRecorder.addActivation(
+            history,
+            transition,
+            apply.epoch().activationTick(),
+            streamId ->
+                !desired.deployment().components().containsKey(streamId)
+                    && !desired.savedStates().originsByStream().containsKey(streamId));
     Deployment merged =
         desired.deployment().merge(transition, apply.epoch().activationTick(), network);
     desired =

@@ -1,6 +1,7 @@
 package io.bumpless.node.http;
 
 import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -10,12 +11,9 @@ import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.http.ApiLimits;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,12 +68,28 @@ final class OperatorRoutes {
         "/nodes/{name}/safe-to-stop",
         request -> service.checkSafeToStop(request.getPathParameter()));
     addQuery("/administration", _ -> service.getAdministration());
+    addQuery(
+        "/network-history",
+        request ->
+            service.getNetworkHistory(
+                request.getQueryNumber("from_tick", Long.MAX_VALUE, 0),
+                request.getQueryNumber("to_tick", Long.MAX_VALUE, Long.MAX_VALUE)));
     addQuery("/changes", this::listChanges);
     addQuery("/changes/{id}", this::awaitChange);
   }
 
   private void addUpdates() {
     addRoute("PUT", "/artifacts/{sha256}", Permission.SUBMIT, this::storeArtifact);
+    routes.add(
+        Route.of(
+            "GET",
+            ApiLimits.VERSION_PATH + "/artifacts/{sha256}",
+            Permission.SUBMIT,
+            request ->
+                new Response(
+                    200,
+                    "application/java-archive",
+                    awaitResult(service.readArtifact(request.getPathParameter())))));
     // Planning runs the proposed code on a worker, so it is not a query.
     addRoute(
         "POST",
@@ -148,7 +162,7 @@ final class OperatorRoutes {
 
   private CompletableFuture<?> storeArtifact(Request request) throws IOException {
     byte[] jar = request.readBody();
-    String sha256 = computeSha256(jar);
+    String sha256 = Sha256.computeHex(jar);
     if (!sha256.equals(request.getPathParameter())) {
       throw new ApiException(
           Code.INVALID,
@@ -162,13 +176,5 @@ final class OperatorRoutes {
         .filter(state -> state.name().equalsIgnoreCase(text))
         .findFirst()
         .orElseThrow(() -> new ApiException(Code.INVALID, "unknown change state \"" + text + "\""));
-  }
-
-  private static String computeSha256(byte[] content) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK provides SHA-256", e);
-    }
   }
 }

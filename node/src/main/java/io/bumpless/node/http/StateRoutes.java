@@ -4,6 +4,7 @@ import static io.bumpless.node.http.OperatorRoutes.awaitResult;
 
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.http.ApiLimits;
@@ -60,6 +61,31 @@ final class StateRoutes {
                     service
                         .getStateService()
                         .deleteExport(getWorker(request), request.getPathNumber()))),
+        createRoute(
+            "POST",
+            "/snapshot-queries",
+            request ->
+                Response.ofJson(
+                    awaitResult(
+                        service
+                            .getStateService()
+                            .findSnapshots(
+                                request.user(), request.readJson(SnapshotQuery.class))))),
+        createRoute(
+            "GET",
+            "/snapshot-content",
+            request ->
+                new Response(
+                    200,
+                    "application/octet-stream",
+                    awaitResult(
+                        service
+                            .getStateService()
+                            .readSnapshot(
+                                getWorker(request),
+                                (int) request.getQueryNumber("stream_id", Integer.MAX_VALUE, 0),
+                                request.getQueryNumber("tick", Long.MAX_VALUE, 0),
+                                getOffset(request))))),
         createRoute(
             "POST",
             "/state-imports",

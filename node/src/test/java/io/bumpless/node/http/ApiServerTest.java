@@ -11,6 +11,8 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.SnapshotQuery;
+import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.ClusterDirectory;
@@ -23,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +56,12 @@ class ApiServerTest {
           new ChangeRequest("id", NETWORK, null, false, ""),
           "/v1/reverts",
           new RevertRequest("id", "swap", false, ""),
+          "/v1/state-exports",
+          Map.of("id", 1, "component", "relay"),
+          "/v1/state-imports",
+          new StateImport(1, 1, 1),
+          "/v1/snapshot-queries",
+          new SnapshotQuery(List.of(1), 1),
           "/v1/safeguards",
           new SafeguardRequest(Safeguard.FREEZE, true, ""));
 
@@ -84,11 +93,23 @@ class ApiServerTest {
             "/v1/changes",
             "/v1/changes/id",
             "/v1/administration",
+            "/v1/network-history",
             "/v1/regions/north/components",
             "/v1/nodes/worker-0/safe-to-stop")
         .forEach(path -> allowedKinds.put("GET " + path, READERS));
     Stream.of(
             "PUT /v1/artifacts/" + EMPTY_SHA256,
+            "GET /v1/artifacts/" + EMPTY_SHA256,
+            "POST /v1/snapshot-queries",
+            "GET /v1/snapshot-content",
+            "POST /v1/state-exports",
+            "GET /v1/state-exports/1",
+            "GET /v1/state-exports/1/content",
+            "DELETE /v1/state-exports/1",
+            "POST /v1/state-imports",
+            "GET /v1/state-imports",
+            "PUT /v1/state-imports/1/content",
+            "DELETE /v1/state-imports/1",
             "POST /v1/plans",
             "POST /v1/changes",
             "POST /v1/reverts")
@@ -101,7 +122,9 @@ class ApiServerTest {
             "POST /v1/safeguards")
         .forEach(operation -> allowedKinds.put(operation, "administrator"));
 
-    for (Route route : OperatorRoutes.createRoutes(api.manager.createService())) {
+    List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(api.manager.createService()));
+    routes.addAll(StateRoutes.createRoutes(api.manager.createService()));
+    for (Route route : routes) {
       assertThat(allowedKinds.keySet())
           .anyMatch(operation -> operation.matches(route.method() + " " + route.path()));
     }
@@ -121,7 +144,7 @@ class ApiServerTest {
         api.manager.calls.clear();
 
         HttpResponse<String> response =
-            sendRequest(context, api.createRequest(words[0], words[1], body));
+            sendRequest(context, api.createRequest(words[0], words[1] + "?worker=worker-0", body));
 
         assertThat(response.statusCode())
             .as("%s: %s: %s", kind, operation.getKey(), response.body())

@@ -8,6 +8,7 @@ import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.StateService;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,8 +36,11 @@ final class FakeManager {
     return (OperatorService)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {OperatorService.class},
-            (_, method, arguments) -> {
+            new Class<?>[] {OperatorService.class, StateService.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("getStateService")) {
+                return proxy;
+              }
               calls.add(
                   Stream.concat(
                           Stream.of(method.getName()),
@@ -50,6 +54,7 @@ final class FakeManager {
 
   private static Object createResult(String methodName) {
     return switch (methodName) {
+      case "readArtifact", "readExport", "readSnapshot" -> new byte[1];
       case "getStatus" -> createStatus();
       case "listComponents" -> createComponents();
       default -> createChange("swap", ChangeState.APPLIED, "", List.of());

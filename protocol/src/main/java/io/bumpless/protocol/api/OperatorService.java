@@ -14,6 +14,11 @@ public interface OperatorService {
   /** Stores a JAR whose hash the caller has checked. */
   CompletableFuture<?> storeArtifact(String sha256, byte[] jar);
 
+  CompletableFuture<byte[]> readArtifact(String sha256);
+
+  /** Returns the versions that ran at some tick from {@code fromTick} to {@code toTick}. */
+  CompletableFuture<NetworkHistory> getNetworkHistory(long fromTick, long toTick);
+
   CompletableFuture<PlanReport> planChange(Network network);
 
   CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request);

@@ -27,4 +27,9 @@ public interface StateService {
   CompletableFuture<List<StateImport>> listImports();
 
   CompletableFuture<?> deleteImport(String user, long id);
+
+  /** Asks every worker that is up, and leaves out those that do not answer. */
+  CompletableFuture<List<StoredSnapshot>> findSnapshots(String user, SnapshotQuery query);
+
+  CompletableFuture<byte[]> readSnapshot(String worker, int streamId, long tick, long offset);
 }

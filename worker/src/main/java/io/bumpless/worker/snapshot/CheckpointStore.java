@@ -38,6 +38,7 @@ public final class CheckpointStore {
   }
 
   private final Environment environment;
+  private final CheckpointArchive archive;
   private final Int2ObjectHashMap<NavigableMap<Long, Stored>> snapshotsByStream =
       new Int2ObjectHashMap<>();
   private final Map<String, Integer> snapshotCountsByFile = new HashMap<>();
@@ -46,6 +47,11 @@ public final class CheckpointStore {
 
   public CheckpointStore(Environment environment) {
     this.environment = environment;
+    archive = new CheckpointArchive(environment);
+  }
+
+  public CheckpointArchive getArchive() {
+    return archive;
   }
 
   /** Reads the catalog, and deletes unfinished and corrupt files. Blocks on storage. */
@@ -152,6 +158,9 @@ public final class CheckpointStore {
 
   void addFile(CheckpointFile.Index index) {
     report = null;
+    environment
+        .scheduler()
+        .execute(Scheduler.Lane.DISK, () -> archive.addLiveFile(index), () -> {});
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (CheckpointFile.Extent extent : index.extents()) {
       Stored stored = new Stored(index.name(), extent);
@@ -178,9 +187,12 @@ public final class CheckpointStore {
     report = null;
     if (snapshotCountsByFile.merge(name, -1, Integer::sum) == 0) {
       snapshotCountsByFile.remove(name);
-      deleteFile(name);
       String prefix = TOMBSTONE_PREFIX + name + "-";
       Set<String> obsoleteNames = tombstoneNames.subSet(prefix, prefix + Character.MAX_VALUE);
+      boolean hasRevokedImage = !obsoleteNames.isEmpty();
+      environment
+          .scheduler()
+          .execute(Scheduler.Lane.DISK, () -> archive.releaseFile(name, hasRevokedImage), () -> {});
       obsoleteNames.forEach(this::deleteFile);
       obsoleteNames.clear();
     }

@@ -5,7 +5,9 @@ import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
@@ -100,6 +102,17 @@ public final class SnapshotService {
           exporter.readExport(exportId, offset, onResult);
       case StateOperation.CloseExport(long exportId) ->
           onResult.accept(exporter.closeExport(exportId));
+      case StateOperation.FindSnapshots(SnapshotQuery query) ->
+          environment
+              .scheduler()
+              .submit(
+                  Scheduler.Lane.DISK,
+                  () -> new StateResult.Found(store.getArchive().findSnapshots(query)),
+                  onResult);
+      case StateOperation.ReadSnapshot read ->
+          environment
+              .scheduler()
+              .submit(Scheduler.Lane.DISK, () -> store.getArchive().readPart(read), onResult);
       case StateOperation.WriteImport part -> importer.writeImport(part, onResult);
     }
   }

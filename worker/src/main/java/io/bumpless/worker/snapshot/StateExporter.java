@@ -145,11 +145,11 @@ final class StateExporter {
     return export;
   }
 
-  private static StateResult readPart(SnapshotImage file, long offset) throws IOException {
+  static StateResult readPart(SnapshotImage file, long offset) throws IOException {
     byte[] part = new byte[Math.clamp(file.getSizeBytes() - offset, 0, StateOperation.PART_BYTES)];
     return part.length == 0 || file.read(offset, part, part.length)
         ? new StateResult.Completed(part)
-        : new StateResult.Refused("the export is corrupt on disk at offset=" + offset);
+        : new StateResult.Refused("the image is corrupt on disk at offset=" + offset);
   }
 
   private static StateResult refuseUnknownExport(long exportId) {

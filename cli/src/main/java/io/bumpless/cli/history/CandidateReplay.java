@@ -1,0 +1,64 @@
+package io.bumpless.cli.history;
+
+import io.bumpless.engine.Interpreter;
+import io.bumpless.engine.Snapshot;
+import io.bumpless.engine.State;
+import io.bumpless.engine.StateBuilder;
+import io.bumpless.model.Network;
+import io.bumpless.model.Value;
+import io.bumpless.protocol.api.NetworkHistory;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Runs a candidate network on the recorded inputs, as if it had been applied at one past tick. */
+final class CandidateReplay implements AutoCloseable {
+  private static final int COPY_BYTES = 1 << 20;
+
+  private final Interpreter interpreter;
+  private final Set<String> substations = new HashSet<>();
+
+  CandidateReplay(ReplaySources sources) {
+    interpreter = new Interpreter(sources::loadCode);
+  }
+
+  /** Copies the state of {@code regions}, which together run {@code running}, and switches. */
+  void activateCandidate(Network running, List<RegionReplay> regions, Network candidate) {
+    interpreter.switchNetwork(running);
+    for (RegionReplay region : regions) {
+      for (NetworkHistory.ComponentVersion version : region.getRunningVersions().components()) {
+        String name = version.definition().name();
+        interpreter.replaceState(name, copyState(region.getInterpreter().getState(name)));
+      }
+    }
+    interpreter.switchNetwork(candidate);
+    candidate.substations().forEach(substation -> substations.add(substation.name()));
+  }
+
+  void runTick(RecordedTick recorded) {
+    recorded.runOn(interpreter);
+  }
+
+  /** Returns the command at the last tick; absent if the candidate lacks {@code substation}. */
+  Value getCommand(String substation) {
+    return substations.contains(substation) ? interpreter.getCommand(substation) : new Value();
+  }
+
+  @Override
+  public void close() {
+    interpreter.close();
+  }
+
+  private static State copyState(State state) {
+    try (Snapshot snapshot = state.openSnapshot();
+        StateBuilder builder = State.restore(snapshot.getSizeBytes())) {
+      for (long offset = 0; offset < snapshot.getSizeBytes(); offset += COPY_BYTES) {
+        byte[] chunk = new byte[(int) Math.min(COPY_BYTES, snapshot.getSizeBytes() - offset)];
+        snapshot.read(offset, ByteBuffer.wrap(chunk));
+        builder.write(ByteBuffer.wrap(chunk));
+      }
+      return builder.finish();
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.bumpless.cli.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Value;
+import io.bumpless.protocol.api.NetworkHistory;
+import io.bumpless.protocol.api.StoredSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Recomputes a range of past ticks in this process, and compares it with the recorded commands. */
+public final class Replay implements AutoCloseable {
+  /**
+   * The result of {@code bumpless replay}.
+   *
+   * @param candidate null without a candidate network
+   * @param failures the first failure of each component in the range
+   */
+  public record Result(
+      long fromTick,
+      long toTick,
+      Comparison recomputed,
+      @Nullable Comparison candidate,
+      List<Failure> failures) {}
+
+  /** A step that threw or exhausted its budget. */
+  public record Failure(String component, long tick, String cause) {}
+
+  private final NetworkHistory history;
+  private final ReplaySources sources;
+  private final RecordedTicks recordedTicks;
+  private final long fromTick;
+  private final long toTick;
+  private final List<RegionReplay> regions = new ArrayList<>();
+  private final Map<String, RegionReplay> regionsBySubstation = new HashMap<>();
+  private final Map<String, Failure> failures = new LinkedHashMap<>();
+
+  public Replay(
+      NetworkHistory history,
+      ReplaySources sources,
+      RecordedTicks.PageSource gateways,
+      long fromTick,
+      long toTick) {
+    this.history = history.selectTicks(0, toTick);
+    this.sources = sources;
+    this.recordedTicks = new RecordedTicks(gateways, toTick);
+    this.fromTick = fromTick;
+    this.toTick = toTick;
+  }
+
+  /** Returns the substations that were in the network at some tick of the range. */
+  public Set<String> getSubstations() {
+    return history.selectTicks(fromTick, toTick).toNetwork().substations().stream()
+        .map(SubstationSpec::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Compares the cycles of {@code substations}. A candidate may read any region, so it needs all.
+   */
+  public Result compareCycles(
+      Set<String> substations, @Nullable Network candidate, Consumer<String> progressListener)
+      throws IOException {
+    for (String substation : candidate == null ? substations : getSubstations()) {
+      prepareRegion(substation, progressListener);
+    }
+    Comparison recomputed = new Comparison();
+    Comparison candidateComparison = new Comparison();
+    try (CandidateReplay candidateReplay = new CandidateReplay(sources)) {
+      if (candidate != null) {
+        candidateReplay.activateCandidate(
+            history.selectTicks(fromTick - 1, fromTick - 1).toNetwork(), regions, candidate);
+      }
+      for (long tick = fromTick; tick <= toTick; tick++) {
+        RecordedTick recorded = runRegions(tick);
+        compareTick(recorded, substations, this::getRecomputedCommand, recomputed);
+        if (candidate != null) {
+          candidateReplay.runTick(recorded);
+          compareTick(recorded, substations, candidateReplay::getCommand, candidateComparison);
+        }
+      }
+    }
+    return new Result(
+        fromTick,
+        toTick,
+        recomputed,
+        candidate == null ? null : candidateComparison,
+        List.copyOf(failures.values()));
+  }
+
+  @Override
+  public void close() {
+    regions.forEach(RegionReplay::close);
+  }
+
+  /** Brings the region of {@code substation} to its state just before the range. */
+  private void prepareRegion(String substation, Consumer<String> progressListener)
+      throws IOException {
+    if (regionsBySubstation.containsKey(substation)) {
+      return;
+    }
+    RegionReplay region = loadRegion(substation);
+    region
+        .getAllSubstations()
+        .forEach(member -> regionsBySubstation.putIfAbsent(member.name(), region));
+    progressListener.accept(
+        "the region of %s starts from %s after tick %d"
+            .formatted(
+                substation,
+                region.getRunningVersions().components().isEmpty()
+                    ? "its initial state"
+                    : "snapshots",
+                region.getTick()));
+    while (region.getTick() < fromTick - 1) {
+      region.runNextTick(recordedTicks);
+    }
+  }
+
+  private RegionReplay loadRegion(String substation) throws IOException {
+    NetworkHistory related = ReplayStart.selectRegion(history, substation);
+    List<StoredSnapshot> snapshots = new ArrayList<>(sources.findSnapshots(related, fromTick - 1));
+    while (true) {
+      ReplayStart start =
+          ReplayStart.findNewest(related, substation, snapshots, fromTick, toTick)
+              .orElseThrow(
+                  () ->
+                      new CommandException(
+                          ExitCode.FAILURE,
+                          "the region of %s has no starting state: no running workers have all its snapshots of one tick before %d, or a saved state replaced a component's between those and tick %d"
+                              .formatted(substation, fromTick, toTick)));
+      regions.add(new RegionReplay(start, sources));
+      if (regions.getLast().loadSnapshots()) {
+        return regions.getLast();
+      }
+      regions.removeLast().close();
+      snapshots.removeIf(snapshot -> snapshot.tick() == start.tick());
+    }
+  }
+
+  private RecordedTick runRegions(long tick) throws IOException {
+    RecordedTick recorded = new RecordedTick(tick);
+    for (RegionReplay region : regions) {
+      recorded.addAll(region.runNextTick(recordedTicks));
+      region.reportFailures(
+          (component, cause) ->
+              failures.putIfAbsent(component, new Failure(component, tick, cause)));
+    }
+    return recorded;
+  }
+
+  private Value getRecomputedCommand(String substation) {
+    return requireNonNull(regionsBySubstation.get(substation))
+        .getInterpreter()
+        .getCommand(substation);
+  }
+
+  private static void compareTick(
+      RecordedTick recorded,
+      Set<String> substations,
+      Function<String, Value> computedCommands,
+      Comparison comparison) {
+    recorded
+        .commands()
+        .forEach(
+            (substation, command) -> {
+              if (substations.contains(substation)) {
+                comparison.addCycle(
+                    substation, recorded.tick(), command, computedCommands.apply(substation));
+              }
+            });
+  }
+}

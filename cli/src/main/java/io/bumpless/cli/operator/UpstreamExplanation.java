@@ -1,0 +1,90 @@
+package io.bumpless.cli.operator;
+
+import io.bumpless.cli.history.RecordedTick;
+import io.bumpless.cli.history.Upstream;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.api.NetworkHistory;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The component versions and inputs from which one command was computed.
+ *
+ * @param inputs empty if the payloads are unavailable
+ */
+record UpstreamExplanation(List<Component> components, List<Input> inputs) {
+
+  /** A definition, and the change that introduced it at {@code sinceTick}. */
+  record Component(ComponentDefinition definition, String changeId, long sinceTick) {}
+
+  /**
+   * A substation's input, or a component's output of the previous tick.
+   *
+   * @param delayedConsumer null unless this is a delayed input
+   * @param payloadHex null if the input was absent
+   */
+  record Input(String source, @Nullable String delayedConsumer, @Nullable String payloadHex) {}
+
+  static UpstreamExplanation describeUpstream(Upstream upstream, @Nullable RecordedTick recorded) {
+    return new UpstreamExplanation(
+        upstream.components().stream()
+            .map(
+                version ->
+                    new Component(version.definition(), version.changeId(), version.firstTick()))
+            .toList(),
+        recorded == null ? List.of() : describeInputs(upstream, recorded));
+  }
+
+  String formatText() {
+    List<List<Object>> componentRows = new ArrayList<>();
+    componentRows.add(List.of("COMPONENT", "TYPE", "VERSION", "FROM CHANGE", "CODE"));
+    for (Component component : components) {
+      ComponentDefinition definition = component.definition();
+      componentRows.add(
+          List.of(
+              definition.name(),
+              definition.type(),
+              definition.version(),
+              component.changeId(),
+              Objects.requireNonNullElse(definition.artifactSha256(), "built in")));
+    }
+    List<List<Object>> inputRows = new ArrayList<>();
+    inputRows.add(List.of("INPUT", "PAYLOAD"));
+    for (Input input : inputs) {
+      inputRows.add(
+          List.of(
+              input.source()
+                  + (input.delayedConsumer() == null ? "" : " -> " + input.delayedConsumer()),
+              input.payloadHex() == null ? "absent" : Text.abbreviateHex(input.payloadHex())));
+    }
+    return Text.formatTable(componentRows)
+        + (inputs.isEmpty() ? "" : "\n" + Text.formatTable(inputRows));
+  }
+
+  private static List<Input> describeInputs(Upstream upstream, RecordedTick recorded) {
+    List<Input> inputs = new ArrayList<>();
+    upstream
+        .substations()
+        .forEach(name -> inputs.add(new Input(name, null, formatHex(recorded.inputs().get(name)))));
+    for (NetworkHistory.ComponentVersion version : upstream.components()) {
+      String consumer = version.definition().name();
+      for (String producer : version.definition().delayedInputs()) {
+        inputs.add(
+            new Input(
+                producer,
+                consumer,
+                recorded.isLinkAbsent(producer, consumer)
+                    ? null
+                    : formatHex(recorded.delayedInputs().get(producer))));
+      }
+    }
+    return inputs;
+  }
+
+  private static @Nullable String formatHex(byte @Nullable [] payload) {
+    return payload == null ? null : HexFormat.of().formatHex(payload);
+  }
+}

@@ -1,0 +1,105 @@
+package io.bumpless.gateway.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.protocol.Ballot;
+import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SealRecord;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.runtime.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class InputArchiveTest {
+  private static final int GROUP_ID = 1;
+  private static final int SEGMENT_BYTES = 1024;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNode node = simulation.addNode("gateway", LogOwner::new);
+  private SealLog log;
+
+  private final class LogOwner implements Role {
+    LogOwner(Environment environment) {
+      log =
+          new SealLog(
+              environment,
+              new GatewaySettings(
+                  1 << 30, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention()));
+    }
+
+    @Override
+    public void start() throws IOException {
+      log.open();
+    }
+
+    @Override
+    public void handleMessage(String sender, Message message) {}
+
+    @Override
+    public boolean finishTurn() {
+      log.flush();
+      return false;
+    }
+  }
+
+  @BeforeEach
+  void sealAndTruncate() {
+    node.start();
+    for (long tick = 1; tick <= 200; tick++) {
+      sealTick(tick);
+    }
+    assertThat(node.getStorage().list("inputs-")).hasSizeGreaterThan(5);
+    node.crash();
+    node.start();
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void readsTheLastRecordOfEachTickFromArchivedAndLiveSegments() {
+    assertThat(readRecords(20, 1000)).hasSize(181).allMatch(each -> each.payloads()[0] == 2);
+  }
+
+  @Test
+  void deletesTheOldestSegmentsByAgeAndBySize() {
+    node.execute(() -> log.getArchive().deleteExpiredSegments(100, Long.MAX_VALUE));
+    assertThat(readRecords(1, 200).getFirst().tick())
+        .isBetween(70L, 100L)
+        .isEqualTo(log.getArchive().getFirstTick());
+
+    node.execute(() -> log.getArchive().deleteExpiredSegments(0, 2 * SEGMENT_BYTES));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(node.getStorage().list("inputs-")).hasSize(2);
+  }
+
+  private void sealTick(long tick) {
+    node.execute(
+        () -> {
+          appendRecord(GROUP_ID, tick, 1);
+          appendRecord(GROUP_ID, tick, 2);
+          log.truncateBefore(appendRecord(GROUP_ID + 1, tick, 3));
+        });
+    simulation.runFor(Duration.ofMillis(50));
+  }
+
+  private long appendRecord(int groupId, long tick, int payload) {
+    SealRecord sealed =
+        new SealRecord(tick, new int[] {5}, new int[] {1}, new byte[] {(byte) payload}, null, null);
+    return log.append(
+        new SealLogEntry.Proposed(groupId, new GroupMessage.Proposal(Ballot.NONE, sealed)));
+  }
+
+  private List<SealRecord> readRecords(long firstTick, long endTick) {
+    List<SealRecord> records = new ArrayList<>();
+    node.execute(() -> log.getArchive().readRecords(GROUP_ID, firstTick, endTick, records::addAll));
+    simulation.runFor(Duration.ofSeconds(1));
+    return records;
+  }
+}

@@ -1,0 +1,19 @@
+package io.bumpless.model;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** The hash by which a network pins a JAR. */
+public final class Sha256 {
+  private Sha256() {}
+
+  /** Returns the SHA-256 of {@code content} in lowercase hexadecimal. */
+  public static String computeHex(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK provides SHA-256", e);
+    }
+  }
+}

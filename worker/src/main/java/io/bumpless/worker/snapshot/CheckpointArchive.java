@@ -1,0 +1,177 @@
+package io.bumpless.worker.snapshot;
+
+import io.bumpless.protocol.SavedStateId;
+import io.bumpless.protocol.StateOperation;
+import io.bumpless.protocol.StateResult;
+import io.bumpless.protocol.api.SnapshotQuery;
+import io.bumpless.protocol.api.StoredSnapshot;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps about one snapshot of each component per 85 minutes for 8 days, from which operators replay
+ * past ticks. No recovery reads it. It also serves the snapshots that are still in use. Apart from
+ * {@link #setRateHz}, it is confined to {@link Scheduler.Lane#DISK}.
+ */
+public final class CheckpointArchive {
+  /**
+   * A region writes one snapshot in each interval of this length, or of a power of two times it.
+   */
+  private static final long BASE_INTERVAL_SECONDS = 10;
+
+  private static final long ARCHIVE_INTERVAL_SECONDS = 512 * BASE_INTERVAL_SECONDS;
+  private static final Duration RETENTION = Duration.ofDays(8);
+  private static final String NAME_PREFIX = "archived-";
+  private static final int MAX_LISTED_TICKS_PER_STREAM = 8;
+
+  /** The archive takes at most this part of the file system, and leaves as much free. */
+  private static final int DISK_SHARE_DIVISOR = 10;
+
+  private final Environment environment;
+  private final Map<String, CheckpointFile.Index> liveFiles = new LinkedHashMap<>();
+  private final Queue<CheckpointFile.Index> archivedFiles =
+      new PriorityQueue<>(Comparator.comparingLong(CheckpointArchive::getNewestTick));
+  private volatile int rateHz = 1;
+  private boolean isLoaded;
+
+  CheckpointArchive(Environment environment) {
+    this.environment = environment;
+  }
+
+  public void setRateHz(int newRateHz) {
+    rateHz = newRateHz;
+  }
+
+  void addLiveFile(CheckpointFile.Index index) {
+    liveFiles.put(index.name(), selectComponents(index.name(), index));
+  }
+
+  /**
+   * Archives or deletes a file that recovery no longer needs. One with a revoked image is deleted.
+   */
+  void releaseFile(String name, boolean hasRevokedImage) throws IOException {
+    CheckpointFile.Index index = liveFiles.remove(name);
+    if (index == null || hasRevokedImage || index.extents().stream().noneMatch(this::isArchived)) {
+      environment.storage().delete(name);
+      return;
+    }
+    loadIndexes();
+    environment.storage().rename(name, NAME_PREFIX + name);
+    archivedFiles.add(selectComponents(NAME_PREFIX + name, index));
+    deleteExpiredFiles(getNewestTick(index) - RETENTION.toSeconds() * rateHz);
+  }
+
+  List<StoredSnapshot> findSnapshots(SnapshotQuery query) throws IOException {
+    Map<Integer, NavigableMap<Long, StoredSnapshot>> snapshotsByStream = new TreeMap<>();
+    query.streamIds().forEach(streamId -> snapshotsByStream.put(streamId, new TreeMap<>()));
+    for (CheckpointFile.Index index : listFiles()) {
+      for (CheckpointFile.Extent extent : index.extents()) {
+        NavigableMap<Long, StoredSnapshot> snapshots = snapshotsByStream.get(extent.streamId());
+        if (snapshots != null && extent.tick() <= query.maxTick()) {
+          snapshots.put(
+              extent.tick(),
+              new StoredSnapshot(
+                  environment.nodeName(), extent.streamId(), extent.tick(), extent.sizeBytes()));
+        }
+      }
+    }
+    return snapshotsByStream.values().stream()
+        .flatMap(
+            snapshots ->
+                snapshots.descendingMap().values().stream().limit(MAX_LISTED_TICKS_PER_STREAM))
+        .toList();
+  }
+
+  StateResult readPart(StateOperation.ReadSnapshot request) throws IOException {
+    SnapshotImage image = findImage(request.streamId(), request.tick());
+    if (image == null) {
+      return new StateResult.Refused(
+          "the snapshot of tick " + request.tick() + " has been deleted");
+    }
+    try {
+      return StateExporter.readPart(image, request.offset());
+    } finally {
+      image.close();
+    }
+  }
+
+  private @Nullable SnapshotImage findImage(int streamId, long tick) throws IOException {
+    for (CheckpointFile.Index index : listFiles()) {
+      for (CheckpointFile.Extent extent : index.extents()) {
+        if (extent.streamId() == streamId && extent.tick() == tick) {
+          return new CheckpointFile.Image(environment.storage(), index.name(), extent);
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isArchived(CheckpointFile.Extent extent) {
+    return extent.tick() / rateHz % ARCHIVE_INTERVAL_SECONDS < BASE_INTERVAL_SECONDS;
+  }
+
+  private List<CheckpointFile.Index> listFiles() throws IOException {
+    loadIndexes();
+    return Stream.concat(archivedFiles.stream(), liveFiles.values().stream()).toList();
+  }
+
+  /** Runs at the first use, so that a restart does not wait for it. */
+  private void loadIndexes() throws IOException {
+    if (isLoaded) {
+      return;
+    }
+    isLoaded = true;
+    for (String name : environment.storage().list(NAME_PREFIX)) {
+      CheckpointFile.Index index = CheckpointFile.readIndex(environment.storage(), name);
+      if (index == null) {
+        environment.storage().delete(name);
+      } else {
+        archivedFiles.add(selectComponents(name, index));
+      }
+    }
+  }
+
+  private void deleteExpiredFiles(long firstTick) throws IOException {
+    Storage.Space space = environment.storage().getSpace();
+    long shareBytes = space.totalBytes() / DISK_SHARE_DIVISOR;
+    long excessBytes =
+        Math.max(
+            archivedFiles.stream().mapToLong(CheckpointArchive::getSizeBytes).sum() - shareBytes,
+            shareBytes - space.usableBytes());
+    while (!archivedFiles.isEmpty()
+        && (excessBytes > 0 || getNewestTick(archivedFiles.element()) < firstTick)) {
+      CheckpointFile.Index oldest = archivedFiles.remove();
+      environment.storage().delete(oldest.name());
+      excessBytes -= getSizeBytes(oldest);
+    }
+  }
+
+  /** Leaves out saved states, whose ticks are identifiers. */
+  private static CheckpointFile.Index selectComponents(String name, CheckpointFile.Index index) {
+    return new CheckpointFile.Index(
+        name,
+        index.extents().stream()
+            .filter(extent -> !SavedStateId.isReserved(extent.streamId()))
+            .toList());
+  }
+
+  private static long getNewestTick(CheckpointFile.Index index) {
+    return index.extents().stream().mapToLong(CheckpointFile.Extent::tick).max().orElse(0);
+  }
+
+  private static long getSizeBytes(CheckpointFile.Index index) {
+    return index.extents().stream().mapToLong(CheckpointFile.Extent::sizeBytes).sum();
+  }
+}

@@ -1,0 +1,67 @@
+package io.bumpless.worker.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.protocol.StateOperation;
+import io.bumpless.protocol.StateResult;
+import io.bumpless.protocol.api.SnapshotQuery;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class CheckpointArchiveTest {
+  private static final int RATE_HZ = 20;
+  private static final int STREAM_ID = 7;
+  private static final long FIRST_TICK = 36_000_000_123L;
+  private static final long DAY_TICKS = 86_400 * RATE_HZ;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Environment environment =
+      new Environment("worker", null, null, null, storage, new SplittableRandom(1));
+
+  @Test
+  void servesASnapshotFromShortlyBeforeAnyTickOfTheLastWeekAfterARestart() throws IOException {
+    writeSnapshots(10 * DAY_TICKS, false);
+    CheckpointArchive archive = new CheckpointArchive(environment);
+
+    for (long tick = FIRST_TICK + 3 * DAY_TICKS;
+        tick < FIRST_TICK + 10 * DAY_TICKS;
+        tick += DAY_TICKS / 7) {
+      long snapshotTick =
+          archive.findSnapshots(new SnapshotQuery(List.of(STREAM_ID), tick)).getFirst().tick();
+      assertThat(tick - snapshotTick).isBetween(0L, 5_120L * RATE_HZ);
+      var part =
+          (StateResult.Completed)
+              archive.readPart(new StateOperation.ReadSnapshot(STREAM_ID, snapshotTick, 0));
+      assertThat(ByteBuffer.wrap(part.bytes()).getLong()).isEqualTo(snapshotTick);
+    }
+    assertThat(archive.findSnapshots(new SnapshotQuery(List.of(STREAM_ID), FIRST_TICK + DAY_TICKS)))
+        .isEmpty();
+    assertThat(storage.list("")).hasSizeBetween(135, 136);
+  }
+
+  @Test
+  void neverArchivesAFileWithARevokedSnapshot() throws IOException {
+    writeSnapshots(DAY_TICKS, true);
+
+    assertThat(storage.list("")).isEmpty();
+  }
+
+  /** Writes and releases a snapshot every 160 seconds, as a region with 2 GiB of state does. */
+  private void writeSnapshots(long tickCount, boolean isRevoked) throws IOException {
+    CheckpointArchive archive = new CheckpointArchive(environment);
+    archive.setRateHz(RATE_HZ);
+    for (long tick = FIRST_TICK; tick < FIRST_TICK + tickCount; tick += 160 * RATE_HZ) {
+      CheckpointFile.Writer writer = new CheckpointFile.Writer(environment);
+      writer.startImage(STREAM_ID, tick, Long.BYTES);
+      writer.writeBlocks(ByteBuffer.allocate(Long.BYTES).putLong(tick).array(), Long.BYTES);
+      CheckpointFile.Index index = writer.finish();
+      archive.addLiveFile(index);
+      archive.releaseFile(index.name(), isRevoked);
+    }
+  }
+}
