@@ -7,8 +7,14 @@ cache="$library_directory/bumpless.aot"
 options+=(-Dbumpless.aotCache="$cache" -Xlog:aot=off)
 class_path="$(printf '%s\n' "$library_directory"/*.jar | LC_ALL=C sort | paste -sd:)"
 case "${1:-}" in
-  # A garbage collection pause in the load generator would count against the cycles.
-  rig | demo) options+=(-XX:+UseZGC -Xms256m -XX:SoftMaxHeapSize=512m -XX:MaxRAMPercentage=50) ;;
+  # A pause in the load generator counts against the cycles. So it loads no class during a run, and
+  # collects rarely, in memory that is mapped already.
+  rig | demo)
+    young_mib=$(($(nproc) > 8 ? 1280 : $(nproc) * 160))
+    options+=(-XX:+UseParallelGC -XX:-UseAdaptiveSizePolicy -Xmn${young_mib}m -Xms$((young_mib + 128))m)
+    options+=(-XX:MaxRAMPercentage=50 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:MetaspaceSize=192m)
+    options+=(-XX:ReservedCodeCacheSize=240m -XX:SweeperThreshold=50 -XX:AOTCache="$library_directory/bumpless.aot")
+    ;;
   # These load so few classes that linking the whole cache would take longer.
   "" | -* | validate) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:AOTCache="$cache") ;;

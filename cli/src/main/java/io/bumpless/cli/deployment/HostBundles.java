@@ -54,7 +54,7 @@ final class HostBundles {
           directory.getCredentialDirectory(node.name()),
           bundle.getCredentialDirectory(node.name()));
       cluster.writeFile(bundle.getClusterFile());
-      String options = String.join(" \\\n  ", NodeJvm.getOptions());
+      String options = String.join(" \\\n  ", NodeJvm.getOptions(node.role()));
       Files.writeString(
           getUnitFile(bundle, node), UNIT.formatted(node.name(), options, NodeJvm.MAIN_CLASS));
     }

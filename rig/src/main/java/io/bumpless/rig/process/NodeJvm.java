@@ -27,8 +27,6 @@ public final class NodeJvm {
           // first change deoptimizes the cycle path, which made cycles late. For heavy numeric
           // components on dedicated cores, add -XX:TieredStopAtLevel=4 to the extra options.
           "-XX:TieredStopAtLevel=1",
-          // Code that runs once per tick or per change would otherwise stay interpreted for long.
-          "-XX:CompileThresholdScaling=0.2",
           "-Dio.netty.leakDetection.level=disabled",
           // The performance counters are a mapped file, and writing one can wait for the disk.
           "-XX:-UsePerfData",
@@ -54,8 +52,12 @@ public final class NodeJvm {
 
   private NodeJvm() {}
 
-  public static List<String> getOptions() {
+  public static List<String> getOptions(NodeRole role) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (role != NodeRole.MANAGER) {
+      // Code that runs once per tick or per change would otherwise stay interpreted for long.
+      options.add("-XX:CompileThresholdScaling=0.2");
+    }
     return options;
   }
 
@@ -68,7 +70,7 @@ public final class NodeJvm {
       command.addAll(List.of("nice", "-n", "12"));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(getOptions());
+    command.addAll(getOptions(node.role()));
     String aotCache = System.getProperty("bumpless.aotCache");
     if (aotCache != null) {
       command.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));

@@ -6,25 +6,43 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into frames: a 32-bit big-endian length, then a body of that length. */
 final class FrameDecoder {
-  /** A longer body's buffer grows as its bytes arrive, so a length alone reserves little memory. */
-  private static final int MAX_INITIAL_CAPACITY_BYTES = 640 * 1024;
+  private static final int MAX_IDLE_CAPACITY_BYTES = 1 << 20;
 
   private final int maxBodyBytes;
   private int lengthByteCount;
   private int bodyBytes;
-  private @Nullable ByteBuffer partialBody;
+
+  /** Grows as the bytes arrive, so a length alone reserves no memory. */
+  private ByteBuffer partialBody = ByteBuffer.allocate(0);
 
   FrameDecoder(int maxFrameBytes) {
     this.maxBodyBytes = maxFrameBytes - Integer.BYTES;
   }
 
-  /**
-   * Returns the next body, which may be a view of {@code source}, or null once that is consumed.
-   */
+  /** Returns the next body, valid until the next call, or null once {@code source} is consumed. */
   @Nullable ByteBuffer readBody(ByteBuffer source) throws ProtocolException {
+    if (lengthByteCount < Integer.BYTES && !readLength(source)) {
+      return null;
+    }
+    int partBytes = Math.min(bodyBytes - partialBody.position(), source.remaining());
+    ByteBuffer body = source.slice(source.position(), partBytes);
+    source.position(source.position() + partBytes);
+    if (partBytes < bodyBytes) {
+      appendPart(body);
+      if (partialBody.position() < bodyBytes) {
+        return null;
+      }
+      body = partialBody.flip();
+    }
+    lengthByteCount = 0;
+    return body;
+  }
+
+  /** Returns false if {@code source} ends first. */
+  private boolean readLength(ByteBuffer source) throws ProtocolException {
     for (; lengthByteCount < Integer.BYTES; lengthByteCount++) {
       if (!source.hasRemaining()) {
-        return null;
+        return false;
       }
       bodyBytes = (bodyBytes << Byte.SIZE) | Byte.toUnsignedInt(source.get());
     }
@@ -35,29 +53,18 @@ final class FrameDecoder {
               + " bytes exceeds the limit of "
               + maxBodyBytes);
     }
-    int missingBytes = bodyBytes - (partialBody == null ? 0 : partialBody.position());
-    ByteBuffer body = source.slice(source.position(), Math.min(missingBytes, source.remaining()));
-    source.position(source.position() + body.remaining());
-    if (body.remaining() < bodyBytes) {
-      body = appendPart(body);
-      if (body.position() < bodyBytes) {
-        return null;
-      }
-      body.flip();
-    }
-    lengthByteCount = 0;
-    partialBody = null;
-    return body;
+    partialBody =
+        partialBody.capacity() > MAX_IDLE_CAPACITY_BYTES
+            ? ByteBuffer.allocate(0)
+            : partialBody.clear();
+    return true;
   }
 
-  private ByteBuffer appendPart(ByteBuffer part) {
-    if (partialBody == null) {
-      partialBody = ByteBuffer.allocate(Math.min(bodyBytes, MAX_INITIAL_CAPACITY_BYTES));
-    }
+  private void appendPart(ByteBuffer part) {
     if (partialBody.remaining() < part.remaining()) {
       int capacity = Math.min(bodyBytes, 2 * partialBody.capacity() + part.remaining());
       partialBody = ByteBuffer.allocate(capacity).put(partialBody.flip());
     }
-    return partialBody.put(part);
+    partialBody.put(part);
   }
 }

@@ -1,13 +1,15 @@
 package io.bumpless.runtime.transport;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 
 /** The frames of one connection that are not encrypted yet. */
 final class FrameQueue {
-  private final ArrayDeque<byte[]> frames = new ArrayDeque<>(4);
-  private int takenBytes;
-  private volatile long sizeBytes;
+  private static final int INITIAL_CAPACITY_BYTES = 512;
+  private static final int MAX_IDLE_CAPACITY_BYTES = 2 << 20;
+
+  private byte[] bytes = new byte[INITIAL_CAPACITY_BYTES];
+  private int startOffset;
+  private volatile int sizeBytes;
 
   /** Any thread may call it. */
   long getSizeBytes() {
@@ -16,31 +18,38 @@ final class FrameQueue {
 
   /** Queues a frame with a copy of {@code body}. */
   void addFrame(ByteBuffer body) {
-    byte[] frame = new byte[Integer.BYTES + body.remaining()];
-    ByteBuffer.wrap(frame).putInt(body.remaining());
-    body.get(frame, Integer.BYTES, body.remaining());
-    frames.addLast(frame);
-    addSize(frame.length);
+    int bodyBytes = body.remaining();
+    int newSizeBytes = sizeBytes + Integer.BYTES + bodyBytes;
+    if (startOffset + newSizeBytes > bytes.length) {
+      moveToFront(
+          2 * newSizeBytes > bytes.length
+              ? new byte[newSizeBytes + Math.min(newSizeBytes, bytes.length)]
+              : bytes);
+    }
+    int offset = startOffset + sizeBytes;
+    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      bytes[offset++] = (byte) (bodyBytes >>> shift);
+    }
+    body.get(bytes, offset, bodyBytes);
+    sizeBytes = newSizeBytes;
   }
 
   /** Moves as many bytes as fit to {@code target}. Returns true if more are queued. */
   boolean moveTo(ByteBuffer target) {
-    int startPosition = target.position();
-    for (byte[] frame; target.hasRemaining() && (frame = frames.peekFirst()) != null; ) {
-      int count = Math.min(target.remaining(), frame.length - takenBytes);
-      target.put(frame, takenBytes, count);
-      takenBytes += count;
-      if (takenBytes == frame.length) {
-        takenBytes = 0;
-        frames.removeFirst();
-      }
+    int count = Math.min(target.remaining(), sizeBytes);
+    target.put(bytes, startOffset, count);
+    int remainingBytes = sizeBytes - count;
+    sizeBytes = remainingBytes;
+    startOffset = remainingBytes == 0 ? 0 : startOffset + count;
+    if (remainingBytes == 0 && bytes.length > MAX_IDLE_CAPACITY_BYTES) {
+      bytes = new byte[INITIAL_CAPACITY_BYTES];
     }
-    addSize(startPosition - target.position());
-    return !frames.isEmpty();
+    return remainingBytes > 0;
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes it.
-  private void addSize(int bytes) {
-    sizeBytes += bytes;
+  private void moveToFront(byte[] target) {
+    System.arraycopy(bytes, startOffset, target, 0, sizeBytes);
+    bytes = target;
+    startOffset = 0;
   }
 }
