@@ -74,6 +74,26 @@ class RigRunTest {
   }
 
   @Test
+  void connectionPerSubstationRecordsEveryCycleThroughAChange() throws IOException {
+    Path scenario =
+        writeScenario(
+            """
+            cluster: {managers: 1, gateways: 1, workers: 2}
+            warmup_s: 1
+            duration_s: 3
+            events: [{at_s: 0, apply: swap.yaml, id: swap}]
+            """);
+    Path output = directory.resolve("history");
+
+    JsonNode verdict =
+        assertSafe(
+            runCommand(
+                "rig", "run", scenario, "--connection-per-substation", "-o", output, "--json"));
+
+    assertThat(verdict.at("/measured_run/cycles").asInt()).isEqualTo(120);
+  }
+
+  @Test
   void shardsOnAttachedClusterMergeIntoOneSafeHistory() throws Exception {
     Path scenario =
         writeScenario(
