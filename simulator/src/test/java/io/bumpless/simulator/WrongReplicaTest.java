@@ -19,7 +19,7 @@ class WrongReplicaTest {
   private int verdictCount;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 6));
+    return LongStream.range(0, Long.getLong("seedCount", 16));
   }
 
   /** Odd seeds have a dead third replica, which may cost time but no wrong command. */

@@ -240,6 +240,22 @@ class WorkerTest {
   }
 
   @Test
+  void migratesSnapshotOfTheLastTickBeforeAnActivation() {
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS);
+    prepareProbes(2, 13);
+    fixture.runTicks(5);
+    fixture.sendAssignments();
+    fixture.runTicks(5);
+
+    fixture.simulation.getNode("a").crash();
+    restartWorker("a");
+    fixture.runTicks(20);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
   void restartsInTheAppliedVersionWithoutAManager() {
     prepareProbes(1, 0);
     fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 10);

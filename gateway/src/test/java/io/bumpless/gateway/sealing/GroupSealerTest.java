@@ -72,6 +72,44 @@ class GroupSealerTest {
   }
 
   @Test
+  void memberWithAnEmptyDiskAdoptsUndecidedProposals() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    dropBatchesWith(cluster, GroupMessage.Accepted.class);
+    cluster.runForMs(100);
+    dropBatchesWith(cluster, GroupMessage.Accept.class);
+    dropBatchesWith(cluster, GroupMessage.Promise.class);
+    SimulatedNode wiped = cluster.gateways.get(1);
+    wiped.crash();
+    cluster.runForMs(10);
+    wiped.setStorage(new MemoryStorage());
+    wiped.start();
+    cluster.runForMs(1000);
+    assertThat(cluster.isVoter(wiped)).isTrue();
+
+    List<GroupMessage.AcceptorState> states = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) -> {
+              if (sender.equals(wiped.getName())
+                  && message instanceof GatewayPeerMessage.Batch batch) {
+                for (var addressed : batch.messages()) {
+                  if (addressed.message() instanceof GroupMessage.AcceptorState state) {
+                    states.add(state);
+                  }
+                }
+              }
+              return true;
+            });
+    cluster.gateways.get(2).crash();
+    cluster.gateways.get(2).start();
+    cluster.runForMs(1000);
+
+    assertThat(states.getFirst().proposals()).isNotEmpty();
+  }
+
+  @Test
   void recoversWhenTheOnlyLearnerOfADecisionRestarts() {
     SealingCluster cluster = new SealingCluster(1, 3, 1);
     SimulatedNode learner = cluster.gateways.getFirst();
