@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Turns successive statuses of a change into progress lines. */
 final class ChangeProgress {
+  private static final long RATE_INTERVAL_NS = 1_000_000_000;
+
   private @Nullable String lastLine;
   private long baselineNs;
   private long baselineBytes;
@@ -41,6 +44,18 @@ final class ChangeProgress {
                     .ifPresent(output::printProgress));
     output.printResult(result, () -> describeResult(result));
     return result.state();
+  }
+
+  /** Describes a change once. If it transfers state, this asks again to measure the rate. */
+  static String sampleChange(OperatorClient client, ChangeStatus first) throws IOException {
+    ChangeProgress progress = new ChangeProgress();
+    String line =
+        progress.describeStatus(first, System.nanoTime()).orElseGet(() -> describeResult(first));
+    if (first.transfers().isEmpty()) {
+      return line;
+    }
+    LockSupport.parkNanos(RATE_INTERVAL_NS);
+    return progress.describeStatus(client.getChange(first.id()), System.nanoTime()).orElse(line);
   }
 
   /** Returns a line for an unfinished change, unless it would repeat the previous one. */

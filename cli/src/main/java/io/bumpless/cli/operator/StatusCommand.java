@@ -10,7 +10,6 @@ import io.bumpless.protocol.api.HistoryStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +28,7 @@ public final class StatusCommand extends OperatorCommand {
       return ExitCode.SUCCESS;
     }
     ClusterStatus status = client.getStatus();
+    String changes = output.isJson() ? "" : describeChanges(client, status.changes());
     output.printResult(
         status,
         () ->
@@ -38,7 +38,7 @@ public final class StatusCommand extends OperatorCommand {
                 describeNodes(status.nodes()),
                 describeRegions(status.regions()),
                 describeHistory(status),
-                describeChanges(status.changes())));
+                changes));
     return ExitCode.SUCCESS;
   }
 
@@ -105,15 +105,15 @@ public final class StatusCommand extends OperatorCommand {
     return rows.size() == 1 ? "" : Text.formatTable(rows);
   }
 
-  private static String describeChanges(List<ChangeStatus> changes) {
-    return changes.stream()
-        .filter(change -> !change.state().isFinal())
-        .map(
-            change ->
-                new ChangeProgress()
-                    .describeStatus(change, 0)
-                    .orElseGet(() -> ChangeProgress.describeResult(change)))
-        .collect(Collectors.joining("\n"));
+  private static String describeChanges(OperatorClient client, List<ChangeStatus> changes)
+      throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (ChangeStatus change : changes) {
+      if (!change.state().isFinal()) {
+        lines.add(ChangeProgress.sampleChange(client, change));
+      }
+    }
+    return String.join("\n", lines);
   }
 
   private static String describeComponents(List<ComponentStatus> components) {
