@@ -1,6 +1,8 @@
 package io.bumpless.benchmarks.command;
 
 import io.bumpless.benchmarks.allocation.AllocationCommand;
+import io.bumpless.benchmarks.planning.ChangeTimeCommand;
+import io.bumpless.benchmarks.planning.CommandTimeCommand;
 import io.bumpless.benchmarks.plot.PlotCommand;
 import io.bumpless.model.file.InvalidFileException;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       AllocationCommand.class,
       ChangesCommand.class,
+      ChangeTimeCommand.class,
+      CommandTimeCommand.class,
       CompareCommand.class,
       GenerateCommand.class,
       PlotCommand.class,

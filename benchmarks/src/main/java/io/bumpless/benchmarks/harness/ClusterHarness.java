@@ -22,6 +22,11 @@ public final class ClusterHarness {
       description = "Receives the scenarios, histories and logs.")
   private Path outputDirectory = Path.of("target", "benchmark");
 
+  /** Returns the path of the {@code bumpless} command. */
+  public static String getLauncher() {
+    return System.getProperty("bumpless.launcher", "./bumpless");
+  }
+
   /** Creates and returns the subdirectory {@code name} of the output directory. */
   public Path createDirectory(String name) throws IOException {
     return Files.createDirectories(outputDirectory.resolve(name));
@@ -45,7 +50,7 @@ public final class ClusterHarness {
     history.prepare();
     Path logFile = scenarioFile.resolveSibling("rig.log");
     ProcessBuilder builder =
-        new ProcessBuilder(System.getProperty("bumpless.launcher", "./bumpless"), "rig", "run")
+        new ProcessBuilder(getLauncher(), "rig", "run")
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
     builder.command().addAll(List.of(scenarioFile.toString(), "--output=" + history.path()));

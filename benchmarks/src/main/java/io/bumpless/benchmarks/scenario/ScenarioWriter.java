@@ -61,7 +61,8 @@ public final class ScenarioWriter {
     return file;
   }
 
-  private String writeNetwork(String id) throws IOException {
+  /** Writes the current state of the grid, and returns the name of the file. */
+  public String writeNetwork(String id) throws IOException {
     String fileName = id + ".json";
     JSON.writeValue(directory.resolve(fileName).toFile(), grid.toDocument());
     return fileName;
