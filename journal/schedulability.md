@@ -25,10 +25,23 @@ charging each long step once per tick and path; analyzing each lost worker separ
 component are released almost together. Keeping a worker idle instead of starting a long step of the next tick would remove the
 blocking, but would let a stalled region delay healthy ones.
 
-So admission has two levels. A bound within the deadline is a proof. Otherwise `MissSearch` simulates the scheduler on declared
-costs, and refuses if a cycle comes within 10% of its deadline; if none does, the plan warns that the deadlines are not proven and
-shows the negative margin. **The second level is not sound**: it samples schedules. It admits the estimator case for five placement
-seeds and with two of six workers down, admits the 60 Hz case, and costs 0.7 to 1.5 s of CPU there. A tighter sound bound would make it unnecessary.
+A second attempt split the 127 ms of the move by hand: 47 ms of input wait, sealing and hops, 25 ms of short steps, 13 ms of the estimator
+in the same tick, 7 ms of later slices, 31 ms of the next tick's estimator, and 4 ms of the rest. Charging each worker's work once per path, and
+letting a stage wait only while all its live replicas are busy, gives about 99 ms on the worst path. That needs a linear program for each of
+8,000 paths and each lost worker, and would fail again with a slightly longer step. The real gap is that the bound lets every stage
+of every region be pending at once. Excluding that needs best-case execution times, which components do not declare.
+No schedule was found that misses, so a sound analysis that admits the case may exist. None was found that a plan can afford.
+
+| Option for a change whose bound fails | Result |
+| --- | --- |
+| Refuse it | Sound. Refuses the 4 ms estimator and the 60 Hz grid |
+| Admit it if the bound holds for inputs that arrive early enough | Sound under that condition. Admits the 4 ms estimator: 21.6 ms, and 11.9 to 13.1 ms during the move, over three seeds. By the same rule it refuses an 8 ms estimator, the move with three replicas, twice the regions, and 60 Hz; and it admits a chain that certainly misses when an input is late |
+| Admit it unless a simulated cycle comes within 10% of the deadline, and report that condition where it exists | Chosen. Admits all of those grids, and refuses the chain |
+
+So admission has two levels. **The second is not sound**: `MissSearch` samples schedules. It costs 0.7 to 1.5 s of CPU on the grid.
+
+The other generated workloads never reach the second level. With three seeds and every edge between workers, their least margins
+over all changes were about 15 ms on the grid and 4.9 ms on the tenfold grid with voting.
 
 ## What the property test found
 
@@ -55,4 +68,6 @@ Each of these removals makes the test fail:
   scheduler was changed, instead of charging a second blocking term.
 - The first model made a voted input wait for a remote copy even beside its producer. Workers trust a local copy. Correcting that
   took the automatically placed tenfold grid from 91.0 to 57.4 ms.
+- The 10% for preparation was rounded up per step, which made it 17% of a 6 µs step. Applying it to sums took the tenfold grid's margin
+  from 3.5 to 5.0 ms.
 - Every analysis first ran at least two passes. A tick that ends before the next is sealed cannot raise a bound, so one pass usually suffices.

@@ -5,9 +5,11 @@ import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A placed network, as the analysis sees it.
@@ -29,12 +31,30 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     public Task withHosts(List<String> newHosts) {
       return new Task(spec, newHosts, stateBytes, stateFormat);
     }
+
+    private boolean hasSameJobs(@Nullable Task other) {
+      return other != null
+          && hosts.equals(other.hosts)
+          && spec.replicas() == other.spec.replicas()
+          && spec.definition().wcetUs() == other.spec.definition().wcetUs()
+          && spec.definition().inputs().equals(other.spec.definition().inputs());
+    }
   }
 
   Map<String, Task> indexTasks() {
     Map<String, Task> tasksByName = HashMap.newHashMap(tasks.size());
     tasks.forEach(task -> tasksByName.put(task.name(), task));
     return tasksByName;
+  }
+
+  /** Returns true if the modes differ in nothing that affects a response time. */
+  boolean hasSameJobs(Mode other) {
+    Map<String, Task> otherTasks = other.indexTasks();
+    return timing.equals(other.timing)
+        && substations.size() == other.substations.size()
+        && new HashSet<>(substations).containsAll(other.substations)
+        && tasks.size() == otherTasks.size()
+        && tasks.stream().allMatch(task -> task.hasSameJobs(otherTasks.get(task.name())));
   }
 
   /** Returns this mode with each task also on the hosts that it has in {@code other}. */
