@@ -48,8 +48,8 @@ final class SavedStateFixture {
   private static final Duration TIMEOUT = Duration.ofSeconds(120);
 
   final Simulation simulation;
+  final SubstationFeed feed;
   private final SimulatedCluster cluster;
-  private final SubstationFeed feed;
 
   /** What the sequential interpreter does before each tick. */
   private final NavigableMap<Long, Consumer<Interpreter>> actionsByTick = new TreeMap<>();
@@ -231,7 +231,7 @@ final class SavedStateFixture {
   }
 
   /** Repeats {@code call} on every manager until one gives an answer other than unavailable. */
-  private <T> T callLeader(Function<OperatorService, CompletableFuture<? extends T>> call) {
+  <T> T callLeader(Function<OperatorService, CompletableFuture<? extends T>> call) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     for (long second = 0; second < TIMEOUT.toSeconds() && !answer.isDone(); second++) {
       cluster.callManagers(
