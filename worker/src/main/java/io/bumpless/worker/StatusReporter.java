@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatusReporter {
   /** Merges the reports of replicas that progress together. */
-  private static final long REPORT_DELAY_NS = 40_000_000;
+  private static final long REPORT_DELAY_NS = 15_000_000;
 
   private final Environment environment;
   private final ReplicaSet replicas;
