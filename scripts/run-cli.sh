@@ -2,9 +2,8 @@
 # Sourced by the launchers, with JAVA_HOME and library_directory set. Replaces the shell with the JVM.
 
 options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-UsePerfData)
-cache="$library_directory/bumpless.aot"
 # A cache that is missing or from another JDK is ignored. It requires the class path in this order.
-options+=(-Dbumpless.aotCache="$cache" -Xlog:aot=off)
+options+=(-Dbumpless.aotCache="$library_directory/bumpless.aot" -Xlog:aot=off)
 class_path="$(printf '%s\n' "$library_directory"/*.jar | LC_ALL=C sort | paste -sd:)"
 case "${1:-}" in
   # A pause in the load generator counts against the cycles. So it loads no class during a run, and
@@ -15,9 +14,7 @@ case "${1:-}" in
     options+=(-XX:MaxRAMPercentage=50 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:MetaspaceSize=192m)
     options+=(-XX:ReservedCodeCacheSize=240m -XX:SweeperThreshold=50 -XX:AOTCache="$library_directory/bumpless.aot")
     ;;
-  # These load so few classes that linking the whole cache would take longer.
-  "" | -* | validate) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
-  *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:AOTCache="$cache") ;;
+  *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:AOTCache="$library_directory/commands.aot") ;;
 esac
 # On a small machine, the rig's optimizing compiler would take its cores from the cluster.
 [ "$(nproc)" -gt 4 ] || options+=(-XX:TieredStopAtLevel=1)

@@ -18,6 +18,7 @@ import io.bumpless.cli.operator.StatusCommand;
 import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -29,39 +30,54 @@ import picocli.CommandLine.ScopeType;
     description = "Changes a running control network without stopping it or missing a deadline.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    versionProvider = Main.VersionProvider.class,
-    subcommands = {
-      DemoCommand.class,
-      ValidateCommand.class,
-      PlanCommand.class,
-      ApplyCommand.class,
-      CommitCommand.class,
-      CancelCommand.class,
-      RevertCommand.class,
-      StateCommand.class,
-      StatusCommand.class,
-      HistoryCommand.class,
-      SafeguardCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      ExplainCommand.class,
-      ReplayCommand.class,
-      CredentialCommand.class,
-      DoctorCommand.class,
-      PmuCommand.class,
-      RigCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Main.VersionProvider.class)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ValidateCommand.class,
+          PlanCommand.class,
+          ApplyCommand.class,
+          CommitCommand.class,
+          CancelCommand.class,
+          RevertCommand.class,
+          StateCommand.class,
+          StatusCommand.class,
+          HistoryCommand.class,
+          SafeguardCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          ExplainCommand.class,
+          ReplayCommand.class,
+          CredentialCommand.class,
+          DoctorCommand.class,
+          PmuCommand.class,
+          RigCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  /** Returns the parser. Commands print through it, so a test can capture their output. */
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /**
+   * Returns the parser. Commands print through it, so a test can capture their output. If {@code
+   * arguments} select a subcommand, it has only that one, because building all takes longer than
+   * most commands run.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0])
+                        && !type.getAnnotation(Command.class).helpCommand())
+            .toList();
+    CommandLine commandLine = new CommandLine(new Main());
+    (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(new FailureHandler());

@@ -11,11 +11,12 @@ public record CommandResult(int exitCode, String stdout, String stderr) {
   public static CommandResult runCommand(Object... arguments) {
     StringWriter stdout = new StringWriter();
     StringWriter stderr = new StringWriter();
+    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     int exitCode =
-        Main.createCommandLine()
+        Main.createCommandLine(words)
             .setOut(new PrintWriter(stdout))
             .setErr(new PrintWriter(stderr))
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+            .execute(words);
     return new CommandResult(exitCode, stdout.toString(), stderr.toString());
   }
 

@@ -49,6 +49,7 @@ public final class CommandTimeCommand implements Callable<Integer> {
           measureChangeCommands(grid, cluster);
           measureChangeCalls(grid, cluster, client);
           measureQueries(cluster, client);
+          measureStateCommands(cluster, directory.resolve("exported.state"));
           measureAdministration(cluster, client, "user-" + repeat);
         }
       }
@@ -109,6 +110,12 @@ public final class CommandTimeCommand implements Callable<Integer> {
     measureCommand(cluster, "history");
     measureCommand(cluster, "explain", "sub-0", client.listChanges(0).getFirst().activationTick());
     measureCommand(cluster, "node safe-to-stop", WORKER);
+  }
+
+  private void measureStateCommands(OperatedCluster cluster, Path file)
+      throws IOException, InterruptedException {
+    measureCommand(cluster, "state export", "--force", Grid.LARGEST_COMPONENT, file);
+    measureCommand(cluster, "state import", file);
     measureCommand(cluster, "state list");
   }
 
