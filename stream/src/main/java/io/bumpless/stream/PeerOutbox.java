@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -22,6 +23,7 @@ final class PeerOutbox {
   private final String name;
   private final Transport transport;
   private final boolean isLocal;
+  private final Queue<PeerOutbox> unflushedOutboxes;
   private final EntryBatch batch = new EntryBatch();
   private final Deque<Publication.Cursor> backlog = new ArrayDeque<>();
   private final List<StreamMessage.Position> subscribePositions = new ArrayList<>();
@@ -29,8 +31,10 @@ final class PeerOutbox {
   private final List<StreamMessage.Position> pendingPositions = new ArrayList<>();
   private final IntHashSet unsubscribeIds = new IntHashSet();
   private boolean isWritable = true;
+  private boolean isFlushRequested;
 
-  PeerOutbox(String name, Environment environment) {
+  PeerOutbox(String name, Environment environment, Queue<PeerOutbox> unflushedOutboxes) {
+    this.unflushedOutboxes = unflushedOutboxes;
     this.name = name;
     this.transport = environment.transport();
     this.isLocal = name.equals(environment.nodeName());
@@ -47,6 +51,7 @@ final class PeerOutbox {
   }
 
   void addEntry(int streamId, Entry entry) {
+    requestFlush();
     batch.addEntry(streamId, entry);
     if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
       sendBatch();
@@ -54,23 +59,28 @@ final class PeerOutbox {
   }
 
   void addBacklog(Publication.Cursor cursor) {
+    requestFlush();
     backlog.add(cursor);
   }
 
   void addSubscribe(int streamId, long tick) {
+    requestFlush();
     unsubscribeIds.remove(streamId);
     subscribePositions.add(new StreamMessage.Position(streamId, tick));
   }
 
   void addUnsubscribe(int streamId) {
+    requestFlush();
     unsubscribeIds.add(streamId);
   }
 
   void addExpired(int streamId, long firstTick) {
+    requestFlush();
     expiredPositions.add(new StreamMessage.Position(streamId, firstTick));
   }
 
   void addPending(int streamId, long tick) {
+    requestFlush();
     pendingPositions.add(new StreamMessage.Position(streamId, tick));
   }
 
@@ -108,7 +118,18 @@ final class PeerOutbox {
     if (batch.getSizeBytes() > 0) {
       sendBatch();
     }
+    isFlushRequested = false;
+    if (!isWritable || !backlog.isEmpty()) {
+      requestFlush();
+    }
     return isWritable && !backlog.isEmpty();
+  }
+
+  private void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      unflushedOutboxes.add(this);
+    }
   }
 
   private int[] takeUnsubscribeIds() {

@@ -4,10 +4,11 @@ import io.bumpless.model.Prefetcher;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ public final class StreamHub {
   private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<StreamRoute> routes = new Int2ObjectHashMap<>();
   private final Map<String, PeerOutbox> outboxesByName = new HashMap<>();
-  private final List<PeerOutbox> outboxes = new ArrayList<>();
+  private final Queue<PeerOutbox> unflushedOutboxes = new ArrayDeque<>();
   private final Entry receivedEntry = new Entry();
   private final Entry comparisonEntry = new Entry();
   private final Entry backlogEntry = new Entry();
@@ -150,8 +151,12 @@ public final class StreamHub {
    */
   public boolean flush() {
     boolean hasBacklog = false;
-    for (int index = 0; index < outboxes.size(); index++) {
-      hasBacklog |= outboxes.get(index).flush();
+    for (int count = unflushedOutboxes.size(); count > 0; count--) {
+      PeerOutbox outbox = unflushedOutboxes.remove();
+      int waitingCount = unflushedOutboxes.size();
+      hasBacklog |= outbox.flush();
+      // A local delivery can add requests to outboxes that this turn has passed.
+      hasBacklog |= outbox.isLocal() && unflushedOutboxes.size() > waitingCount;
     }
     return hasBacklog;
   }
@@ -187,9 +192,8 @@ public final class StreamHub {
   PeerOutbox getOutbox(String peerName) {
     PeerOutbox outbox = outboxesByName.get(peerName);
     if (outbox == null) {
-      outbox = new PeerOutbox(peerName, environment);
+      outbox = new PeerOutbox(peerName, environment, unflushedOutboxes);
       outboxesByName.put(peerName, outbox);
-      outboxes.add(outbox);
     }
     return outbox;
   }
