@@ -4,9 +4,9 @@ package io.bumpless.worker.snapshot;
  * Limits the snapshot bytes in flight from one peer, so that they do not queue ahead of cycle
  * traffic on a shared link.
  *
- * <p>The window is the measured delivery rate times the shortest round trip plus a small allowance.
- * The rate cannot exceed that of the bottleneck, so its queue never holds more than the allowance.
- * Below the bottleneck's rate, the allowance makes the window grow.
+ * <p>The window is the highest recent delivery rate times the shortest round trip plus a small
+ * allowance. The rate cannot exceed that of the bottleneck, so its queue never holds more than the
+ * allowance and one chunk. Below the bottleneck's rate, the allowance makes the window grow.
  */
 final class TransferWindow {
   private static final long QUEUEING_ALLOWANCE_NS = 8_000_000;
@@ -14,7 +14,13 @@ final class TransferWindow {
   private static final long MIN_WINDOW_BYTES = 2L * SnapshotImage.BLOCK_BYTES;
   private static final long MAX_WINDOW_BYTES = 8 << 20;
   private static final int MAX_CHUNK_BLOCKS = 8;
+  private static final int CHUNKS_PER_WINDOW = 8;
 
+  /** A pause of either worker's low-priority threads must not shrink the window for seconds. */
+  private static final int RATE_INTERVAL_COUNT = 8;
+
+  private final double[] recentBytesPerNs = new double[RATE_INTERVAL_COUNT];
+  private int intervalIndex;
   private long windowBytes = MIN_WINDOW_BYTES;
   private long inFlightBytes;
   private long minRoundTripNs = Long.MAX_VALUE;
@@ -25,8 +31,10 @@ final class TransferWindow {
   int getChunkBytes() {
     int chunkBytes =
         SnapshotImage.BLOCK_BYTES
-            * Math.clamp(windowBytes / 2 / SnapshotImage.BLOCK_BYTES, 1, MAX_CHUNK_BLOCKS);
-    return inFlightBytes + chunkBytes <= windowBytes ? chunkBytes : 0;
+            * Math.clamp(
+                windowBytes / CHUNKS_PER_WINDOW / SnapshotImage.BLOCK_BYTES, 1, MAX_CHUNK_BLOCKS);
+    // Rounding down to whole chunks would cancel the growth on a link with a long round trip.
+    return inFlightBytes < windowBytes ? chunkBytes : 0;
   }
 
   void acquire(long bytes) {
@@ -42,7 +50,12 @@ final class TransferWindow {
     intervalBytes += bytes;
     long elapsedNs = nowNs - intervalStartNs;
     if (elapsedNs >= Math.max(MEASUREMENT_INTERVAL_NS, 4 * minRoundTripNs)) {
-      double bytesPerNs = (double) intervalBytes / elapsedNs;
+      recentBytesPerNs[intervalIndex] = (double) intervalBytes / elapsedNs;
+      intervalIndex = (intervalIndex + 1) % RATE_INTERVAL_COUNT;
+      double bytesPerNs = 0;
+      for (double rate : recentBytesPerNs) {
+        bytesPerNs = Math.max(bytesPerNs, rate);
+      }
       windowBytes =
           Math.clamp(
               (long) (bytesPerNs * (minRoundTripNs + QUEUEING_ALLOWANCE_NS)),
