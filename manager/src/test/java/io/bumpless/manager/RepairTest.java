@@ -67,6 +67,20 @@ class RepairTest {
   }
 
   @Test
+  void startsNoReplicaThatAMoveWouldStopUnlessTheMoveIsCancelled() {
+    cluster.network.getComponent("filter-0").nodes = List.of("worker-1", "worker-3");
+    cluster.holdChange("move");
+
+    cluster.crashNodes("worker-0");
+    cluster.runSeconds(REPAIR_SECONDS);
+    assertThat(cluster.getHosts("filter-0")).doesNotContain("worker-2");
+
+    cluster.awaitResult(cluster.service.cancelChange("operator", "move"));
+    cluster.runSeconds(5);
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-1", "worker-2");
+  }
+
+  @Test
   void postponesRepairWhileMostWorkersAreDown() {
     Deployment before = cluster.getDeployment();
 

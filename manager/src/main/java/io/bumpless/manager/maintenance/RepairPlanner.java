@@ -84,7 +84,9 @@ final class RepairPlanner {
     for (int index = 0; index < components.size(); index++) {
       DeployedComponent component = components.get(index);
       Hosting hosting =
-          isSettled(component) ? component.hosting() : planHosting(component, targets.get(index));
+          isSettled(component) || isRepairedByChange(component, layout)
+              ? component.hosting()
+              : planHosting(component, targets.get(index));
       if (!hosting.equals(component.hosting()) && reserveStarts(component.hosting(), hosting)) {
         hostings.put(component.streamId(), hosting);
       }
@@ -114,6 +116,22 @@ final class RepairPlanner {
                 .allMatch(hosts::contains))
         && isSpreadOverZones(component)
         && !needsArchive(component.hosting());
+  }
+
+  /** A move already replaces a lost host, and a repair would compete for the same sources. */
+  private boolean isRepairedByChange(DeployedComponent component, Layout layout) {
+    List<String> hosts = component.hosting().hosts();
+    List<String> overlapHosts =
+        layout
+            .getOverlap()
+            .components()
+            .getOrDefault(component.streamId(), component)
+            .hosting()
+            .hosts();
+    return !hosts.containsAll(overlapHosts)
+        && !Collections.disjoint(hosts, observation.lostNodes())
+        && overlapHosts.stream().filter(eligibleWorkers::contains).count()
+            >= component.spec().replicas();
   }
 
   private boolean isSpreadOverZones(DeployedComponent component) {
