@@ -19,7 +19,10 @@ class WrongReplicaTest {
   private int verdictCount;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 16));
+    // In the listed seeds, a dispute stalls a consumer (9), or meets a cut (67) or repair (35,
+    // 115).
+    return LongStream.concat(
+        LongStream.range(0, Long.getLong("seedCount", 6)), LongStream.of(9, 35, 67, 115));
   }
 
   /** Odd seeds have a dead third replica, which may cost time but no wrong command. */

@@ -50,6 +50,7 @@ final class CopyVote {
   private boolean isCopyPending;
 
   private int stalledSweepCount;
+  private int disputedSweepCount;
 
   CopyVote(int streamId, StreamBuffer buffer, Supplier<List<Upstream>> upstreams) {
     this.streamId = streamId;
@@ -109,6 +110,11 @@ final class CopyVote {
   /** Returns true if the vote has waited a whole sweep for the copy of {@code upstream}. */
   boolean isCopyOverdue(Upstream upstream) {
     return stalledSweepCount > 0 && upstream != proposer;
+  }
+
+  /** Returns true during the first sweeps for which readers wait at a disputed tick. */
+  boolean hasOpenDispute() {
+    return disputedTick == confirmedEndTick && disputedSweepCount < MAX_PENDING_SWEEPS;
   }
 
   /** Drops the entries before {@code tick}, which no reader requires, without a vote. */
@@ -174,6 +180,7 @@ final class CopyVote {
    * recomputed, and single copies are confirmed if no other publisher answers within another sweep.
    */
   void sweep() {
+    disputedSweepCount = disputedTick == confirmedEndTick ? disputedSweepCount + 1 : 0;
     stalledSweepCount = confirmedEndTick < endTickAtLastSweep ? stalledSweepCount + 1 : 0;
     if (stalledSweepCount > 0 && disputedTick == confirmedEndTick) {
       requestRecomputation();

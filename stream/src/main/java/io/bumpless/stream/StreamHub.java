@@ -171,6 +171,12 @@ public final class StreamHub {
     return divergenceCount;
   }
 
+  /** Returns true if a subscription has recently stopped at copies that have no majority. */
+  public boolean hasOpenDispute() {
+    return divergenceCount > 0
+        && subscriptions.values().stream().anyMatch(Subscription::hasOpenDispute);
+  }
+
   void deliverEntry(PeerOutbox peer, int streamId, Entry entry) {
     Subscription subscription = subscriptions.get(streamId);
     if (subscription == null || !subscription.handleEntry(peer, entry)) {

@@ -182,6 +182,10 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
     }
   }
 
+  boolean hasOpenDispute() {
+    return vote.hasOpenDispute();
+  }
+
   void handlePending(long tick) {
     vote.addPendingCopy(tick);
   }

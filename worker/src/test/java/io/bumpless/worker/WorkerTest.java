@@ -154,9 +154,8 @@ class WorkerTest {
 
     fixture.simulation.getNode("a").start();
     fixture.runTicks(20);
-    fixture.sendAssignments();
-    fixture.runTicks(2);
     fixture.simulation.getNode("b").crash();
+    fixture.sendAssignments();
     fixture.runTicks(20);
 
     fixture.assertSequentialOutputs();

@@ -28,11 +28,18 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   private static final long SWEEP_INTERVAL_NS = 200_000_000;
   private static final long REHEARSAL_RETRY_INTERVAL_NS = 50_000_000;
 
+  /**
+   * How long the replicas may take to recompute after a dispute, before states are offered again.
+   */
+  private static final long DISPUTE_TIMEOUT_NS = 3_000_000_000L;
+
   private final ReplicaServices services;
   private final EpochTable epochs = new EpochTable();
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
   private List<WorkerCommand.Cut> cuts = List.of();
   private @Nullable RehearsalRound round;
+  private long lastDisputedTick;
+  private long disputeEndNs = Long.MIN_VALUE;
 
   public ReplicaSet(Environment environment, CodeCache codeCache) {
     Clock clock = environment.clock();
@@ -149,6 +156,16 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     if (replica != null) {
       replica.getRecovery().recomputeFromCut(tick);
     }
+    if (tick > lastDisputedTick) {
+      lastDisputedTick = tick;
+      disputeEndNs = services.environment().clock().getMonotonicNs() + DISPUTE_TIMEOUT_NS;
+    }
+  }
+
+  @Override
+  public boolean isDisputed() {
+    return services.environment().clock().getMonotonicNs() < disputeEndNs
+        || services.hub().hasOpenDispute();
   }
 
   @Override

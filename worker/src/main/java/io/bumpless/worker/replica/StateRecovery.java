@@ -38,6 +38,9 @@ final class StateRecovery {
   /** Before this tick the replica recomputes outputs for a consumer, so it must not skip ahead. */
   private long replayEndTick;
 
+  /** The last disputed tick. Until it is computed again, no later snapshot can be trusted. */
+  private long lastDisputedTick;
+
   private long tickAtLastSweep;
   private int stalledSweepCount;
 
@@ -74,6 +77,8 @@ final class StateRecovery {
     }
     if (isReplaying) {
       requestReplay();
+    } else if (nextTick <= lastDisputedTick && getOldestUsefulTick() < lastDisputedTick) {
+      loadCutSnapshot();
     } else if (!skipToRemoval()) {
       findSnapshot(
           getHolders(),
@@ -128,7 +133,8 @@ final class StateRecovery {
           disputedTick);
       replayEndTick = Math.max(replayEndTick, nextTick);
       replica.getCheckpoints().rewriteBefore(nextTick);
-      findSnapshot(getHolders(), cutTick, cutTick, this::recreateInitialState);
+      lastDisputedTick = disputedTick;
+      loadCutSnapshot();
     }
   }
 
@@ -141,6 +147,11 @@ final class StateRecovery {
     if (load != null) {
       load.cancel();
     }
+  }
+
+  private void loadCutSnapshot() {
+    long cutTick = getOldestUsefulTick();
+    findSnapshot(getHolders(), cutTick, cutTick, this::recreateInitialState);
   }
 
   private void findSnapshot(

@@ -9,6 +9,9 @@ public interface LiveStates {
   /** Describes a replica's current state, or returns null if it has none. */
   WorkerPeerMessage.@Nullable SnapshotOffer getOffer(int streamId);
 
+  /** Returns true while any state newer than the last cut may be wrong, and must not be copied. */
+  boolean isDisputed();
+
   /** Opens a snapshot of the state that {@link #getOffer} has just described. */
   SnapshotImage openImage(int streamId);
 }

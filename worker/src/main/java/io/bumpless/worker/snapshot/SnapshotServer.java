@@ -54,8 +54,12 @@ public final class SnapshotServer {
 
   public void handleFind(String sender, List<SnapshotQuery> queries) {
     List<SnapshotAnswer> answers = new ArrayList<>(queries.size());
+    // A copy of a wrong state would outvote the right one. The sender repeats an unanswered query.
+    boolean isDisputed = liveStates.isDisputed();
     for (SnapshotQuery query : queries) {
-      answers.add(new SnapshotAnswer(query.queryId(), findOffer(query)));
+      if (!isDisputed || query.maximumTick() != Long.MAX_VALUE) {
+        answers.add(new SnapshotAnswer(query.queryId(), findOffer(query)));
+      }
     }
     environment.transport().send(sender, new WorkerPeerMessage.SnapshotsFound(answers));
   }
