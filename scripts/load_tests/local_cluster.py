@@ -32,7 +32,7 @@ class LocalCluster:
         self.directory = directory
 
     def start_cluster(self, worker_count: int) -> None:
-        self.run_command("cluster", "start", f"--workers={worker_count}", niceness=0)
+        self.run_command("cluster", "start", f"--workers={worker_count}", "--memory-mib=4096", niceness=0)
 
     def stop_cluster(self) -> None:
         """Stop every node and delete its data. The logs stay."""

@@ -9,7 +9,8 @@ from typing import Callable, NamedTuple
 from .faulty_substation import FaultySubstation
 from .local_cluster import LocalCluster, wait_until
 
-TRAFFIC_DURATION_S = 30
+BASELINE_S = 10
+TRAFFIC_DURATION_S = 20
 POLLING_CLIENT_COUNT = 5
 POLL_RATE_HZ = 10
 # A process replaces all of its connections within 30 s of a rotation.
@@ -106,15 +107,30 @@ def poll_status(cluster: LocalCluster, _network: dict) -> dict:
     return {"request_count": len(durations_s), "median_response_ms": round(1000 * durations_s[len(durations_s) // 2], 1)}
 
 
+def replay_cycles(cluster: LocalCluster, network: dict) -> dict:
+    to_tick = int(time.time() - SETTLING_S) * network["rate_hz"]
+    from_tick = to_tick - 2 * BASELINE_S * network["rate_hz"]
+    explanation = cluster.run_command("explain", network["substations"][-1]["name"], str(from_tick))
+    replay = cluster.run_command("replay", network["substations"][-1]["name"], f"--from={from_tick}", f"--to={to_tick}")
+    return {"explained_input_count": len(explanation["upstream"]["inputs"]), "replayed_count": replay["recomputed"]["cycle_count"]}
+
+
+def wait_without_action(_cluster: LocalCluster, _network: dict) -> dict:
+    time.sleep(BASELINE_S)
+    return {}
+
+
 class Operation(NamedTuple):
     run: Callable[[LocalCluster, dict], dict]
     duration_s: int
 
 
 OPERATIONS = {
+    "baseline": Operation(wait_without_action, BASELINE_S),
+    "replay": Operation(replay_cycles, 30),
     "restart": Operation(restart_nodes, 130),
     "replace": Operation(replace_nodes, 90),
     "rotate": Operation(rotate_certificates, 90),
-    "flood": Operation(flood_gateways, 40),
-    "poll": Operation(poll_status, 45),
+    "flood": Operation(flood_gateways, 30),
+    "poll": Operation(poll_status, 35),
 }

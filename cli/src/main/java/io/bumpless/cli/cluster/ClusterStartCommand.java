@@ -46,6 +46,13 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--workers", paramLabel = "COUNT", description = "For a new cluster. Default: 3.")
   private @Nullable Integer workerCount;
 
+  @Option(
+      names = "--memory-mib",
+      paramLabel = "MIB",
+      description =
+          "For a new cluster: each worker's memory for component state. Default: an equal share of the machine's.")
+  private @Nullable Integer memoryMib;
+
   @Mixin private ClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
 
@@ -58,7 +65,14 @@ final class ClusterStartCommand implements Callable<Integer> {
             checkCount(managerCount, NodeRole.MANAGER, ClusterSize.MAX_MANAGER_COUNT, existing),
             checkCount(gatewayCount, NodeRole.GATEWAY, ClusterSize.MAX_GATEWAY_COUNT, existing),
             checkCount(workerCount, NodeRole.WORKER, ClusterSize.MAX_WORKER_COUNT, existing));
-    if (existing == null) {
+    if (memoryMib != null) {
+      CommandException.checkRange("--memory-mib", memoryMib, 0, Integer.MAX_VALUE);
+      if (existing != null) {
+        throw new CommandException(
+            ExitCode.INVALID_INPUT, "--memory-mib applies only to a new cluster");
+      }
+      LocalCluster.createDirectory(directory, size, memoryMib.longValue() << 20);
+    } else if (existing == null) {
       LocalCluster.createDirectory(directory, size);
     }
     LocalCluster cluster = new LocalCluster(directory.path());

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 final class InventoryReader {
   static final int FIRST_DEFAULT_PORT = 7400;
   static final String HOST_PATTERN = "[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}";
-  static final String ZONE_PATTERN = "[\\p{L}\\p{N}._-]{1,63}";
+  static final String ZONE_PATTERN = "[\\p{L}\\p{M}\\p{N}._-]{1,63}";
 
   /** A manager also uses the next two ports, for Raft and HTTPS. */
   private static final int MANAGER_PORT_COUNT = 3;

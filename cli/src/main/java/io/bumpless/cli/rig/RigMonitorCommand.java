@@ -3,11 +3,13 @@ package io.bumpless.cli.rig;
 import io.bumpless.cli.ClusterOptions;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.OutputOptions;
 import io.bumpless.rig.cluster.LocalCluster;
 import io.bumpless.rig.cluster.UsageRecorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +34,7 @@ final class RigMonitorCommand implements Callable<Integer> {
   private int durationSeconds;
 
   @Mixin private ClusterOptions clusterOptions;
+  @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -41,6 +44,8 @@ final class RigMonitorCommand implements Callable<Integer> {
     }
     new UsageRecorder(new LocalCluster(clusterOptions.openDirectory().path()), outputFile)
         .recordUsage(Duration.ofSeconds(durationSeconds));
+    output.printResult(
+        Map.of("output_file", outputFile.toString()), () -> "Wrote " + outputFile + ".");
     return ExitCode.SUCCESS;
   }
 }

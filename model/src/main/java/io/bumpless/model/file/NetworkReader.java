@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.validation.NetworkError;
@@ -11,11 +12,8 @@ import io.bumpless.model.validation.NetworkLimits;
 import io.bumpless.model.validation.NetworkValidator;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -128,13 +126,11 @@ final class NetworkReader {
     if (path != null && !hashesByPath.containsKey(path)) {
       try {
         byte[] jar = Document.readBytes(path, NetworkLimits.MAX_ARTIFACT_BYTES);
-        String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+        String sha256 = Sha256.computeHex(jar);
         hashesByPath.put(path, sha256);
         artifacts.put(sha256, jar);
       } catch (IOException e) {
         entry.addError("cannot read " + path + ": " + e.getMessage());
-      } catch (NoSuchAlgorithmException e) {
-        throw new IllegalStateException("every JDK provides SHA-256", e);
       }
     }
     return hashesByPath.get(path);

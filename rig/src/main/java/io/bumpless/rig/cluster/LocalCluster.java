@@ -41,8 +41,13 @@ public final class LocalCluster {
         Math.max(
             getTotalMemoryBytes() / 8,
             getTotalMemoryBytes() * 3 / 4 - size.getNames().size() * NodeJvm.OVERHEAD_BYTES);
-    directory.createCluster(
-        createLayout(size, new LoopbackAddresses(), stateBytes / size.workerCount()));
+    createDirectory(directory, size, stateBytes / size.workerCount());
+  }
+
+  /** Gives each worker {@code memoryBytes} for component state, in place of an equal share. */
+  public static void createDirectory(ClusterDirectory directory, ClusterSize size, long memoryBytes)
+      throws IOException {
+    directory.createCluster(createLayout(size, new LoopbackAddresses(), memoryBytes));
   }
 
   /**

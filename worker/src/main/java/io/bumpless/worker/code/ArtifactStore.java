@@ -1,5 +1,6 @@
 package io.bumpless.worker.code;
 
+import io.bumpless.model.Sha256;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
@@ -7,10 +8,7 @@ import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,7 +93,7 @@ public final class ArtifactStore {
     fetch.start();
   }
 
-  private Optional<byte[]> readFile(String sha256) throws IOException, NoSuchAlgorithmException {
+  private Optional<byte[]> readFile(String sha256) throws IOException {
     try (StorageFile file =
         environment.storage().open(FILE_PREFIX + sha256, Storage.AccessPattern.RANDOM)) {
       byte[] jar = new byte[(int) file.getSize()];
@@ -104,8 +102,7 @@ public final class ArtifactStore {
     }
   }
 
-  private Optional<byte[]> writeFileIfIntact(String sha256, byte[] jar)
-      throws IOException, NoSuchAlgorithmException {
+  private Optional<byte[]> writeFileIfIntact(String sha256, byte[] jar) throws IOException {
     if (!hasSha256(jar, sha256)) {
       return Optional.empty();
     }
@@ -118,9 +115,7 @@ public final class ArtifactStore {
     return Optional.of(jar);
   }
 
-  private static boolean hasSha256(byte[] jar, String sha256) throws NoSuchAlgorithmException {
-    return HexFormat.of()
-        .formatHex(MessageDigest.getInstance("SHA-256").digest(jar))
-        .equals(sha256);
+  private static boolean hasSha256(byte[] jar, String sha256) {
+    return Sha256.computeHex(jar).equals(sha256);
   }
 }
