@@ -36,7 +36,7 @@ final class FlinkSession implements Strategy.RunningNetwork {
 
   private static final Map<String, String> OPTIONS =
       Map.of(
-          "parallelism.default", "2",
+          "parallelism.default", "1",
           "execution.buffer-timeout.interval", "0 ms",
           "pipeline.object-reuse", "true",
           "slotmanager.requirement-check.delay", "0 ms",
