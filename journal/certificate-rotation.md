@@ -4,7 +4,7 @@
 
 The first transport read its credential once and checked a peer only during the handshake. Connections last for months, so a
 revoked or expired peer stayed connected, and a new certificate needed a restart. Reading the code also showed that one
-substation could send unlimited 2 MiB frames, each decoded on a gateway's event loop. Nothing here is timed yet: the choices rest on
+substation could send unlimited 2 MiB frames, each decoded on a gateway's event loop. The choices rest on
 reasoning and on functional tests.
 
 ## Rotation
@@ -42,3 +42,11 @@ HTTP server at each request, and a gRPC interceptor at each inbound Raft message
 
 Bytes are a poor measure of decoding cost: a list of empty strings allocates one object per byte. Sensor inputs decode as a single
 array, so only they may exceed 4,096 bytes, and the tag is checked before decoding.
+
+## What the first load test found
+
+`scripts/load-test`, with 12 nodes and 60 substations on 2 cores.
+
+Rotation itself cost no cycle, but revoking the old certificates left the managers without a lasting leader. Only the transport
+replaced its connections. Ratis kept its own, and the interceptor then refused each message on them. A manager now reconnects to its
+peers when its certificate changes. The functional tests had rotated a node port and the HTTP port, but never a Raft group.

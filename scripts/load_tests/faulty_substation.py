@@ -87,7 +87,8 @@ class FaultySubstation:
                     await writer.drain()
                     await asyncio.sleep(0)
         finally:
-            writer.transport.abort()
+            if not writer.is_closing():
+                writer.transport.abort()
 
     async def _count_rejections(self, reader: asyncio.StreamReader) -> None:
         prefix = wire.encode_value((wire.REPLY, wire.REJECTED))

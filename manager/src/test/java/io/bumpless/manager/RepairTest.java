@@ -138,11 +138,10 @@ class RepairTest {
   }
 
   @Test
-  void reportsAGatewayUnsafeToStopWhileAnotherIsDown() {
+  void reportsAGatewayUnsafeToStopRightAfterAnotherHasStopped() {
     assertThat(checkSafeToStop("gateway-0").isSafe()).isTrue();
 
     cluster.crashNodes("gateway-1");
-    cluster.runSeconds(2);
 
     assertThat(checkSafeToStop("gateway-0").reasons())
         .contains("group group-sub-0 would lose its majority");

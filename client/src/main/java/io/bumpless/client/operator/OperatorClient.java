@@ -45,6 +45,7 @@ public final class OperatorClient implements AutoCloseable {
   /** Short, because a silent leader is noticed only after this time. */
   private static final Duration LONG_POLL_TIME = Duration.ofMillis(500);
 
+  private static final Duration STOP_CHECK_TIME = Duration.ofMillis(1500);
   private static final Duration PLANNING_TIME = Duration.ofSeconds(5);
   private static final Duration LARGE_RESPONSE_TIME = Duration.ofSeconds(10);
   private static final String JSON_TYPE = "application/json";
@@ -167,7 +168,7 @@ public final class OperatorClient implements AutoCloseable {
 
   public StopVerdict checkSafeToStop(String node) throws IOException {
     String path = "/nodes/" + encodeSegment(node) + "/safe-to-stop";
-    return getJson(path, Duration.ZERO, StopVerdict.class);
+    return getJson(path, STOP_CHECK_TIME, StopVerdict.class);
   }
 
   /** Returns the operations that export and import state, on this client's connections. */

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class ManagerOperatorService implements OperatorService {
   private static final long PROPOSAL_TIMEOUT_MS = 5000;
 
+  /** Longer than failure detection, so that a node that has just stopped does not count as up. */
+  private static final long STOP_CONFIRMATION_MS = 1100;
+
   private final Executor eventLoop;
   private final Supplier<Leader> leaders;
   private final StateWatchers watchers;
@@ -208,7 +211,14 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<StopVerdict> checkSafeToStop(String node) {
-    return read(views -> views.checkSafeToStop(node));
+    return compose(
+        context -> {
+          StopVerdict first = new StatusViews(context).checkSafeToStop(node);
+          return watchers
+              .waitUntil(() -> !first.isSafe(), STOP_CONFIRMATION_MS)
+              .thenApply(
+                  isUnsafe -> isUnsafe ? first : new StatusViews(context).checkSafeToStop(node));
+        });
   }
 
   @Override

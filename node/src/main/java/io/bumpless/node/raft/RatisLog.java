@@ -18,6 +18,7 @@ import io.bumpless.runtime.security.Credential;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +49,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private @Nullable VoterRecovery recovery;
   private volatile @Nullable RunningServer server;
   private volatile boolean isClosed;
+  private X509Certificate connectedCertificate;
   private Leadership reportedLeadership = new Leadership(null, 0);
 
   /** Creates the log of the manager that {@code credential} names. */
@@ -61,6 +63,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     this.eventLoop = eventLoop;
     this.cluster = cluster;
     this.credential = credential;
+    connectedCertificate = credential.certificate();
     directory = new RaftDirectory(dataDirectory.toAbsolutePath());
     imageServer = new ImageServer(environment);
     peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
@@ -92,6 +95,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     List<Member> replaced = new ArrayList<>(newCluster.getMembers(NodeRole.MANAGER));
     replaced.removeAll(cluster.members());
     cluster = newCluster;
+    reconnectPeers(replaced);
+  }
+
+  private void reconnectPeers(List<Member> peers) {
     environment
         .scheduler()
         .execute(
@@ -99,7 +106,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             () ->
                 Optional.ofNullable(server)
                     .ifPresent(
-                        running -> replaced.forEach(peer -> running.reconnectPeer(peer.name()))),
+                        running -> peers.forEach(peer -> running.reconnectPeer(peer.name()))),
             () -> {});
   }
 
@@ -207,6 +214,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private void runPeriodicTasks() {
     if (recovery != null) {
       recovery.sendRequests();
+    }
+    if (!connectedCertificate.equals(credential.certificate())) {
+      // Ratis would keep its connections, on which peers refuse every message once the old
+      // certificate is revoked.
+      connectedCertificate = credential.certificate();
+      reconnectPeers(cluster.getMembers(NodeRole.MANAGER));
     }
     imageServer.releaseIdleCaptures();
     reportLeadership();

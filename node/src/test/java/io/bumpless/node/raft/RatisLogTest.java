@@ -6,6 +6,7 @@ import io.bumpless.node.TestClusters;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,22 @@ class RatisLogTest {
     FileUtils.deleteFully(directory.getDataDirectory("manager-1"));
     startAllManagers();
 
+    commitEntries(1, 1);
+  }
+
+  @Test
+  void commitsAfterEveryCertificateIsRotatedAndTheOldOnesAreRevoked() throws Exception {
+    startCluster(3);
+    commitEntries(1, 1);
+    List<Credential> oldCredentials = new ArrayList<>();
+    for (String name : managers.keySet()) {
+      oldCredentials.add(directory.readCredential(name));
+      directory.issueCredential(oldCredentials.getLast().identity());
+    }
+    for (Credential old : oldCredentials) {
+      directory.revokeCertificate(old.certificate().getSerialNumber());
+    }
+    managers.values().forEach(TestManager::reloadCredential);
     commitEntries(1, 1);
   }
 

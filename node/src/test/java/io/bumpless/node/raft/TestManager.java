@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseable {
   final String name;
   final List<String> appliedEntries = new CopyOnWriteArrayList<>();
+  private final Credential credential;
   private final RoleHost host;
   private final RatisLog log;
   private volatile boolean isLeader;
@@ -26,7 +27,7 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
   TestManager(ClusterDirectory directory, String name) throws IOException {
     this.name = name;
     Cluster cluster = directory.readCluster();
-    Credential credential = directory.readCredential(name);
+    credential = directory.readCredential(name);
     host = RoleHost.createNode(cluster, credential, directory.getDataDirectory(name));
     log =
         new RatisLog(
@@ -36,6 +37,10 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
 
   boolean isLeader() {
     return isLeader;
+  }
+
+  void reloadCredential() {
+    credential.reloadFiles();
   }
 
   void assertRunning() {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements TlsSocket.Owner {
   static final int PROTOCOL_VERSION = 1;
   private static final int MAX_HANDSHAKE_SWEEPS = 20;
+  private static final int REJECTION_SWEEPS = 2;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
   private static final int MAX_NODE_FRAME_BYTES = 256 << 20;
   private static final int MAX_CLIENT_FRAME_BYTES = 2 << 20;
@@ -65,6 +66,8 @@ final class Connection implements TlsSocket.Owner {
   private @Nullable InetSocketAddress remoteAddress;
   private Runnable onClosed = () -> {};
   private boolean isClosed;
+  private @Nullable Throwable rejection;
+  private int rejectedSweepCount;
   private boolean isUnflushed;
   private boolean owesReceipt;
   private boolean isAwaitingData = true;
@@ -154,6 +157,13 @@ final class Connection implements TlsSocket.Owner {
    * new connection works long before TCP would retransmit on the old one.
    */
   void sweep(int maxSilentSweepCount) {
+    if (rejection != null) {
+      if (++rejectedSweepCount >= REJECTION_SWEEPS) {
+        closeWithCause(rejection);
+      }
+      return;
+    }
+
     // A handshake that times out on an overloaded machine would only be repeated, and add load.
     int limit =
         peerName == null && socket != null && socket.hasReceivedData()
@@ -225,7 +235,9 @@ final class Connection implements TlsSocket.Owner {
   public void handlePlaintext(ByteBuffer plaintext) {
     try {
       for (ByteBuffer body;
-          !isClosed && (body = requireNonNull(decoder).readBody(plaintext)) != null; ) {
+          !isClosed
+              && rejection == null
+              && (body = requireNonNull(decoder).readBody(plaintext)) != null; ) {
         handleFrame(body);
       }
     } catch (ProtocolException | MalformedDataException | BufferUnderflowException e) {
@@ -251,14 +263,21 @@ final class Connection implements TlsSocket.Owner {
     }
   }
 
-  /** Closes the connection. A client is told the cause, because it cannot read this node's log. */
+  /**
+   * Closes the connection. A client is told the cause, because it cannot read this node's log. Its
+   * connection then stays unread for up to a second, or it would reconnect at once, and each
+   * handshake takes time from cycles.
+   */
   private void rejectPeer(Throwable cause) {
     Identity identity = peer;
     if (identity != null && !identity.kind().isNode()) {
       sendMessage(new SubstationReply.Rejected(String.valueOf(cause.getMessage())));
       flushFrames();
+      rejection = cause;
+      updateReading();
+    } else {
+      closeWithCause(cause);
     }
-    closeWithCause(cause);
   }
 
   private void authenticatePeer(X509Certificate certificate) throws CertificateException {
@@ -324,7 +343,8 @@ final class Connection implements TlsSocket.Owner {
   }
 
   private void updateReading() {
-    requireNonNull(socket).setReadingPaused(undeliveredCount.get() >= MAX_UNDELIVERED_COUNT);
+    requireNonNull(socket)
+        .setReadingPaused(rejection != null || undeliveredCount.get() >= MAX_UNDELIVERED_COUNT);
   }
 
   private TlsSocket attachSocket(Socket attached) {

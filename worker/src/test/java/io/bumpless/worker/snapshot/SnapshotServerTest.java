@@ -60,6 +60,11 @@ class SnapshotServerTest {
     public void handleMessage(String sender, Message message) {}
 
     @Override
+    public boolean isDisputed() {
+      return false;
+    }
+
+    @Override
     public boolean finishTurn() {
       return false;
     }
