@@ -14,7 +14,9 @@ final class TransferWindow {
   private static final long MIN_WINDOW_BYTES = 2L * SnapshotImage.BLOCK_BYTES;
   private static final long MAX_WINDOW_BYTES = 8 << 20;
   private static final int MAX_CHUNK_BLOCKS = 8;
-  private static final int CHUNKS_PER_WINDOW = 8;
+
+  /** Each chunk wakes four threads on both workers, so it is as long as the allowance permits. */
+  private static final long CHUNK_DURATION_NS = 6_000_000;
 
   /** A pause of either worker's low-priority threads must not shrink the window for seconds. */
   private static final int RATE_INTERVAL_COUNT = 8;
@@ -22,6 +24,7 @@ final class TransferWindow {
   private final double[] recentBytesPerNs = new double[RATE_INTERVAL_COUNT];
   private int intervalIndex;
   private long windowBytes = MIN_WINDOW_BYTES;
+  private int chunkBytes = SnapshotImage.BLOCK_BYTES;
   private long inFlightBytes;
   private long minRoundTripNs = Long.MAX_VALUE;
   private long intervalStartNs;
@@ -29,10 +32,6 @@ final class TransferWindow {
 
   /** Returns the length for the next request, or 0 if the window is full. */
   int getChunkBytes() {
-    int chunkBytes =
-        SnapshotImage.BLOCK_BYTES
-            * Math.clamp(
-                windowBytes / CHUNKS_PER_WINDOW / SnapshotImage.BLOCK_BYTES, 1, MAX_CHUNK_BLOCKS);
     // Rounding down to whole chunks would cancel the growth on a link with a long round trip.
     return inFlightBytes < windowBytes ? chunkBytes : 0;
   }
@@ -61,6 +60,8 @@ final class TransferWindow {
               (long) (bytesPerNs * (minRoundTripNs + QUEUEING_ALLOWANCE_NS)),
               MIN_WINDOW_BYTES,
               MAX_WINDOW_BYTES);
+      long chunkBlockCount = (long) (bytesPerNs * CHUNK_DURATION_NS) / SnapshotImage.BLOCK_BYTES;
+      chunkBytes = SnapshotImage.BLOCK_BYTES * Math.clamp(chunkBlockCount, 1, MAX_CHUNK_BLOCKS);
       intervalStartNs = nowNs;
       intervalBytes = 0;
     }
