@@ -19,8 +19,8 @@ was first mistaken for a cost of the injected faults; later runs were started to
 
 C2 compiles the cycle path without the branches that only a change takes. The first change then sends it back to the interpreter
 and through the slow profiling tier, on every replica at once. Warm, C2 needs about a third less CPU on the event loops (110% of a
-core against 156% for the workers). Missed cycles rank above CPU, so nodes use C1 only. Disabling C2's uncommon traps, and C2 for
-component code alone, were not tried.
+core against 156% for the workers). Missed cycles rank above CPU, so nodes use C1 only. cycle-path-cpu.md has C2 without uncommon traps. C2 for
+component code alone was not tried.
 
 Larger C1 inlining limits and Netty's pooled allocator changed nothing beyond the noise.
 

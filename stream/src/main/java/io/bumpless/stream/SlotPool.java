@@ -10,8 +10,7 @@ import java.util.SequencedSet;
  * Allocates the entry slots of one node's {@link StreamBuffer}s.
  *
  * <p>Buffers of equal capacity share a slab in tick-major order, so one tick's entries of many
- * streams lie on one memory page. With an array per stream, TLB misses took a quarter of a worker's
- * time (journal/cycle-path-cpu.md).
+ * streams lie on one memory page. See journal/cycle-path-cpu.md.
  */
 final class SlotPool {
   static final int HEADER_WORDS = 5;
