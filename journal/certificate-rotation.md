@@ -47,6 +47,12 @@ array, so only they may exceed 4,096 bytes, and the tag is checked before decodi
 
 `scripts/load-test`, with 12 nodes and 60 substations on 2 cores.
 
-Rotation itself cost no cycle, but revoking the old certificates left the managers without a lasting leader. Only the transport
+No cycle was missed while connections were replaced, but revoking the old certificates left the managers without a lasting leader. Only the transport
 replaced its connections. Ratis kept its own, and the interceptor then refused each message on them. A manager now reconnects to its
 peers when its certificate changes. The functional tests had rotated a node port and the HTTP port, but never a Raft group.
+
+In the same run, a flooding substation cost nothing for 12 s. Then both cores saturated, and nearly every cycle of the other substations
+was late or refused until 10 s after the flood. The flooding process shared those cores, and CPU time was not recorded per process, so
+the cause is not proven. One cost was the gateway's own doing: it closed a rejected connection at once, which invited the next TLS handshake.
+It now leaves the connection unread for up to a second. There was also one unexplained stall of 247 ms, 17 s after the last reconnection
+of the rotation, which cost 330 cycles.

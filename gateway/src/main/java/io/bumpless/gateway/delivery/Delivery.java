@@ -143,11 +143,6 @@ public final class Delivery {
     return context.log();
   }
 
-  /** Returns the disk space of the result log. */
-  public long getRetainedBytes() {
-    return context.log().getSizeBytes();
-  }
-
   private boolean hasPendingTicks() {
     for (GroupDelivery group : groups) {
       if (!group.window.isEmpty()) {
