@@ -6,9 +6,6 @@ The production roles run on a simulated environment, and the history that the cl
 interpreter. Running Apache Ratis too was rejected: it owns threads and clocks, so a seed would not replay. A model provides its
 guarantees instead. Messages pass through the real codec.
 
-50 seeds took 81 s of CPU in one JVM on a contended 2-core machine, so 100,000 seeds need about 45 core-hours. That run has not
-been made. The profile is flat: no method has more than 2% of the samples.
-
 Of seeds 20 to 69, 7 failed in the same way: reading the absent links of a removed group never finished. Gateways now keep
 serving and repairing the results of ended groups, and those seeds pass. The other 43 reached 443 ballot takeovers, 55 no-go
 outcomes, 46 ticks in doubt, 193 recovered promises, 25 old disks and 13 total outages. None of their 49,566 cycles under single
@@ -16,8 +13,18 @@ faults was missed.
 
 Of seeds 100 to 1699, one failed. In seed 1377, a worker restarted on an old disk and loaded a snapshot under its outdated assignment. The
 current assignment then added revisions that the snapshot had already passed, and the only replica waited for ever for a handoff to one of
-them. A replica now skips such revisions, and the seed is a test. The range reached 11,267 ballot takeovers, 1,258 no-go outcomes, 12,663
+them. A replica now skips such revisions. The range reached 11,267 ballot takeovers, 1,258 no-go outcomes, 12,663
 ticks in doubt, 1,147 old disks and 325 total outages. None of its 1.8 million cycles under single faults was missed.
+
+Seed numbers in this entry predate the full, failing and corrupt disks, which changed every seed's faults.
+
+## Speed
+
+50 seeds took 77 to 81 s of CPU on a contended 2-core machine. The guess was overhead per seed: class loading, native memory or logging.
+The profile showed none of them. Most of the cost was warm-up: the running thread took 1,944 ms for each of the first 10 seeds, 460 ms
+around seed 50, and 325 to 354 ms from seed 80 on, and other threads, which compile, took as much again. A range therefore runs on the
+threads of one JVM, which compiles once. In the profile, the codec had 26% of the samples. It stays, because it is production code and
+keeps nodes from sharing objects.
 
 ## Planted bugs
 
@@ -37,8 +44,13 @@ Each bug is a change of one statement, run on at most 8 seeds with overlapping f
 | A cut does not wait for the result log | 4 | Progress: a cycle never gets its result |
 | A rehearsal ignores a failed step | 6 | A defective change is committed |
 
-Two more bugs have no verdict, because their runs were stopped: a restarted gateway that adopts no proposals, and a replica
-restored exactly at an activation tick that skips its migration.
+Three more were run against unit tests:
+
+| bug | check that caught it |
+| --- | --- |
+| A restarted gateway votes before it has caught up | `GroupSealerTest.restartedMemberWaitsForBothPeers` |
+| A restarted gateway adopts no proposals | It passed `GroupSealerTest`; the new `memberWithAnEmptyDiskAdoptsUndecidedProposals` catches it |
+| A replica exactly at an activation tick skips its migration | `WorkerTest`: outputs differ from the interpreter's |
 
 ## What failed
 
