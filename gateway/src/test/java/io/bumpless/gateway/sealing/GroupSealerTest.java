@@ -57,6 +57,12 @@ class GroupSealerTest {
   }
 
   @Test
+  void stalledGroupReportsOnlyIncompleteTicks() {
+    assertThat(countReportsWhileStalled(InputFeed.ALL_PRESENT_MASK)).isZero();
+    assertThat(countReportsWhileStalled(1)).isPositive();
+  }
+
+  @Test
   void restartedMemberWaitsForBothPeers() {
     SealingCluster cluster = new SealingCluster(1, 3, 1);
     SimulatedNode restarted = cluster.gateways.get(0);
@@ -219,5 +225,23 @@ class GroupSealerTest {
   private static boolean hasMessage(Message message, Class<?> type) {
     return message instanceof GatewayPeerMessage.Batch batch
         && batch.messages().stream().anyMatch(addressed -> type.isInstance(addressed.message()));
+  }
+
+  private static int countReportsWhileStalled(int sentMask) {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    cluster.feed.setSentMask(sentMask);
+    cluster.runForMs(500);
+    dropBatchesWith(cluster, GroupMessage.Accepted.class);
+    int[] reportCount = {0};
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              reportCount[0] += hasMessage(message, GroupMessage.InputsExpired.class) ? 1 : 0;
+              return true;
+            });
+    cluster.runForMs(1000);
+    return reportCount[0];
   }
 }

@@ -46,8 +46,6 @@ public final class NodeJvm {
           "-Xms192m",
           "-XX:ReservedCodeCacheSize=240m",
           "-XX:SweeperThreshold=50",
-          // The first touch of a page would otherwise happen during a collection.
-          "-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=192m");
 
   private NodeJvm() {}
@@ -57,6 +55,8 @@ public final class NodeJvm {
     if (role != NodeRole.MANAGER) {
       // Code that runs once per tick or per change would otherwise stay interpreted for long.
       options.add("-XX:CompileThresholdScaling=0.2");
+      // The first touch of a page would otherwise happen during a collection.
+      options.add("-XX:+AlwaysPreTouch");
     }
     return options;
   }
