@@ -14,7 +14,7 @@ case "${1:-}" in
     options+=(-XX:MaxRAMPercentage=50 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:MetaspaceSize=192m)
     options+=(-XX:ReservedCodeCacheSize=240m -XX:SweeperThreshold=50 -XX:AOTCache="$library_directory/bumpless.aot")
     ;;
-  *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:AOTCache="$library_directory/commands.aot") ;;
+  *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:SharedArchiveFile="$library_directory/commands.jsa" -Xlog:cds=off) ;;
 esac
 # On a small machine, the rig's optimizing compiler would take its cores from the cluster.
 [ "$(nproc)" -gt 4 ] || options+=(-XX:TieredStopAtLevel=1)

@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Runs the short commands against a minimal cluster, so that the build can record their
- * ahead-of-time cache. The nodes' cache is so large that linking it takes longer than they do.
+ * Runs the short commands against a minimal cluster, so that the build can archive their classes.
+ * The nodes' cache is so large that linking it takes longer than these commands do.
  */
 public final class CommandTrainingRun {
   private static final String YAML_NETWORK =
