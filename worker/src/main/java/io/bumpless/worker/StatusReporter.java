@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatusReporter {
   /** Merges the reports of replicas that progress together. */
-  private static final long REPORT_DELAY_NS = 15_000_000;
+  private static final long MIN_DELAY_NS = 15_000_000;
+
+  /** A report describes every replica, so a worker with more of them reports less often. */
+  private static final long DELAY_NS_PER_REPLICA = 25_000;
 
   private final Environment environment;
   private final ReplicaSet replicas;
@@ -41,7 +44,7 @@ final class StatusReporter {
       environment
           .scheduler()
           .schedule(
-              REPORT_DELAY_NS,
+              Math.max(MIN_DELAY_NS, DELAY_NS_PER_REPLICA * replicas.getReplicaCount()),
               () -> {
                 isReportScheduled = false;
                 sendStatus();

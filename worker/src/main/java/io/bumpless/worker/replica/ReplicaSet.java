@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The replicas of one worker. It makes them follow the assignment and the activation of epochs. */
 public final class ReplicaSet implements StreamListener, LiveStates {
   private static final long SWEEP_INTERVAL_NS = 200_000_000;
-  private static final long REHEARSAL_RETRY_INTERVAL_NS = 50_000_000;
+  private static final long MIN_REHEARSAL_RETRY_NS = 50_000_000;
+  private static final long MAX_REHEARSAL_RETRY_NS = 1_000_000_000;
 
   /**
    * How long the replicas may take to recompute after a dispute, before states are offered again.
@@ -108,6 +109,10 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     for (WorkerCommand.Cut cut : newCuts) {
       services.deferredWork().enqueue(() -> applyCut(cut));
     }
+  }
+
+  public int getReplicaCount() {
+    return replicas.size();
   }
 
   /** Describes every replica to {@code status}. */
@@ -219,7 +224,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     }
     if (round == null) {
       round = new RehearsalRound(preparation.epoch(), services);
-      retryWhileCurrent(round);
+      retryWhileCurrent(round, MIN_REHEARSAL_RETRY_NS);
     }
     round.addRehearsedStreams(preparation.rehearsedStreamIds());
     for (int streamId : preparation.rehearsedStreamIds()) {
@@ -230,13 +235,15 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     }
   }
 
-  private void retryWhileCurrent(RehearsalRound retried) {
+  /** Backs off, because each retry of a large change sends thousands of requests. */
+  private void retryWhileCurrent(RehearsalRound retried, long delayNs) {
     if (round == retried) {
       retried.retry();
+      long nextDelayNs = Math.min(2 * delayNs, MAX_REHEARSAL_RETRY_NS);
       services
           .environment()
           .scheduler()
-          .schedule(REHEARSAL_RETRY_INTERVAL_NS, () -> retryWhileCurrent(retried));
+          .schedule(delayNs, () -> retryWhileCurrent(retried, nextDelayNs));
     }
   }
 }
