@@ -27,14 +27,13 @@ final class OperatedCluster implements AutoCloseable {
   private final Path directory;
   private final ClusterDirectory clusterDirectory;
   private final ScenarioWriter files;
-  private final Thread shutdownHook = new Thread(this::stopNodes);
   private int changeCount;
 
   OperatedCluster(Grid grid, Path directory) throws IOException {
     this.directory = directory;
     clusterDirectory = new ClusterDirectory(Files.createTempDirectory(directory, "cluster-"));
     files = new ScenarioWriter(grid, directory);
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopNodes));
   }
 
   void startNodes(GridOptions options) throws IOException, InterruptedException {
@@ -98,7 +97,6 @@ final class OperatedCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
     stopNodes();
   }
 

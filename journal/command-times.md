@@ -1,0 +1,38 @@
+# How long commands and changes take
+
+All figures are from a 2-core VM that was shared with builds, so only the comparisons within one table hold.
+
+## Start-up
+
+`--help` and `validate` should answer in under half a second. They took 0.46 and 0.56 s at best on an idle machine, and longer with the
+nodes' 79 MB ahead-of-time cache. The guess was that a smaller cache of the same kind would fix that. Median wall time of five runs:
+
+| cache | `--help` | `validate`, 120 components | `status`, no manager running |
+| --- | --- | --- | --- |
+| None | 705 ms | 858 ms | 947 ms |
+| Ahead-of-time, trained on short commands, 41 MB | 845 ms | 887 ms | 850 ms |
+| Class data sharing archive from the same training (chosen) | 515 ms | 638 ms | 619 ms |
+
+An ahead-of-time cache loads all its classes at start-up: about 5,000 where `validate` needs 2,400. Linking them also opened Bouncy Castle's
+signed JAR, whose check took about 150 ms. Without linking, the cache loses its lambdas and gained little.
+No cache holds picocli, whose class files are for Java 5. `Main` now builds only the selected subcommand; that was not measured by itself.
+
+## Phases of a change
+
+`scripts/benchmark change-time --substations 100 --largest-state-mib 256`, best of three, in a run so disturbed that 38% of cycles were late:
+
+| change | total | submit | plan | prepare | activate |
+| --- | --- | --- | --- | --- | --- |
+| Swap 1 | 786 ms | 112 | 147 | 152 | 330 |
+| Swap 50 | 1,422 ms | 104 | 151 | 774 | 309 |
+| Swap all 600 | 1,750 ms | 90 | 176 | 1,073 | 358 |
+| Revert 50 | 811 ms | 44 | 111 | 294 | 298 |
+| Revert 50 during a transfer | 1,064 ms | 132 | 222 | 396 | 312 |
+
+Activation is five ticks of lead plus the wait for the next tick. One of them is spare, and was kept: without it, one slow vote doubles the lead.
+The other phases are CPU time at low priority. These changes followed that run, and their gains have not been measured:
+
+- A swap that changes no cost, input or host is analyzed with two job graphs instead of four.
+- A worker reports readiness after 15 ms instead of 40 ms, or later if it has more than 600 replicas.
+- A worker repeated its request for every missing rehearsal output each 50 ms, and now backs off. This was found by reading the code, after a
+  first network of 24,000 components on three workers spent 94 s in preparation.
