@@ -18,10 +18,12 @@ public final class SubstationClient implements AutoCloseable {
 
   private final RoleHost host;
   private final SubstationRole role;
+  private final SubstationOptions options;
 
-  private SubstationClient(RoleHost host, SubstationRole role) {
+  private SubstationClient(RoleHost host, SubstationRole role, SubstationOptions options) {
     this.host = host;
     this.role = role;
+    this.options = options;
   }
 
   /** Starts a client. It connects in the background, and reconnects for as long as it is open. */
@@ -32,10 +34,22 @@ public final class SubstationClient implements AutoCloseable {
       SubstationListener listener)
       throws IOException {
     options.gateways().forEach(cluster::getMember);
-    RoleHost host = RoleHost.createClient(cluster, credential);
+    return startClient(RoleHost.createClient(cluster, credential), options, listener);
+  }
+
+  /**
+   * Starts another client with this one's options, credential and threads, but its own connections.
+   * A load generator can so play hundreds of devices. When one of them stops, all do.
+   */
+  public SubstationClient connectSibling(SubstationListener listener) throws IOException {
+    return startClient(host.createSibling(), options, listener);
+  }
+
+  private static SubstationClient startClient(
+      RoleHost host, SubstationOptions options, SubstationListener listener) throws IOException {
     SubstationRole role = new SubstationRole(host.getEnvironment(), options, listener);
     host.start(role);
-    return new SubstationClient(host, role);
+    return new SubstationClient(host, role, options);
   }
 
   /** Rereads the cluster file every second, to reach gateways that are added or replaced. */

@@ -27,4 +27,12 @@ public record ClusterAccess(Cluster addresses, ClusterDirectory directory) {
     client.followClusterFile(directory.getClusterFile());
     return client;
   }
+
+  /** Connects a client that shares the threads of {@code client}. */
+  public SubstationClient connectSibling(SubstationClient client, SubstationListener listener)
+      throws IOException {
+    SubstationClient sibling = client.connectSibling(listener);
+    sibling.followClusterFile(directory.getClusterFile());
+    return sibling;
+  }
 }

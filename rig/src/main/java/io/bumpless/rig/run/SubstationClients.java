@@ -33,6 +33,9 @@ final class SubstationClients implements AutoCloseable {
   /** Covers the interval at which a client reports results. */
   private static final long REPORT_MARGIN_US = 250_000;
 
+  /** With a thread for each client, the rig would spend the start of a tick on context switches. */
+  private static final int CLIENTS_PER_EVENT_LOOP = 100;
+
   private final ClusterAccess access;
   private final SubstationOptions clientOptions;
   private final List<SubstationClient> clients = new ArrayList<>();
@@ -62,7 +65,10 @@ final class SubstationClients implements AutoCloseable {
     substations.removeIf(substation -> !options.isInShard(substation));
     for (String substation : substations) {
       if (clients.isEmpty() || options.connectionPerSubstation()) {
-        clients.add(access.connectSubstations(clientOptions, listener));
+        clients.add(
+            clients.size() % CLIENTS_PER_EVENT_LOOP == 0
+                ? access.connectSubstations(clientOptions, listener)
+                : access.connectSibling(clients.getLast(), listener));
       }
       clientsBySubstation.put(substation, clients.getLast());
     }

@@ -10,21 +10,14 @@ import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
 import io.bumpless.runtime.transport.NettyTransport;
 import io.bumpless.runtime.transport.TransportThreads;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -32,33 +25,31 @@ import java.util.random.RandomGenerator;
 public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final long FILE_RELOAD_SECONDS = 1;
-
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final IoEventLoop cycleLoop = createEventLoop("cycle-loop", ThreadPriority.CYCLE);
-  private final IoEventLoop bulkLoop = createEventLoop("bulk-loop", ThreadPriority.LOW);
-  private final ScheduledExecutorService connector =
-      Executors.newSingleThreadScheduledExecutor(ThreadPriority.MEDIUM.createFactory("connector"));
-  private final RoleLoop roleLoop = new RoleLoop(cycleLoop, termination);
+  private final HostThreads threads;
+  private final CompletableFuture<Void> termination;
+  private final Credential credential;
+  private final RoleLoop roleLoop;
   private final NettyTransport transport;
   private final Environment environment;
   private final Cluster initialCluster;
 
-  private RoleHost(Cluster cluster, Credential credential, Storage storage) throws IOException {
+  private RoleHost(Cluster cluster, Credential credential, Storage storage, HostThreads threads)
+      throws IOException {
     initialCluster = cluster;
-    ThreadPriority.lowerCompilerThreads();
+    this.credential = credential;
+    this.threads = threads;
+    termination = threads.termination();
+    roleLoop = new RoleLoop(threads.cycleLoop(), termination);
     // A restarted process must never repeat a random identifier, whatever its clock says.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    var threads = new TransportThreads(cycleLoop, bulkLoop, connector);
+    var transportThreads =
+        new TransportThreads(threads.cycleLoop(), threads.bulkLoop(), threads.connector());
     transport =
         new NettyTransport(
-            cluster, credential, random.nextLong(), threads, roleLoop::deliverMessage);
+            cluster, credential, random.nextLong(), transportThreads, roleLoop::deliverMessage);
     environment =
         new Environment(
             credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
-    var _ =
-        connector.scheduleWithFixedDelay(
-            credential::reloadFiles, FILE_RELOAD_SECONDS, FILE_RELOAD_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Creates the host of the node that {@code credential} names, and locks its data directory. */
@@ -71,7 +62,8 @@ public final class RoleHost implements Executor, AutoCloseable {
           "node %s has role=%s, but its certificate has kind=%s"
               .formatted(member.name(), member.role(), identity.kind()));
     }
-    return new RoleHost(cluster, credential, new FileStorage(dataDirectory));
+    return new RoleHost(
+        cluster, credential, new FileStorage(dataDirectory), HostThreads.create(credential));
   }
 
   /** Creates the host of a client, which has no port and no storage. */
@@ -80,7 +72,18 @@ public final class RoleHost implements Executor, AutoCloseable {
       throw new IllegalArgumentException(
           "a client cannot use the credential of node " + credential.identity().name());
     }
-    return new RoleHost(cluster, credential, new NoStorage());
+    return new RoleHost(cluster, credential, new NoStorage(), HostThreads.create(credential));
+  }
+
+  /**
+   * Creates the host of another client, with its own connections but this client's credential and
+   * threads. When one of them is closed or fails, both stop.
+   */
+  public RoleHost createSibling() throws IOException {
+    if (credential.identity().kind().isNode()) {
+      throw new IllegalStateException("node " + environment.nodeName() + " cannot have a sibling");
+    }
+    return new RoleHost(initialCluster, credential, new NoStorage(), threads);
   }
 
   public Environment getEnvironment() {
@@ -95,18 +98,15 @@ public final class RoleHost implements Executor, AutoCloseable {
    */
   public void followClusterFile(Path file, Consumer<Cluster> listener) {
     var watcher = new ClusterFileWatcher(file, initialCluster);
-    var _ =
-        connector.scheduleWithFixedDelay(
-            () -> watcher.readNewerRevision().ifPresent(cluster -> adoptCluster(cluster, listener)),
-            FILE_RELOAD_SECONDS,
-            FILE_RELOAD_SECONDS,
-            TimeUnit.SECONDS);
+    threads.scheduleFileReload(
+        () -> watcher.readNewerRevision().ifPresent(cluster -> adoptCluster(cluster, listener)));
   }
 
   /** Starts {@code role}, and returns once a node's port is open. */
   public void start(Role role) throws IOException {
     var startup =
-        cycleLoop
+        threads
+            .cycleLoop()
             .submit(
                 () -> {
                   try {
@@ -140,13 +140,8 @@ public final class RoleHost implements Executor, AutoCloseable {
   /** Stops the role, its connections and its threads. Do not call it on the event loop. */
   @Override
   public void close() {
-    termination.complete(null);
     try {
-      for (IoEventLoop loop : List.of(cycleLoop, bulkLoop)) {
-        loop.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .await(STOP_TIMEOUT.toMillis());
-      }
-      connector.shutdown();
+      threads.stopThreads(STOP_TIMEOUT);
       roleLoop.stopLanes(STOP_TIMEOUT);
       if (environment.storage() instanceof FileStorage storage) {
         storage.close();
@@ -173,11 +168,5 @@ public final class RoleHost implements Executor, AutoCloseable {
     }
     transport.updateCluster(cluster);
     execute(() -> listener.accept(cluster));
-  }
-
-  private static IoEventLoop createEventLoop(String name, ThreadPriority priority) {
-    return new MultiThreadIoEventLoopGroup(
-            1, priority.createFactory(name), EpollIoHandler.newFactory())
-        .next();
   }
 }
