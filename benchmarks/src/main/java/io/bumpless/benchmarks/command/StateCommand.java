@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
 final class StateCommand implements Callable<Integer> {
   private static final String SMALL_COMPONENT = "estimator-1";
   private static final int WARMUP_S = 15;
+  private static final int LATENCY_SAMPLE_COUNT = 1000;
 
   /** Not a multiple of the period, so that swaps start in every phase of a tick. */
   private static final double SWAP_INTERVAL_S = 1.513;
@@ -51,13 +52,19 @@ final class StateCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--swaps and --moves must be at least 1");
     }
     Path directory = harness.createDirectory("state");
+    // In a virtual machine, memory that was just freed is much faster to touch than unused memory.
+    Roofline before = measureMachine(directory);
     RunResult result = harness.runScenario(writeScenario(directory));
-    Roofline roofline =
-        Roofline.measureMachine(
-            directory, options.largestStateMib, RooflineCommand.DEFAULT_SAMPLE_COUNT);
+    Roofline after = measureMachine(directory);
     System.out.println(result.formatSummary());
-    System.out.println("\n" + roofline.formatTables());
-    System.out.print(tabulateDurations(result, roofline.state()));
+    System.out.println("\nBefore the run:\n" + before.formatTables());
+    System.out.println("After the run:\n" + after.formatTables());
+    ResultTable table = tabulateSwaps(result);
+    List<Long> movesMs = getDurationsMs(result, "move-");
+    addRow(
+        table, "Move, over the slowest limit before", movesMs, getSlowestLimitMs(before.state()));
+    addRow(table, "Move, over the slowest limit after", movesMs, getSlowestLimitMs(after.state()));
+    System.out.print(table);
     return result.getExitCode();
   }
 
@@ -95,12 +102,20 @@ final class StateCommand implements Callable<Integer> {
     return writer.writeScenario(WARMUP_S, atS);
   }
 
-  private ResultTable tabulateDurations(RunResult result, Roofline.StateLimits limits) {
+  private Roofline measureMachine(Path directory) throws IOException {
+    return Roofline.measureMachine(directory, options.largestStateMib, LATENCY_SAMPLE_COUNT);
+  }
+
+  private long getSlowestLimitMs(Roofline.StateLimits limits) {
     double linkS =
         linkMbitS == 0 ? 0 : options.largestStateMib * (8.0 * (1 << 20) / 1e6) / linkMbitS;
     double slowestLimitS =
         Collections.max(
             List.of(limits.firstTouchS(), limits.transferS(), limits.diskWriteS(), linkS));
+    return Math.round(1000 * slowestLimitS);
+  }
+
+  private ResultTable tabulateSwaps(RunResult result) {
     List<Long> smallSwapsMs = getDurationsMs(result, "swap-small-");
     String size = options.largestStateMib + " MiB";
     ResultTable table =
@@ -111,11 +126,6 @@ final class StateCommand implements Callable<Integer> {
         "Swap of " + size + ", over 1 MiB",
         getDurationsMs(result, "swap-large-"),
         computeMedian(smallSwapsMs));
-    addRow(
-        table,
-        "Move of " + size + ", over the slowest limit",
-        getDurationsMs(result, "move-"),
-        Math.round(1000 * slowestLimitS));
     return table;
   }
 
