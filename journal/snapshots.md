@@ -37,3 +37,22 @@ All workers take it at the same tick, so `WarmUp` runs these paths once at start
 
 Memory comes from `calloc`, since an `Arena` touches every page when it allocates. Huge pages are requested from 8 MiB on; their
 gain has not been measured by itself.
+
+## Dense writes, again
+
+The 150% above came from a reader that took 90 s for 16 MiB, which is 22 times slower than the rate at which a change times out.
+At real rates (24 and 64 MiB/s) the same writes cost 2.6% and 1.0% of 2 GiB, and one slab, 6.3%, of 16 MiB. At 24 MiB/s, 400,000
+writes a second cost 12.9%, and 800,000 cost 28.1%.
+
+The dense case that remains is a step that rewrites a matrix word by word: each chunk was logged up to half its size and then
+copied. `scripts/microbenchmark DenseSnapshot` rewrites 20% of 16 MiB; memory is allocated in slabs of 6.25%.
+
+| option | extra memory |
+| --- | --- |
+| The log | 37.5% |
+| Page copies | 25.0% |
+| The log, preserving a run of consecutive writes ahead in doubling entries (chosen) | 25.0% |
+
+Not built: a bitmap that logs each word once, which adds a cache miss to every scattered write and saves nothing when few words
+repeat; and lifting the checkpoint's rate cap when the log grows, which trades fsync latency for memory. A step that rewrites more
+than a quarter of its state still exceeds 25%, as it must with any exact snapshot that does not stall it.

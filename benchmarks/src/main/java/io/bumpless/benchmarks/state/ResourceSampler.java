@@ -3,7 +3,6 @@ package io.bumpless.benchmarks.state;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.benchmarks.harness.ResultTable;
-import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.model.NodeRole;
 import io.bumpless.rig.cluster.LocalCluster;
 import io.bumpless.runtime.cluster.Cluster;
@@ -23,8 +22,7 @@ import java.util.stream.Collectors;
 
 /** Samples the nodes of the cluster that a rig runs in its output directory, one after another. */
 public final class ResourceSampler implements AutoCloseable {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-
+  private final long startNs = System.nanoTime();
   private final Path rigDirectory;
   private final Map<NodeRole, ResultTable> tables = new EnumMap<>(NodeRole.class);
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
@@ -61,12 +59,7 @@ public final class ResourceSampler implements AutoCloseable {
 
   private void sampleCluster(ClusterDirectory directory) throws IOException {
     Cluster cluster = directory.readCluster();
-    long epoch;
-    try (OperatorClient client =
-        new OperatorClient(
-            cluster, directory.readCredential(ClusterDirectory.ADMINISTRATOR), STATUS_TIMEOUT)) {
-      epoch = client.getStatus().epoch();
-    }
+    long elapsedS = Duration.ofNanos(System.nanoTime() - startNs).toSeconds();
     Map<String, ProcessHandle> processes = new LocalCluster(directory.path()).findProcesses();
     Map<NodeRole, NodeResources> maxima = new EnumMap<>(NodeRole.class);
     for (Member member : cluster.members()) {
@@ -84,7 +77,7 @@ public final class ResourceSampler implements AutoCloseable {
                     role,
                     _ ->
                         new ResultTable(
-                            "epoch",
+                            "time s",
                             "heap KiB",
                             "metaspace KiB",
                             "off-heap KiB",
@@ -92,7 +85,7 @@ public final class ResourceSampler implements AutoCloseable {
                             "descriptors",
                             "disk KiB"))
                 .addRow(
-                    epoch,
+                    elapsedS,
                     node.heapKib(),
                     node.metaspaceKib(),
                     node.offHeapKib(),
