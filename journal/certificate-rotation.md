@@ -56,3 +56,5 @@ was late or refused until 10 s after the flood. The flooding process shared thos
 the cause is not proven. One cost was the gateway's own doing: it closed a rejected connection at once, which invited the next TLS handshake.
 It now leaves the connection unread for up to a second. There was also one unexplained stall of 247 ms, 17 s after the last reconnection
 of the rotation, which cost 330 cycles.
+
+With that delay, a second run missed no cycle during its 20 s of flood, and the flooding process used under a tenth of a core.

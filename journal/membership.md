@@ -34,3 +34,10 @@ Copying is not atomic across machines, which gave three hazards:
 
 A group's members are fixed for its life, since each tick is a Paxos instance over those three names. So an added gateway serves
 new groups only, while a replacement keeps the name and recovers like any restarted voter.
+
+## On real processes
+
+`scripts/load-test replace`, with 12 nodes and 60 substations on 2 cores and without the start-up cache: the history verified, also after
+a peer of each replacement had stopped. 198 cycles were missed, in the three seconds in which a new worker or gateway process started.
+My guess is the CPU time of those starts. The test then waited in vain for repair to use the added worker, a wrong expectation: at a low
+load, placement keeps a region on the workers that it has. It now drains workers until the added one is needed.

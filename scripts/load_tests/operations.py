@@ -16,6 +16,7 @@ POLL_RATE_HZ = 10
 # A process replaces all of its connections within 30 s of a rotation.
 RECONNECTION_S = 35
 SETTLING_S = 3
+REPAIR_S = 15
 
 
 def is_healthy(cluster: LocalCluster) -> bool:
@@ -52,11 +53,18 @@ def replace_nodes(cluster: LocalCluster, _network: dict) -> dict:
     wait_until("every replica has caught up", lambda: is_healthy(cluster))
     for role in ("manager", "gateway", "worker"):
         stop_when_safe(cluster, f"{role}-1")
-    replica_count = wait_until(
-        "repair uses the added worker", lambda: cluster.query_leader("/status")["nodes"][-1]["replica_count"]
-    )
-    time.sleep(SETTLING_S)
-    return {"added_worker_replica_count": replica_count}
+    time.sleep(REPAIR_S)
+    return {"added_worker_replica_count": drain_until_added_worker_is_used(cluster)}
+
+
+def drain_until_added_worker_is_used(cluster: LocalCluster) -> int:
+    """Return its replica count. At a low load, repair prefers the workers that a region already uses."""
+    for name in cluster.get_names("worker")[2:]:
+        if replica_count := cluster.query_leader("/status")["nodes"][-1]["replica_count"]:
+            return replica_count
+        cluster.run_command("node", "drain", name)
+        time.sleep(SETTLING_S)
+    raise RuntimeError("the added worker has no replica although the others are drained")
 
 
 def rotate_certificates(cluster: LocalCluster, _network: dict) -> dict:
@@ -129,7 +137,7 @@ OPERATIONS = {
     "baseline": Operation(wait_without_action, BASELINE_S),
     "replay": Operation(replay_cycles, 30),
     "restart": Operation(restart_nodes, 130),
-    "replace": Operation(replace_nodes, 90),
+    "replace": Operation(replace_nodes, 110),
     "rotate": Operation(rotate_certificates, 90),
     "flood": Operation(flood_gateways, 30),
     "poll": Operation(poll_status, 35),
