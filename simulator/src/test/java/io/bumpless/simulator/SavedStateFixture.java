@@ -45,7 +45,7 @@ import java.util.zip.CRC32C;
 final class SavedStateFixture {
   static final String COMPONENT = "estimator";
   private static final String SUBSTATION = "north";
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   final Simulation simulation;
   final SubstationFeed feed;
