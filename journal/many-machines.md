@@ -11,3 +11,76 @@ one page cache, a hop takes microseconds, no packet is lost, and a killed proces
 
 About 30 small machines answer the first. The second needs more sizes, because stragglers and connection counts grow with
 size: about 150, and once that passes, one short run at 600.
+
+## Setup
+
+docs/many-hosts.md has the machines and the load. "10 to 20 ms apart" was taken as the round trip. At 20 ms one way, a 40 ms
+input wait and three hops to reach a worker use the whole 100 ms deadline.
+
+Fresh machines' clocks were between -100 ms and +2.6 ms from the first one's. With chrony against that machine, its reported
+offsets were at most 0.23 ms. No run used unaligned clocks. Each machine created its own ahead-of-time cache, in 22 to 41 s.
+
+An attached rig wrote no node usage and no faults, so nobody could check that the 2 GiB state was on its hosts. `rig monitor`,
+`--usage` and `--faults` fill that gap.
+
+## Every run
+
+The independent checker exits with 0 for a pass, 1 for a violation and 3 for safe but too slow. The move is submitted 64 s before
+the load ends.
+
+| run | machines | `input_wait_ms` | exit | missed | p50, p99.9 ms | move | cause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 30 | 40 | | | | | The initial network was refused: bound 100.1 ms |
+| 1 | 30 | 20 | 1 | 0 of 720,000 | 33, 58 | refused | Bound 102.2 ms; the scenario expects `applied` |
+| 2, worse faults | 30 | 20 | 0 | 253,987 of 1,520,000 | | 97 s | No miss limit; no violation |
+| 3 | 30 | 20 | 3 | 0 | 33, 80 | 175 s | The move ended after the load |
+| 4 | 30 | 20 | 3 | 326 | 34, 84 | 51 s | 10 late delayed inputs in one swap's window |
+| 5 | 30 | 35 | 3 | 0 | 28, 61 | 79 s | The move ended after the load |
+| 6 | 30 | 35 | 0 | 0 | 30, 67 | 54 s | |
+| 7 | 99 | 35 | 3 | 0 | 27, 58 | 72 s | The move ended after the load |
+
+A request for 150 machines could not be met, so a later one was for 99 and a machine for the checker. That run did not pass, so 600
+were not requested.
+
+Run 6 is weak evidence for the move. Its build reuses frame buffers, but 54 s is inside the range of runs 4 and 5.
+
+## What was fixed
+
+**Admission (runs 0 and 1).** Voting was decided on the overlap alone. There a moved component's old replicas still give local
+copies, so the overlap passed with voting, and the new mode was refused instead of taking the first copy. Sealing also counted
+three hops before the hop to a worker, but a follower publishes after two. That removes 10 ms from the bound.
+
+**Repair after a site outage (run 2).** A 12 s outage outlasted the 10 s repair delay, so that site's replicas began to move to the
+other two, and those that had moved never returned. Repair now waits 120 s for a zone, and replicas that share a zone move to an
+unused one. Only tests in simulated time cover this: the worse faults were not run again. Whether repair or reconnection caused
+the misses after each outage is unknown, and an outage over 120 s still starts that repair.
+
+**The transfer window (run 3).** A transfer between sites ran at 8 MB/s. The window grew by less than a chunk per interval, and was rounded
+down to whole chunks, so it stayed at 128 KiB. It now admits a chunk while it is not full, and uses the highest of eight recent rates.
+Together they gave about 50 MB/s between sites; they were not measured separately. In the same run, repair copied another 2 GiB from the same
+source for a replica that the move was about to stop. It now skips such a replica.
+
+## The input wait changed after run 4
+
+Larkmoor's is 40 ms, and 20 ms was a substitute to get past run 0. It refused 266 inputs in run 4, half because a load
+generator sent 24 ms late, and it makes a delayed input absent from 70 ms on, although those cycles met the deadline. With
+admission fixed, runs 5 to 7 used 35 ms. That is stricter than Larkmoor's, but looser than runs 1 to 4, and the
+product still has no passing run at 20 ms. By calculation, 35 ms gives up voting from the move on, and 40 ms would still refuse the
+move, by 1 or 2 ms.
+
+## The answer so far
+
+Safety held in every run, through power loss on all nodes and a site cut off in the middle of a change. From 30 to 99
+machines at the same load, no role's CPU grew by more than 0.01 cores, and a worker kept 9 peers. Commit to applied was about
+0.35 s at both sizes, except for one swap of 0.77 s at 99. Nothing is measured above 99.
+
+## What is open
+
+- **The move limits the verdict.** In runs 5 and 7, one destination received at 17 to 30 MB/s while another reached
+  100 MB/s. In run 5 its source was in its own site. An untested guess: `Pacer` compares each window with the best of 10 s, so it takes
+  wide-area jitter above 15 ms for lost slack. Also, a transfer starts again from zero when its source fails.
+- **A gateway's connections grow** with the workers of its groups and of their delayed inputs: 27 peers, then up to 45. The leader
+  has two connections per node.
+- **Losing the proposers' site cost one tick** in run 2. The input wait, the takeover delay and a round trip for the new ballot add up.
+- **Region 0 missed three ticks in run 4**, 2 to 5 s after the move was applied. The cause was not found.
+- **The bound assumes a lost worker at every stage**, although an intact site delivers on its own. Analyzing one fault at a time should admit 40 ms.
