@@ -7,6 +7,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.storage.ChecksummedFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -49,17 +50,13 @@ final class CheckpointFile {
       if (footer.getInt() != MAGIC || indexLength < 0 || indexLength > footerPosition) {
         return null;
       }
-      if (version != FORMAT_VERSION) {
-        throw new IOException(
-            name
-                + " has format version "
-                + version
-                + "; this release reads version "
-                + FORMAT_VERSION);
-      }
       byte[] index = new byte[indexLength];
       file.read(footerPosition - indexLength, ByteBuffer.wrap(index));
-      return Checksums.computeCrc32c(index) == checksum ? INDEX_CODEC.decode(index) : null;
+      if (computeIndexChecksum(index, version) != checksum) {
+        return null;
+      }
+      ChecksummedFrame.checkVersion(name, version, FORMAT_VERSION);
+      return INDEX_CODEC.decode(index);
     }
   }
 
@@ -97,7 +94,7 @@ final class CheckpointFile {
       Index index = new Index(NAME_PREFIX + suffix, extents);
       byte[] encoded = INDEX_CODEC.encode(index);
       ByteBuffer trailer = ByteBuffer.allocate(encoded.length + FOOTER_BYTES).put(encoded);
-      trailer.putInt(encoded.length).putInt(Checksums.computeCrc32c(encoded));
+      trailer.putInt(encoded.length).putInt(computeIndexChecksum(encoded, FORMAT_VERSION));
       append(trailer.putInt(FORMAT_VERSION).putInt(MAGIC).flip());
       try (StorageFile written = requireNonNull(file)) {
         file = null;
@@ -186,6 +183,11 @@ final class CheckpointFile {
         file.close();
       }
     }
+  }
+
+  /** Covers {@code version}, so that a corrupt one is not taken for a newer format. */
+  private static int computeIndexChecksum(byte[] index, int version) {
+    return Checksums.computeCrc32c(index) ^ version;
   }
 
   private static int computeBlockChecksum(byte[] bytes, int offset, int limit) {
