@@ -34,7 +34,7 @@ record NodeResources(
     Path processDirectory = Path.of("/proc", Long.toString(process.pid()));
     return new NodeResources(
         heapBytes >> 10,
-        findNumber(metaspace, "Both:.*?(\\d+) bytes \\([^)]*\\) used") >> 10,
+        findNumber(metaspace, "Both: +(\\d+) bytes used") >> 10,
         offHeapBytes >> 10,
         countEntries(processDirectory.resolve("task")),
         countEntries(processDirectory.resolve("fd")),
