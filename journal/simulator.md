@@ -16,7 +16,8 @@ current assignment then added revisions that the snapshot had already passed, an
 them. A replica now skips such revisions. The range reached 11,267 ballot takeovers, 1,258 no-go outcomes, 12,663
 ticks in doubt, 1,147 old disks and 325 total outages. None of its 1.8 million cycles under single faults was missed.
 
-Seed numbers in this entry predate the full, failing and corrupt disks, which changed every seed's faults.
+Seed numbers in this entry predate the full, failing and corrupt disks, which changed every seed's faults. With them, 10 of
+about 10,500 seeds failed, all in one way: a checkpoint's checksum did not cover its version, so a flipped bit there stopped the worker.
 
 ## Speed
 

@@ -255,6 +255,26 @@ class WorkerTest {
   }
 
   @Test
+  void keepsLoadingItsOwnSnapshotWhileReadsAreStalled() {
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 10);
+    fixture.sendAssignments();
+    fixture.runTicks(5);
+    fixture.simulation.getNode("a").crash();
+    List<String> closedTransfers = recordReceivers(WorkerPeerMessage.CloseSnapshot.class);
+    Runnable heal =
+        network.addFilter((_, _, message) -> !(message instanceof WorkerPeerMessage.SnapshotChunk));
+
+    restartWorker("a");
+    fixture.runTicks(80);
+    assertThat(closedTransfers).isEmpty();
+    heal.run();
+    fixture.runTicks(20);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
   void restartsInTheAppliedVersionWithoutAManager() {
     prepareProbes(1, 0);
     fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 10);

@@ -129,7 +129,8 @@ public final class SnapshotDownload {
       return;
     }
     lastActivityNs = nowNs;
-    if (++retryCount > MAX_RETRY_COUNT) {
+    // This worker can only be slow, and starting all its loads again would make it slower.
+    if (++retryCount > MAX_RETRY_COUNT && !downloader.isLocal(source.worker())) {
       downloader.failDownloadsFrom(source.worker());
     } else {
       requests.forEach(this::sendRequest);

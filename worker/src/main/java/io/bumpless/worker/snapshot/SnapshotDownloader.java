@@ -84,6 +84,10 @@ public final class SnapshotDownloader {
     }
   }
 
+  boolean isLocal(String worker) {
+    return worker.equals(environment.nodeName());
+  }
+
   void removeDownload(long transferId) {
     downloads.remove(transferId);
     hasNewCapacity = true;
