@@ -40,6 +40,9 @@ abstract class SocketHandle implements EpollIoHandle {
       handleReadiness(ready != EpollIoOps.EPOLLOUT.value(), ready != EpollIoOps.EPOLLIN.value());
     } catch (IOException e) {
       handleFailure(e);
+    } catch (RuntimeException e) {
+      // Netty would keep the socket open, and put the whole event loop to sleep for a second.
+      handleFailure(new IOException(e));
     }
   }
 
