@@ -182,8 +182,10 @@ public final class ResultLog {
   }
 
   private List<ResultBlock> copyUnwrittenBlocks(int groupId) {
+    // Clients choose groupId, so a read must not add an entry for it.
+    GroupLog group = groupsById.get(groupId);
     Stream<ResultBlock> newest =
-        Stream.ofNullable(getGroup(groupId).builder).map(BlockBuilder::buildBlock);
+        Stream.ofNullable(group == null ? null : group.builder).map(BlockBuilder::buildBlock);
     return Stream.concat(Stream.concat(localBlocks.stream(), peerBlocks.stream()), newest)
         .filter(block -> block.groupId() == groupId)
         .toList();
