@@ -30,7 +30,8 @@ The key and certificate are two files, so a reload can see one new and one old. 
 | A signed X.509 list in a file | Chosen. It needs no running service. The operator must copy it to each machine. |
 
 A trust manager alone is not enough: open connections and resumed sessions bypass it. The transport rechecks at each sweep, the
-HTTP server at each request, and a gRPC interceptor at each inbound Raft message. Outbound Raft connections are not rechecked.
+HTTP server at each request, and a gRPC interceptor at each inbound Raft message. Outbound Raft connections are replaced after each
+revocation; design-review.md has the failed first attempt.
 
 ## Client limits
 

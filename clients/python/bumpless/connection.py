@@ -26,6 +26,10 @@ def create_ssl_context(credential_directory: Path) -> ssl.SSLContext:
     # Certificates name nodes, not hosts. Connection checks that name.
     context.check_hostname = False
     context.load_verify_locations(credential_directory / "authority.pem")
+    revocation_file = credential_directory.absolute().parent / "revocations.pem"
+    if revocation_file.exists():
+        context.load_verify_locations(revocation_file)
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     context.load_cert_chain(credential_directory / "certificate.pem", credential_directory / "key.pem")
     return context
 

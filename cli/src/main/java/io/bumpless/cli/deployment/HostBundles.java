@@ -11,8 +11,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
 /**
- * Writes, per host, the only files that it needs: the cluster file, and its nodes' credentials and
- * units.
+ * Writes, per host, the only files that it needs: the cluster file, the revocations, and its nodes'
+ * credentials and units.
  */
 final class HostBundles {
   private static final String UNIT =
@@ -54,6 +54,12 @@ final class HostBundles {
           directory.getCredentialDirectory(node.name()),
           bundle.getCredentialDirectory(node.name()));
       cluster.writeFile(bundle.getClusterFile());
+      if (Files.exists(directory.getRevocationFile())) {
+        Files.copy(
+            directory.getRevocationFile(),
+            bundle.getRevocationFile(),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
       String options = String.join(" \\\n  ", NodeJvm.getOptions(node.role()));
       Files.writeString(
           getUnitFile(bundle, node), UNIT.formatted(node.name(), options, NodeJvm.MAIN_CLASS));

@@ -2,6 +2,7 @@ package io.bumpless.cli.deployment;
 
 import static io.bumpless.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.cli.CommandResult;
 import io.bumpless.model.NodeRole;
@@ -16,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,20 @@ class ClusterCreateCommandTest {
         .contains("/etc/bumpless w /var/lib/bumpless/w");
     assertThat(createCluster(INVENTORY).assertExitCode(2).stderr())
         .contains("already holds a cluster");
+  }
+
+  @Test
+  void addedHostRefusesCertificatesThatWereRevokedEarlier() throws IOException {
+    createCluster(INVENTORY).assertExitCode(0);
+    ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+    X509Certificate revoked = cluster.readCredential("concentrator").certificate();
+    runCommand("credential", "revoke", "concentrator", "-c", cluster.path()).assertExitCode(0);
+    runCommand("node", "add", "gateway", "added", "--host=127.0.0.4", "-c", cluster.path())
+        .assertExitCode(0);
+
+    ClusterDirectory bundle = new ClusterDirectory(cluster.path().resolve("hosts/127.0.0.4"));
+    assertThatThrownBy(() -> bundle.readCredential("added").verifyCertificate(revoked))
+        .hasMessageContaining("is revoked");
   }
 
   @Test

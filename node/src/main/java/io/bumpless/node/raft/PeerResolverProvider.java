@@ -66,6 +66,9 @@ final class PeerResolverProvider extends NameResolverProvider implements AutoClo
   }
 
   private final class Resolver extends NameResolver {
+    /** The key of the TLS session cache. A resumed session would keep both old certificates. */
+    private final String authority = "manager-" + UUID.randomUUID();
+
     private final String peerName;
     private final Args arguments;
     private @Nullable Listener2 listener;
@@ -78,7 +81,7 @@ final class PeerResolverProvider extends NameResolverProvider implements AutoClo
     /** Peers are authenticated by the identity in their certificate, not by this name. */
     @Override
     public String getServiceAuthority() {
-      return "manager";
+      return authority;
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private volatile @Nullable RunningServer server;
   private volatile boolean isClosed;
   private X509Certificate connectedCertificate;
+  private int checkedRevocationCount;
   private Leadership reportedLeadership = new Leadership(null, 0);
 
   /** Creates the log of the manager that {@code credential} names. */
@@ -64,6 +65,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     this.cluster = cluster;
     this.credential = credential;
     connectedCertificate = credential.certificate();
+    checkedRevocationCount = credential.getRevocationCount();
     directory = new RaftDirectory(dataDirectory.toAbsolutePath());
     imageServer = new ImageServer(environment);
     peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
@@ -96,18 +98,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     replaced.removeAll(cluster.members());
     cluster = newCluster;
     reconnectPeers(replaced);
-  }
-
-  private void reconnectPeers(List<Member> peers) {
-    environment
-        .scheduler()
-        .execute(
-            Scheduler.Lane.CONTROL,
-            () ->
-                Optional.ofNullable(server)
-                    .ifPresent(
-                        running -> peers.forEach(peer -> running.reconnectPeer(peer.name()))),
-            () -> {});
   }
 
   /** Answers peers even while this manager recovers, so that a total outage ends unattended. */
@@ -215,14 +205,27 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (recovery != null) {
       recovery.sendRequests();
     }
-    if (!connectedCertificate.equals(credential.certificate())) {
-      // Ratis would keep its connections, on which peers refuse every message once the old
-      // certificate is revoked.
+    if (!connectedCertificate.equals(credential.certificate())
+        || checkedRevocationCount != credential.getRevocationCount()) {
+      // Only a handshake presents this manager's new certificate, or finds that a peer's is
+      // revoked.
+      checkedRevocationCount = credential.getRevocationCount();
       connectedCertificate = credential.certificate();
       reconnectPeers(cluster.getMembers(NodeRole.MANAGER));
     }
     imageServer.releaseIdleCaptures();
     reportLeadership();
+  }
+
+  /**
+   * Closing a leader's connection blocks for 6 s, for which a lane would hold up changes and
+   * repair.
+   */
+  private void reconnectPeers(List<Member> peers) {
+    RunningServer running = server;
+    if (running != null) {
+      peers.forEach(peer -> Thread.startVirtualThread(() -> running.reconnectPeer(peer.name())));
+    }
   }
 
   private void reportLeadership() {

@@ -87,6 +87,23 @@ class RatisLogTest {
     commitEntries(1, 1);
   }
 
+  @Test
+  void sendsNoFurtherEntryToARevokedManager() throws Exception {
+    startCluster(3);
+    commitEntries(1, 1);
+    TestManager leader = awaitLeader();
+    String name = leader.name.equals("manager-0") ? "manager-1" : "manager-0";
+    try (TestManager revoked = managers.remove(name)) {
+      directory.revokeCertificate(directory.readCredential(name).certificate().getSerialNumber());
+      managers.values().forEach(TestManager::reloadCredential);
+      waitUntil(name + " is disconnected", () -> !leader.getActiveVoters().contains(name));
+
+      commitEntries(3, 1);
+
+      assertThat(revoked.appliedEntries).containsOnly(expectedEntries.getFirst());
+    }
+  }
+
   /** Only the leader and the faulty manager ever store the second batch of entries. */
   @ParameterizedTest
   @CsvSource({"EMPTY, 300", "OLD, 3", "CORRUPT, 3"})

@@ -39,6 +39,10 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
     return isLeader;
   }
 
+  List<String> getActiveVoters() {
+    return log.getActiveVoters();
+  }
+
   void reloadCredential() {
     credential.reloadFiles();
   }

@@ -111,6 +111,11 @@ public final class Credential {
     }
   }
 
+  /** Returns the count of revoked certificates, which only grows. */
+  public int getRevocationCount() {
+    return revokedSerials.size();
+  }
+
   /** Refuses these certificates too, in addition to those of the revocation list. */
   public void addRevocations(List<BigInteger> serials) {
     revokedSerials.addAll(serials);
