@@ -48,9 +48,16 @@ class ChangeLifeCycleTest {
   @Test
   void returnsTheFirstSubmissionForARepeatedId() {
     ChangeStatus first = cluster.applyChange("swap");
-    filter.version = "2";
 
     assertThat(cluster.submitChange("swap")).isEqualTo(first);
+  }
+
+  @Test
+  void refusesARepeatedIdWithAnotherNetwork() {
+    cluster.applyChange("swap");
+    filter.version = "2";
+
+    assertThatThrownBy(() -> cluster.submitChange("swap")).hasMessageContaining("needs another id");
   }
 
   @Test

@@ -11,7 +11,7 @@ final class SubmissionOptions {
       names = "--id",
       paramLabel = "ID",
       description =
-          "Id of the change. Repeating an id follows the existing change. Default: random.")
+          "Id of the change. Repeating a request with its id follows the existing change. Default: random.")
   private @Nullable String id;
 
   @Option(

@@ -101,6 +101,9 @@ class OperatorCommandsTest {
 
     assertThat(runCommand(ExitCode.FAILURE, "apply", upgrade, "--base-epoch=0"))
         .contains("refused");
+    assertThat(runCommand(ExitCode.FAILURE, "apply", upgrade, "--id=first"))
+        .contains("needs another id");
+    runCommand(ExitCode.SUCCESS, "apply", writeNetwork("relay", "1", "none"), "--id=first");
     assertThat(runCommand(ExitCode.FAILURE, "apply", upgrade, "--user=viewer"))
         .contains("does not permit");
     assertThat(runCommand(ExitCode.FAILURE, "apply", writeNetwork("relay", "2", "hang")))

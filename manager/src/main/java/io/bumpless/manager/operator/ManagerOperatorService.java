@@ -119,7 +119,10 @@ public final class ManagerOperatorService implements OperatorService {
     return compose(
         context ->
             enqueueChange(
-                context, request.id(), new LogEntry.Submit(request, context.createOrigin(user))));
+                context,
+                request.id(),
+                new LogEntry.Submit(request, context.createOrigin(user)),
+                known -> known.hasSameContent(request)));
   }
 
   @Override
@@ -128,7 +131,10 @@ public final class ManagerOperatorService implements OperatorService {
         context -> {
           getChange(context, request.revertedId());
           return enqueueChange(
-              context, request.id(), new LogEntry.Revert(request, context.createOrigin(user)));
+              context,
+              request.id(),
+              new LogEntry.Revert(request, context.createOrigin(user)),
+              known -> known.hasSameContent(request));
         });
   }
 
@@ -262,7 +268,7 @@ public final class ManagerOperatorService implements OperatorService {
   }
 
   private CompletableFuture<ChangeStatus> enqueueChange(
-      LeaderContext context, String id, LogEntry entry) {
+      LeaderContext context, String id, LogEntry entry, Predicate<Change> hasSameContent) {
     ChangeQueue changes = context.getState().getChanges();
     if (changes.find(id) == null) {
       if (!changes.hasCapacity(entry instanceof LogEntry.Revert)) {
@@ -272,7 +278,13 @@ public final class ManagerOperatorService implements OperatorService {
       }
       context.propose(entry);
     }
-    return waitForChange(context, id, _ -> true);
+    return waitForChange(context, id, _ -> true)
+        .thenApply(
+            status ->
+                requireState(
+                    status,
+                    hasSameContent.test(getChange(context, id)),
+                    "this request has other content, so it needs another id"));
   }
 
   private CompletableFuture<ChangeStatus> waitForChange(

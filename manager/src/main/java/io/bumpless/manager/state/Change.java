@@ -2,7 +2,9 @@ package io.bumpless.manager.state;
 
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Sha256;
 import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -24,6 +26,8 @@ public record Change(
     Origin decision,
     Result result) {
 
+  private static final Codec<ChangeRequest> REQUEST_CODEC = Codec.of(ChangeRequest.class);
+
   /** What a revert does with the state of the reverted components. */
   public enum StateMode {
     KEEP,
@@ -31,7 +35,10 @@ public record Change(
     RESTORE
   }
 
-  /** What never changes. {@code revertedId} is empty unless the change is a revert. */
+  /**
+   * What never changes. {@code revertedId} is empty unless the change is a revert, and {@code
+   * contentSha256} is empty if it is.
+   */
   public record Submission(
       String id,
       long sequence,
@@ -39,7 +46,8 @@ public record Change(
       String comment,
       String revertedId,
       StateMode stateMode,
-      List<String> artifactSha256s) {}
+      List<String> artifactSha256s,
+      String contentSha256) {}
 
   /** How the change ended. {@code details} are kept for the latest applied changes only. */
   public record Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {}
@@ -53,7 +61,14 @@ public record Change(
             request.network().components().stream().map(ComponentSpec::definition));
     return createQueued(
         new Submission(
-            request.id(), sequence, origin, request.comment(), "", StateMode.KEEP, sha256s),
+            request.id(),
+            sequence,
+            origin,
+            request.comment(),
+            "",
+            StateMode.KEEP,
+            sha256s,
+            computeContentSha256(request)),
         request);
   }
 
@@ -65,10 +80,9 @@ public record Change(
             origin,
             request.comment(),
             request.revertedId(),
-            request.restoreState()
-                ? StateMode.RESTORE
-                : request.resetState() ? StateMode.RESET : StateMode.KEEP,
-            List.of()),
+            getStateMode(request),
+            List.of(),
+            ""),
         null);
   }
 
@@ -87,6 +101,16 @@ public record Change(
 
   public boolean isRevert() {
     return !submission.revertedId().isEmpty();
+  }
+
+  /** Returns true if {@code other} asks for the same network and imported states. */
+  public boolean hasSameContent(ChangeRequest other) {
+    return submission.contentSha256().equals(computeContentSha256(other));
+  }
+
+  public boolean hasSameContent(RevertRequest other) {
+    return submission.revertedId().equals(other.revertedId())
+        && submission.stateMode() == getStateMode(other);
   }
 
   public boolean isCommitted() {
@@ -129,5 +153,19 @@ public record Change(
 
   Change withResult(Result newResult) {
     return new Change(submission, null, state, decision, newResult);
+  }
+
+  /** Omits the base epoch, which differs when {@code apply} is repeated after its change. */
+  private static String computeContentSha256(ChangeRequest request) {
+    return Sha256.computeHex(
+        REQUEST_CODEC.encode(
+            new ChangeRequest(
+                "", request.network(), null, false, "", request.importedStates(), false)));
+  }
+
+  private static StateMode getStateMode(RevertRequest request) {
+    return request.restoreState()
+        ? StateMode.RESTORE
+        : request.resetState() ? StateMode.RESET : StateMode.KEEP;
   }
 }
