@@ -2,6 +2,7 @@ package io.bumpless.engine;
 
 import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
+import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.loader.ComponentAbortedError;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.NativeMemory;
@@ -17,6 +18,7 @@ import io.bumpless.sdk.ComponentType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,30 @@ public final class Instance {
   /** Returns true if {@code state} has this instance's format, and so needs no migration. */
   public boolean canRunOn(State state) {
     return component.getLayout().equals(state.getTables().getLayout());
+  }
+
+  /**
+   * Returns the tables of {@code previousFormat} whose content a migration to this instance
+   * deletes, each with its maximum size in bytes.
+   */
+  public SortedMap<String, Long> findDroppedTables(String previousFormat) {
+    SortedMap<String, Long> sizesByName = new TreeMap<>();
+    if (previousFormat.equals(profile.stateFormat())) {
+      return sizesByName;
+    }
+    StateLayout source = StateLayout.parseDescription(previousFormat);
+    source.getTables().forEach(table -> sizesByName.put(table.name(), table.getMaxSizeBytes()));
+    try {
+      for (TableOrigin origin : component.planMigration(source)) {
+        if (origin.getSourceIndex() >= 0) {
+          sizesByName.remove(source.getTables().get(origin.getSourceIndex()).name());
+        }
+      }
+    } catch (ComponentException _) {
+      // Without a migration, the change is rolled back.
+      sizesByName.clear();
+    }
+    return sizesByName;
   }
 
   /** Returns a builder of the initial state. All work happens in {@link StateBuilder#advance}. */

@@ -3,7 +3,6 @@ package io.bumpless.engine;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
-import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
 import java.util.List;
 
@@ -31,11 +30,7 @@ public final class State implements AutoCloseable {
 
   /** Returns the size to which the tables can grow. */
   public long getMaxSizeBytes() {
-    long wordCount = 0;
-    for (TableLayout table : tables.getLayout().getTables()) {
-      wordCount += table.getMaxWordCount();
-    }
-    return wordCount * Long.BYTES;
+    return tables.getLayout().getMaxSizeBytes();
   }
 
   /** Returns the format, as in the profile of an instance. */

@@ -264,7 +264,8 @@ class InstanceTest {
       assertThat(instance.getMetrics()).containsEntry("derivations", 2.0);
       assertThat(runStep(instance, state, 0, createValue(0)).kind()).isEqualTo(FAILED);
       assertThat(instance.getProfile())
-          .isEqualTo(new ComponentProfile(8, "[values: 1 x 8 B]", "square", List.of("integer")));
+          .isEqualTo(
+              new ComponentProfile(8, true, "[values: 1 x 8 B]", "square", List.of("integer")));
     }
   }
 

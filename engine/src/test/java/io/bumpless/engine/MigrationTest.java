@@ -10,6 +10,7 @@ import static io.bumpless.engine.TestComponents.wrap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.state.StateLayout;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.RecordConverter;
 import io.bumpless.sdk.Setup;
@@ -163,6 +164,38 @@ class MigrationTest {
   }
 
   @Test
+  void reportsOnlyTheTablesThatAreNeitherCopiedNorConverted() {
+    Instance running =
+        createInstance(
+            setup -> {
+              setup.setStateFormat("old: 1 x 1 B]");
+              setup.declareTable("copied", 8, 1);
+              setup.declareTable("converted", 8, 2);
+              setup.declareGrowableTable("dropped: 1 x 1 B]", 4, 3);
+              return _ -> {};
+            });
+    Instance successor =
+        createInstance(
+            setup -> {
+              setup.declareTable("copied", 8, 1);
+              setup.declareTable("renamed", 8, 2);
+              return createMigrating(
+                  plan ->
+                      plan.convertTable(
+                          "converted",
+                          "renamed",
+                          (_, source, target) -> target.setBytes(0, source)));
+            });
+    String format = running.getProfile().stateFormat();
+
+    assertThat(StateLayout.parseDescription(format)).isEqualTo(running.getLayout());
+    assertThat(successor.findDroppedTables(format))
+        .containsOnlyKeys("dropped: 1 x 1 B]")
+        .containsValue(12L);
+    assertThat(running.findDroppedTables(format)).isEmpty();
+  }
+
+  @Test
   void failsWhenAGrowableTableExceedsItsNewMaximum() {
     IntFunction<Instance> grower =
         maxCount ->
@@ -172,6 +205,7 @@ class MigrationTest {
                   return _ -> table.grow(2);
                 });
     Instance running = grower.apply(10);
+    assertThat(running.getProfile().isStateful()).isTrue();
     try (State grown = createState(running);
         Migration migration = grower.apply(3).startMigration(grown)) {
       runStep(running, grown, 0, createValue());

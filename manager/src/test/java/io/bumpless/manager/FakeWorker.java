@@ -13,6 +13,8 @@ import io.bumpless.runtime.Role;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -23,6 +25,7 @@ final class FakeWorker implements Role {
   final Set<String> transferring = new HashSet<>();
   final Set<String> unprepared = new HashSet<>();
   final Set<String> failing = new HashSet<>();
+  final SortedMap<String, Long> droppedTables = new TreeMap<>();
   boolean storesAssignments = true;
   boolean answersInspections = true;
   long checkpointTick;
@@ -60,7 +63,7 @@ final class FakeWorker implements Role {
       case WorkerCommand.Poll poll ->
           environment.transport().send(sender, createStatus(poll.sequence()));
       case WorkerCommand.Inspect inspect when answersInspections -> {
-        var verdicts = inspect.candidates().stream().map(FakeWorker::inspectCandidate).toList();
+        var verdicts = inspect.candidates().stream().map(this::inspectCandidate).toList();
         environment
             .transport()
             .send(sender, new WorkerReport.Inspection(inspect.requestId(), verdicts));
@@ -69,10 +72,11 @@ final class FakeWorker implements Role {
     }
   }
 
-  private static WorkerReport.Verdict inspectCandidate(WorkerCommand.Candidate candidate) {
+  private WorkerReport.Verdict inspectCandidate(WorkerCommand.Candidate candidate) {
     return candidate.definition().version().equals("unloadable")
-        ? new WorkerReport.Verdict(null, "the class cannot be loaded")
-        : new WorkerReport.Verdict(new ComponentProfile(8, "", "", List.of()), null);
+        ? WorkerReport.Verdict.createRefusal("the class cannot be loaded")
+        : new WorkerReport.Verdict(
+            new ComponentProfile(8, true, "", "", List.of()), droppedTables, null);
   }
 
   private WorkerReport.Status createStatus(long sequence) {

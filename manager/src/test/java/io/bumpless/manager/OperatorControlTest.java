@@ -44,6 +44,18 @@ class OperatorControlTest {
   }
 
   @Test
+  void planCountsADroppedTableAsDeletedState() {
+    cluster.workers.forEach(worker -> worker.droppedTables.put("history", 4L));
+    cluster.network.getComponent("filter-0").version = "2";
+
+    PlanReport report = cluster.awaitResult(cluster.service.planChange(cluster.network.build()));
+
+    assertThat(report.deletedState()).containsOnlyKeys("filter-0").containsValue(4L);
+    assertThat(report.warnings())
+        .contains("the new version of filter-0 deletes the tables [history]");
+  }
+
+  @Test
   void refusesAnOutdatedBaseEpoch() {
     cluster.applyChange("swap");
 

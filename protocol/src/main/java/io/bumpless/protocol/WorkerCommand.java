@@ -30,7 +30,10 @@ public sealed interface WorkerCommand extends Message {
   record Inspect(long requestId, List<Candidate> candidates) implements WorkerCommand {}
 
   /** A proposed definition, with the running one whose state it would take over. */
-  record Candidate(ComponentDefinition definition, @Nullable ComponentDefinition previous) {}
+  record Candidate(
+      ComponentDefinition definition,
+      @Nullable ComponentDefinition previous,
+      String previousStateFormat) {}
 
   /** Asks for a {@link WorkerReport.StateReply}. */
   record StateRequest(long requestId, StateOperation operation) implements WorkerCommand {}

@@ -1,7 +1,9 @@
 package io.bumpless.protocol;
 
 import io.bumpless.model.ComponentProfile;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** From a worker to a manager. */
@@ -61,8 +63,19 @@ public sealed interface WorkerReport extends Message {
   /** The answer to a {@link WorkerCommand.Inspect}: one verdict per candidate, in order. */
   record Inspection(long requestId, List<Verdict> verdicts) implements WorkerReport {}
 
-  /** Either the profile of a candidate or the reason to refuse it. */
-  record Verdict(@Nullable ComponentProfile profile, @Nullable String error) {}
+  /**
+   * Either the profile of a candidate or the reason to refuse it.
+   *
+   * @param droppedTables the maximum bytes of each table that the candidate would not take over
+   */
+  record Verdict(
+      @Nullable ComponentProfile profile,
+      SortedMap<String, Long> droppedTables,
+      @Nullable String error) {
+    public static Verdict createRefusal(@Nullable String error) {
+      return new Verdict(null, Collections.emptySortedMap(), error);
+    }
+  }
 
   /** The answer to a {@link WorkerCommand.StateRequest}. */
   record StateReply(long requestId, StateResult result) implements WorkerReport {}

@@ -96,7 +96,7 @@ public final class ApplyCommand extends OperatorCommand {
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
   private static void confirmDeletion(Set<String> names) {
-    String warning = "components whose state this change deletes: " + Text.formatNames(names);
+    String warning = "components that lose state in this change: " + Text.formatNames(names);
     Console console = System.console();
     if (console == null || !console.isTerminal() || !console.isTerminal()) {
       throw new CommandException(ExitCode.FAILURE, warning + "; confirm with --yes");

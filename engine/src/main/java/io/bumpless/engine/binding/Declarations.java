@@ -76,7 +76,11 @@ final class Declarations implements Setup {
 
   ComponentProfile createProfile(StateLayout layout) {
     return new ComponentProfile(
-        layout.getInitialSizeBytes(), layout.toString(), outputType, List.of(inputTypes));
+        layout.getInitialSizeBytes(),
+        layout.getMaxSizeBytes() > 0,
+        layout.toString(),
+        outputType,
+        List.of(inputTypes));
   }
 
   @Nullable RecordInitializer getInitializer(String tableName) {

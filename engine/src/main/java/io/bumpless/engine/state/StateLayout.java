@@ -3,12 +3,15 @@ package io.bumpless.engine.state;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A state format: its name and its tables. A component runs only on state of its own layout. */
 public final class StateLayout {
   public static final int MAX_TABLE_COUNT = 256;
   private static final int MAX_NAME_LENGTH = 200;
+  private static final Pattern TABLE_DESCRIPTION =
+      Pattern.compile("\\[([^\\[]*): (up to )?(\\d+) x (\\d+) B]");
 
   private final String format;
   private final List<TableLayout> tables;
@@ -33,6 +36,23 @@ public final class StateLayout {
     description = text.toString();
   }
 
+  /** Returns the layout whose {@link #toString} is {@code description}. */
+  public static StateLayout parseDescription(String description) {
+    List<TableLayout> tables =
+        TABLE_DESCRIPTION
+            .matcher(description)
+            .results()
+            .map(
+                table ->
+                    new TableLayout(
+                        table.group(1),
+                        Integer.parseInt(table.group(4)),
+                        Long.parseLong(table.group(3)),
+                        table.group(2) != null))
+            .toList();
+    return new StateLayout(TABLE_DESCRIPTION.matcher(description).replaceAll(""), tables);
+  }
+
   public String getFormat() {
     return format;
   }
@@ -55,6 +75,14 @@ public final class StateLayout {
     long sizeBytes = 0;
     for (TableLayout table : tables) {
       sizeBytes += table.getInitialRecordCount() * table.recordBytes();
+    }
+    return sizeBytes;
+  }
+
+  public long getMaxSizeBytes() {
+    long sizeBytes = 0;
+    for (TableLayout table : tables) {
+      sizeBytes += table.getMaxSizeBytes();
     }
     return sizeBytes;
   }

@@ -27,7 +27,11 @@ public record TableLayout(String name, int recordBytes, long maxRecordCount, boo
     return isGrowable ? 0 : maxRecordCount;
   }
 
+  public long getMaxSizeBytes() {
+    return maxRecordCount * recordBytes;
+  }
+
   public long getMaxWordCount() {
-    return Words.countWords(maxRecordCount * recordBytes);
+    return Words.countWords(getMaxSizeBytes());
   }
 }

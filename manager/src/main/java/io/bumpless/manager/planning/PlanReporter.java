@@ -93,11 +93,12 @@ final class PlanReporter {
     long stateBytes = request.observation().getStateBytes(old);
     if (edit.isRemoval()) {
       removed.add(name);
-      if (stateBytes > 0) {
+      if (old.profile().isStateful()) {
         deletedState.put(name, stateBytes);
       }
     } else if (request.profiles().containsKey(name)) {
       changed.add(name);
+      addDroppedTables(name, stateBytes);
     }
     if (!old.profile().stateFormat().equals(edit.profile().stateFormat())) {
       migratedBytes += stateBytes;
@@ -105,6 +106,15 @@ final class PlanReporter {
     if (!old.hosting().hosts().containsAll(edit.targets())) {
       moved.add(name);
       movedBytes += stateBytes;
+    }
+  }
+
+  private void addDroppedTables(String name, long stateBytes) {
+    SortedMap<String, Long> sizesByTable = request.droppedTables().get(name);
+    if (sizesByTable != null && !sizesByTable.isEmpty()) {
+      long maxBytes = sizesByTable.values().stream().mapToLong(Long::longValue).sum();
+      deletedState.put(name, Math.min(maxBytes, stateBytes));
+      warnings.add("the new version of " + name + " deletes the tables " + sizesByTable.keySet());
     }
   }
 }

@@ -8,11 +8,13 @@ import io.bumpless.model.Topology;
 import io.bumpless.model.plan.NetworkDiff;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * Everything that planning reads. It is immutable, so planning runs off the event loop.
  *
  * @param profiles what the code of each added or redefined component declares, by name
+ * @param droppedTables by the same names, the maximum bytes of each table that is not migrated
  * @param resetNames the components that get a new state, as if removed and added again
  * @param unixUs the cluster's time, from which new groups seal
  */
@@ -23,5 +25,6 @@ record PlanRequest(
     Network network,
     NetworkDiff diff,
     Map<String, ComponentProfile> profiles,
+    Map<String, SortedMap<String, Long>> droppedTables,
     Set<String> resetNames,
     long unixUs) {}

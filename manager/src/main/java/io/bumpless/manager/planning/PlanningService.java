@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
@@ -15,9 +16,11 @@ import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +97,12 @@ public final class PlanningService {
 
     Validation validate() {
       NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
+      Map<String, String> runningFormats = new HashMap<>();
+      for (DeployedComponent component : desired.deployment().components().values()) {
+        if (!component.isRemoved()) {
+          runningFormats.put(component.spec().name(), component.profile().stateFormat());
+        }
+      }
       List<Candidate> candidates = new ArrayList<>();
       for (NetworkDiff.ComponentEdit edit : diff.components()) {
         if (edit.after() != null
@@ -102,12 +111,13 @@ public final class PlanningService {
           candidates.add(
               new Candidate(
                   edit.after().definition(),
-                  edit.before() == null ? null : edit.before().definition()));
+                  edit.before() == null ? null : edit.before().definition(),
+                  runningFormats.getOrDefault(edit.name(), "")));
         }
       }
       for (ComponentSpec component : network.components()) {
         if (replacedStateBytes.containsKey(component.name())) {
-          candidates.add(new Candidate(component.definition(), null));
+          candidates.add(new Candidate(component.definition(), null, ""));
         }
       }
       return new Validation(
@@ -167,10 +177,12 @@ public final class PlanningService {
     void finishInspection(List<WorkerReport.Verdict> verdicts) {
       Validation result = requireNonNull(validation);
       Map<String, ComponentProfile> profiles = new LinkedHashMap<>();
+      Map<String, SortedMap<String, Long>> droppedTables = new HashMap<>();
       for (int index = 0; index < verdicts.size(); index++) {
         String name = result.candidates().get(index).definition().name();
         WorkerReport.Verdict verdict = verdicts.get(index);
         if (verdict.profile() != null) {
+          droppedTables.put(name, verdict.droppedTables());
           profiles.put(
               name, verdict.profile().withMinStateBytes(replacedStateBytes.getOrDefault(name, 0L)));
         } else {
@@ -191,6 +203,7 @@ public final class PlanningService {
               network,
               result.diff(),
               profiles,
+              droppedTables,
               replacedStateBytes.keySet(),
               unixUs);
       context

@@ -7,7 +7,8 @@ import java.util.SortedMap;
  * What a change would do to the network of {@code baseEpoch}.
  *
  * @param refusals why the change would be refused; empty if it would be admitted
- * @param deletedState the components whose state would be deleted, with its size in bytes
+ * @param deletedState the components that would lose their state or a table of it, with the bytes
+ *     deleted
  * @param marginBeforeUs the deadline minus the worst response time bound; likewise during and after
  */
 public record PlanReport(

@@ -58,7 +58,7 @@ public final class Inspector {
             case Outcome.Success<List<WorkerReport.Verdict>>(var inspected) ->
                 verdicts.addAll(inspected);
             case Outcome.Failure<List<WorkerReport.Verdict>>(String reason) ->
-                verdicts.add(new WorkerReport.Verdict(null, reason));
+                verdicts.add(WorkerReport.Verdict.createRefusal(reason));
           }
           inspectRemaining(manager, request, verdicts);
         });
@@ -71,9 +71,10 @@ public final class Inspector {
       if (candidate.previous() != null) {
         instance.checkSuccessorOf(candidate.previous());
       }
-      return new WorkerReport.Verdict(instance.getProfile(), null);
+      return new WorkerReport.Verdict(
+          instance.getProfile(), instance.findDroppedTables(candidate.previousStateFormat()), null);
     } catch (ComponentException e) {
-      return new WorkerReport.Verdict(null, e.getMessage());
+      return WorkerReport.Verdict.createRefusal(e.getMessage());
     }
   }
 }
