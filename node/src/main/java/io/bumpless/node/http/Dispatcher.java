@@ -8,6 +8,7 @@ import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.security.Identity;
+import io.bumpless.runtime.transport.TokenBuckets;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.cert.CertificateException;
@@ -26,13 +27,16 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher implements HttpHandler {
   static final int MAX_CONCURRENT_REQUESTS_PER_CLIENT = 128;
 
+  private static final int REQUESTS_PER_SECOND = 200;
+  private static final int BURST_REQUESTS = 400;
+  private static final long REQUEST_COST_NS = 1_000_000_000 / REQUESTS_PER_SECOND;
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
   private final List<Route> routes;
   private final X509TrustManager trustManager;
-  private final RateLimiter rateLimiter = new RateLimiter();
+  private final TokenBuckets<String> buckets = new TokenBuckets<>(BURST_REQUESTS * REQUEST_COST_NS);
   private final Map<String, Semaphore> permitsByClient = new ConcurrentHashMap<>();
 
   Dispatcher(List<Route> routes, X509TrustManager trustManager) {
@@ -61,14 +65,12 @@ final class Dispatcher implements HttpHandler {
     Semaphore permits =
         permitsByClient.computeIfAbsent(
             caller.name(), _ -> new Semaphore(MAX_CONCURRENT_REQUESTS_PER_CLIENT));
-    if (!rateLimiter.tryAcquire(caller.name(), System.nanoTime()) || !permits.tryAcquire()) {
+    if (!buckets.tryCharge(caller.name(), REQUEST_COST_NS, System.nanoTime())
+        || !permits.tryAcquire()) {
       throw new ApiException(
           Code.RATE_LIMITED,
           "%s exceeds %d requests a second or %d concurrent requests"
-              .formatted(
-                  caller.name(),
-                  RateLimiter.REQUESTS_PER_SECOND,
-                  MAX_CONCURRENT_REQUESTS_PER_CLIENT));
+              .formatted(caller.name(), REQUESTS_PER_SECOND, MAX_CONCURRENT_REQUESTS_PER_CLIENT));
     }
     try {
       return routeRequest(caller, exchange);

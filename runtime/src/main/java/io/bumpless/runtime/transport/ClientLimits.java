@@ -6,8 +6,6 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.security.Identity;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Limits the work that one client certificate causes on the event loop, over all its connections.
@@ -31,9 +29,7 @@ final class ClientLimits {
   private static final int TAG_BYTES = 2;
 
   private final ByteBuffer inputsTag;
-
-  /** When each bucket is full again. Only issued certificates have an entry. */
-  private final Map<Identity, Long> fullAtNs = new HashMap<>();
+  private final TokenBuckets<Identity> buckets = new TokenBuckets<>(BURST_NS);
 
   ClientLimits(Codec<Message> codec) {
     inputsTag =
@@ -65,10 +61,8 @@ final class ClientLimits {
     return !peer.kind().isNode() && peer.kind() != Identity.Kind.CONCENTRATOR;
   }
 
-  private synchronized void chargeCost(Identity peer, long costNs, long nowNs)
-      throws ProtocolException {
-    long debtNs = Math.max(0, fullAtNs.getOrDefault(peer, nowNs) - nowNs) + costNs;
-    if (debtNs > BURST_NS) {
+  private void chargeCost(Identity peer, long costNs, long nowNs) throws ProtocolException {
+    if (!buckets.tryCharge(peer, costNs, nowNs)) {
       throw new ProtocolException(
           peer.name()
               + " exceeds its rate limit of "
@@ -79,6 +73,5 @@ final class ClientLimits {
               + CONNECTIONS_PER_SECOND
               + " connections a second");
     }
-    fullAtNs.put(peer, nowNs + debtNs);
   }
 }

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection implements TlsSocket.Owner {
   static final int PROTOCOL_VERSION = 1;
-  private static final int MAX_HANDSHAKE_SWEEPS = 20;
   private static final int REJECTION_SWEEPS = 2;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
   private static final int MAX_NODE_FRAME_BYTES = 256 << 20;
@@ -52,6 +51,7 @@ final class Connection implements TlsSocket.Owner {
   private final ConnectionPool pool;
   private final Endpoint endpoint;
   private final @Nullable Member dialedMember;
+  private final SilenceMonitor silence;
   private final FrameQueue frames = new FrameQueue();
   private final AtomicInteger undeliveredCount = new AtomicInteger();
   private volatile @Nullable Identity peer;
@@ -69,16 +69,13 @@ final class Connection implements TlsSocket.Owner {
   private @Nullable Throwable rejection;
   private int rejectedSweepCount;
   private boolean isUnflushed;
-  private boolean owesReceipt;
-  private boolean isAwaitingData = true;
-  private int silentSweepCount;
-  private int failedAttemptCount;
 
   /** {@code dialedMember} is null if the peer opens the connection. */
   Connection(ConnectionPool pool, Endpoint endpoint, @Nullable Member dialedMember) {
     this.pool = pool;
     this.endpoint = endpoint;
     this.dialedMember = dialedMember;
+    this.silence = new SilenceMonitor(dialedMember != null);
     this.localCertificate = endpoint.credential.certificate();
     addFrame(
         ByteBuffer.allocate(HELLO_BYTES)
@@ -127,7 +124,7 @@ final class Connection implements TlsSocket.Owner {
    * After failed attempts to reach a peer, this one waits longer, and its failure is rarely logged.
    */
   void setFailedAttemptCount(int count) {
-    failedAttemptCount = count;
+    silence.setFailedAttemptCount(count);
   }
 
   boolean hasShortQueue() {
@@ -164,17 +161,14 @@ final class Connection implements TlsSocket.Owner {
       return;
     }
 
-    // A handshake that times out on an overloaded machine would only be repeated, and add load.
-    int limit =
-        peerName == null && socket != null && socket.hasReceivedData()
-            ? MAX_HANDSHAKE_SWEEPS
-            : maxSilentSweepCount;
-    if (peerName == null) {
-      limit += Math.min(failedAttemptCount, 2 * maxSilentSweepCount);
-    }
-    if (isAwaitingData && ++silentSweepCount > limit) {
+    boolean isOverdue =
+        peerName != null
+            ? silence.countSweep(maxSilentSweepCount)
+            : silence.countHandshakeSweep(
+                maxSilentSweepCount, socket != null && socket.hasReceivedData());
+    if (isOverdue) {
       closeWithCause(new IOException("the peer does not respond"));
-    } else if (owesReceipt && peerName != null) {
+    } else if (silence.owesReceipt()) {
       addFrame(ByteBuffer.allocate(0));
     }
   }
@@ -202,7 +196,7 @@ final class Connection implements TlsSocket.Owner {
     isClosed = true;
     Object remote = dialedMember != null ? dialedMember.name() : remoteAddress;
     boolean isOrderly = cause instanceof EOFException && peer != null;
-    if (!isOrderly && Integer.bitCount(failedAttemptCount) <= 1) {
+    if (!isOrderly && silence.isFailureLogged()) {
       pool.logFailure(peerName != null ? peerName : remote, cause);
     }
     if (socket != null) {
@@ -245,9 +239,7 @@ final class Connection implements TlsSocket.Owner {
     }
     // Parts of frames count too, because a large one takes long on a slow link.
     if (peerName != null) {
-      isAwaitingData = false;
-      silentSweepCount = 0;
-      owesReceipt = dialedMember == null && !isUnflushed;
+      silence.recordReceivedData(isUnflushed);
     }
   }
 
@@ -358,8 +350,7 @@ final class Connection implements TlsSocket.Owner {
       isUnflushed = true;
       pool.addUnflushed(this);
     }
-    owesReceipt = false;
-    isAwaitingData |= dialedMember != null;
+    silence.recordQueuedFrame();
     frames.addFrame(body);
   }
 }
