@@ -28,9 +28,6 @@ public final class NodeMonitor {
    */
   private static final long FAILURE_TIMEOUT_NS = 900_000_000;
 
-  private static final long MIN_RESEND_INTERVAL_NS = 500_000_000;
-  private static final long MAX_RESEND_INTERVAL_NS = 2_000_000_000;
-
   /**
    * Multiplies the repair delay while most workers of the cluster or of a zone are down. That is
    * usually an outage or a partition that will end, and the remaining workers might not carry the
@@ -43,11 +40,7 @@ public final class NodeMonitor {
 
   private static final class NodeState {
     final Topology.Node node;
-    byte[] assignment = new byte[0];
-    long assignmentVersion;
-    long reportedVersion;
-    long nextAssignNs;
-    long resendIntervalNs;
+    final AssignmentSender sender;
     long answeredPollNs = Long.MIN_VALUE / 2;
     long lastOutageNs;
     long clockOffsetUs;
@@ -55,8 +48,9 @@ public final class NodeMonitor {
     WorkerReport.@Nullable Status workerStatus;
     GatewayReport.@Nullable Status gatewayStatus;
 
-    NodeState(Topology.Node node) {
+    NodeState(Environment environment, Topology.Node node) {
       this.node = node;
+      sender = new AssignmentSender(environment, node);
     }
   }
 
@@ -75,7 +69,7 @@ public final class NodeMonitor {
     this.startNs = environment.clock().getMonotonicNs();
     for (Topology.Node node : topology.nodes()) {
       if (node.role() != NodeRole.MANAGER) {
-        nodes.put(node.name(), new NodeState(node));
+        nodes.put(node.name(), new NodeState(environment, node));
       }
     }
   }
@@ -184,7 +178,7 @@ public final class NodeMonitor {
                 .ifPresent(status -> observation.workers().put(name, status));
             Optional.ofNullable(state.gatewayStatus)
                 .ifPresent(status -> observation.gateways().put(name, status));
-            if (state.reportedVersion >= state.assignmentVersion) {
+            if (state.sender.isAcknowledged()) {
               observation.currentNodes().add(name);
             }
           } else if (isLost(state)) {
@@ -223,38 +217,19 @@ public final class NodeMonitor {
           unixUs - environment.clock().getUnixUs() + (getMonotonicNs() - pollNs) / 2000;
     }
     state.answeredPollNs = pollNs;
-    state.reportedVersion = assignmentVersion;
-    sendAssignmentIfOutdated(state);
+    state.sender.setReportedVersion(assignmentVersion);
+    if (isUp(state)) {
+      state.sender.sendIfDue();
+    }
     return state;
   }
 
   private void installLayout(Layout built) {
     layout = built;
     for (NodeState state : nodes.values()) {
-      byte[] assignment = built.getAssignment(state.node.name());
-      if (!Arrays.equals(assignment, state.assignment)) {
-        state.assignment = assignment;
-        state.assignmentVersion = built.getDesired().version();
-        state.nextAssignNs = 0;
-        state.resendIntervalNs = MIN_RESEND_INTERVAL_NS;
-        sendAssignmentIfOutdated(state);
+      if (state.sender.updateAssignment(built) && isUp(state)) {
+        state.sender.sendIfDue();
       }
-    }
-  }
-
-  private void sendAssignmentIfOutdated(NodeState state) {
-    if (isUp(state)
-        && state.reportedVersion < state.assignmentVersion
-        && getMonotonicNs() >= state.nextAssignNs) {
-      state.nextAssignNs = getMonotonicNs() + state.resendIntervalNs;
-      state.resendIntervalNs = Math.min(2 * state.resendIntervalNs, MAX_RESEND_INTERVAL_NS);
-      environment
-          .transport()
-          .send(
-              state.node.name(),
-              state.node.role() == NodeRole.WORKER
-                  ? new WorkerCommand.Assign(state.assignmentVersion, state.assignment)
-                  : new GatewayCommand.Assign(state.assignmentVersion, state.assignment));
     }
   }
 

@@ -7,7 +7,6 @@ import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.Network;
-import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ApiException;
@@ -30,8 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +38,11 @@ import org.jspecify.annotations.Nullable;
  * is applied.
  */
 public final class ManagerOperatorService implements OperatorService {
-  private static final long PROPOSAL_TIMEOUT_MS = 5000;
 
   /** Longer than failure detection, so that a node that has just stopped does not count as up. */
   private static final long STOP_CONFIRMATION_MS = 1100;
 
-  private final Executor eventLoop;
+  private final LeaderRequests requests;
   private final Supplier<Leader> leaders;
   private final StateWatchers watchers;
   private final StateRelay relay;
@@ -55,14 +51,14 @@ public final class ManagerOperatorService implements OperatorService {
   public ManagerOperatorService(
       Executor eventLoop, Supplier<Leader> leaders, StateWatchers watchers, StateRelay relay) {
     this.relay = relay;
-    this.eventLoop = eventLoop;
+    this.requests = new LeaderRequests(eventLoop, leaders, watchers);
     this.leaders = leaders;
     this.watchers = watchers;
   }
 
   @Override
   public CompletableFuture<?> storeArtifact(String sha256, byte[] jar) {
-    return compose(
+    return requests.runRequest(
         context -> {
           if (!context.getState().getArtifacts().isComplete(sha256)
               && context.getState().getArtifacts().getTotalBytes() + jar.length
@@ -82,28 +78,25 @@ public final class ManagerOperatorService implements OperatorService {
                 new LogEntry.StoreArtifact(
                     new WorkerCommand.ArtifactChunk(sha256, jar.length, offset, bytes)));
           }
-          return waitForProposal(() -> context.getState().getArtifacts().isComplete(sha256));
+          return requests.waitForProposal(
+              () -> context.getState().getArtifacts().isComplete(sha256));
         });
   }
 
   @Override
   public CompletableFuture<byte[]> readArtifact(String sha256) {
-    return compose(
-        context ->
-            CompletableFuture.completedFuture(context.getState().getArtifacts().readJar(sha256)));
+    return requests.runQuery(context -> context.getState().getArtifacts().readJar(sha256));
   }
 
   @Override
   public CompletableFuture<NetworkHistory> getNetworkHistory(long fromTick, long toTick) {
-    return compose(
-        context ->
-            CompletableFuture.completedFuture(
-                context.getState().getHistory().selectTicks(fromTick, toTick)));
+    return requests.runQuery(
+        context -> context.getState().getHistory().selectTicks(fromTick, toTick));
   }
 
   @Override
   public CompletableFuture<PlanReport> planChange(Network network) {
-    return compose(
+    return requests.runRequest(
         _ -> {
           CompletableFuture<PlanReport> report = new CompletableFuture<>();
           leaders
@@ -116,7 +109,7 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request) {
-    return compose(
+    return requests.runRequest(
         context ->
             enqueueChange(
                 context,
@@ -127,7 +120,7 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<ChangeStatus> revertChange(String user, RevertRequest request) {
-    return compose(
+    return requests.runRequest(
         context -> {
           getChange(context, request.revertedId());
           return enqueueChange(
@@ -140,7 +133,7 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<ChangeStatus> commitChange(String user, String id) {
-    return compose(
+    return requests.runRequest(
         context -> {
           if (getChange(context, id).state() == ChangeState.HELD) {
             checkCommit(context, getChange(context, id), user);
@@ -160,7 +153,7 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<ChangeStatus> cancelChange(String user, String id) {
-    return compose(
+    return requests.runRequest(
         context -> {
           getChange(context, id);
           context.propose(
@@ -179,45 +172,42 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public CompletableFuture<ChangeStatus> awaitChange(
       String id, @Nullable ChangeState knownState, long timeoutMs) {
-    return compose(
+    return requests.runRequest(
         context ->
             watchers
                 .waitUntil(() -> getChange(context, id).state() != knownState, timeoutMs)
-                .thenApply(_ -> new StatusViews(context).describeChange(getChange(context, id))));
+                .thenApply(_ -> new ChangeViews(context).describeChange(getChange(context, id))));
   }
 
   @Override
   public CompletableFuture<List<ChangeStatus>> listChanges(long afterSequence, int limit) {
-    return read(views -> views.listChanges(afterSequence, limit));
+    return requests.runQuery(context -> new ChangeViews(context).listChanges(afterSequence, limit));
   }
 
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
-    return read(StatusViews::describeCluster);
+    return requests.runQuery(context -> new StatusViews(context).describeCluster());
   }
 
   @Override
   public CompletableFuture<List<ComponentStatus>> listComponents(String region) {
-    return read(views -> views.listComponents(region));
+    return requests.runQuery(context -> new StatusViews(context).listComponents(region));
   }
 
   @Override
   public CompletableFuture<?> setDrained(String user, String node, boolean isDrained) {
-    return compose(
+    return requests.runRequest(
         context -> {
-          if (!context.topology().getNames(NodeRole.WORKER).contains(node)) {
-            throw new ApiException(
-                ApiException.Code.NOT_FOUND, node + " is not a worker of this cluster");
-          }
+          LeaderRequests.checkWorker(context, node);
           context.propose(new LogEntry.Drain(node, isDrained, context.createOrigin(user)));
-          return waitForProposal(
+          return requests.waitForProposal(
               () -> context.getState().getDesired().drainedNodes().contains(node) == isDrained);
         });
   }
 
   @Override
   public CompletableFuture<StopVerdict> checkSafeToStop(String node) {
-    return compose(
+    return requests.runRequest(
         context -> {
           StopVerdict first = new StatusViews(context).checkSafeToStop(node);
           return watchers
@@ -229,12 +219,13 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<Administration> setSafeguard(String user, SafeguardRequest request) {
-    return compose(
+    return requests.runRequest(
         context -> {
           Supplier<Administration> current =
               () -> context.getState().getAdministration().createSnapshot();
           context.propose(new LogEntry.SetSafeguard(request, context.createOrigin(user)));
-          return waitForProposal(
+          return requests
+              .waitForProposal(
                   () ->
                       current.get().safeguards().contains(request.safeguard()) == request.enabled())
               .thenApply(_ -> current.get());
@@ -243,12 +234,12 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<Administration> getAdministration() {
-    return read(StatusViews::describeAdministration);
+    return requests.runQuery(context -> context.getState().getAdministration().createSnapshot());
   }
 
   @Override
   public StateService getStateService() {
-    return new ManagerStateService(this, relay);
+    return new ManagerStateService(requests, relay);
   }
 
   /** Throws if {@code user} may not commit the held {@code change}, or if it is no longer ready. */
@@ -258,7 +249,7 @@ public final class ManagerOperatorService implements OperatorService {
           ApiException.Code.FORBIDDEN,
           user + " submitted change " + change.getId() + "; a second approver must commit it");
     }
-    String obstacle = new StatusViews(context).describeChange(change).reason();
+    String obstacle = new ChangeViews(context).describeChange(change).reason();
     if (!obstacle.isEmpty()) {
       throw new ApiException(
           ApiException.Code.UNAVAILABLE,
@@ -289,27 +280,13 @@ public final class ManagerOperatorService implements OperatorService {
 
   private CompletableFuture<ChangeStatus> waitForChange(
       LeaderContext context, String id, Predicate<Change> condition) {
-    return waitForProposal(
+    return requests
+        .waitForProposal(
             () ->
                 Optional.ofNullable(context.getState().getChanges().find(id))
                     .filter(condition)
                     .isPresent())
-        .thenApply(_ -> new StatusViews(context).describeChange(getChange(context, id)));
-  }
-
-  CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
-    return watchers
-        .waitUntil(isApplied, PROPOSAL_TIMEOUT_MS)
-        .thenAccept(
-            isMet -> {
-              if (!isMet) {
-                throw new ApiException(
-                    ApiException.Code.UNAVAILABLE,
-                    "no majority of managers stored the request within "
-                        + PROPOSAL_TIMEOUT_MS
-                        + " ms");
-              }
-            });
+        .thenApply(_ -> new ChangeViews(context).describeChange(getChange(context, id)));
   }
 
   private static ChangeStatus requireState(ChangeStatus status, boolean isExpected, String rule) {
@@ -332,15 +309,5 @@ public final class ManagerOperatorService implements OperatorService {
       throw new ApiException(ApiException.Code.NOT_FOUND, "there is no change " + id);
     }
     return change;
-  }
-
-  private <T> CompletableFuture<T> read(Function<StatusViews, T> view) {
-    return compose(
-        context -> CompletableFuture.completedFuture(view.apply(new StatusViews(context))));
-  }
-
-  <T> CompletableFuture<T> compose(Function<LeaderContext, CompletableFuture<T>> request) {
-    return CompletableFuture.completedFuture(leaders)
-        .thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
   }
 }

@@ -5,10 +5,8 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.SavedStates;
-import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.StateOperation;
-import io.bumpless.protocol.StateResult;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.api.SnapshotQuery;
@@ -17,16 +15,12 @@ import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.api.StoredSnapshot;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -37,17 +31,17 @@ final class ManagerStateService implements StateService {
   /** The largest integer that every JSON parser represents exactly. */
   private static final long MAX_ID = (1L << 53) - 1;
 
-  private final ManagerOperatorService operators;
-  private final StateRelay relay;
+  private final LeaderRequests requests;
+  private final WorkerImages images;
 
-  ManagerStateService(ManagerOperatorService operators, StateRelay relay) {
-    this.operators = operators;
-    this.relay = relay;
+  ManagerStateService(LeaderRequests requests, StateRelay relay) {
+    this.requests = requests;
+    this.images = new WorkerImages(relay);
   }
 
   @Override
   public CompletableFuture<StateExport> startExport(String user, StateExportRequest request) {
-    return operators.compose(
+    return requests.runRequest(
         context -> {
           checkRange("id", request.id(), MAX_ID);
           DeployedComponent component = getComponent(context, request.component());
@@ -57,7 +51,7 @@ final class ManagerStateService implements StateService {
           return auditAction(context, user, description)
               .thenCompose(
                   _ ->
-                      requestDescription(
+                      images.requestDescription(
                           worker,
                           new StateOperation.OpenExport(request.id(), component.streamId())));
         });
@@ -66,32 +60,26 @@ final class ManagerStateService implements StateService {
   @Override
   public CompletableFuture<StateExport> describeExport(String worker, long id) {
     return callWorker(
-        worker, () -> requestDescription(worker, new StateOperation.DescribeExport(id)));
+        worker, () -> images.requestDescription(worker, new StateOperation.DescribeExport(id)));
   }
 
   @Override
   public CompletableFuture<byte[]> readExport(String worker, long id, long offset) {
     return callWorker(
         worker,
-        () -> {
-          checkOffset(offset);
-          return readParts(
-              worker,
-              partOffset -> new StateOperation.ReadExport(id, partOffset),
-              offset,
-              new ByteArrayOutputStream(CHUNK_BYTES));
-        });
+        () ->
+            images.readChunk(
+                worker, offset, partOffset -> new StateOperation.ReadExport(id, partOffset)));
   }
 
   @Override
   public CompletableFuture<?> deleteExport(String worker, long id) {
-    return callWorker(
-        worker, () -> relay.sendOperation(worker, new StateOperation.CloseExport(id)));
+    return callWorker(worker, () -> images.closeExport(worker, id));
   }
 
   @Override
   public CompletableFuture<?> startImport(String user, StateImport request) {
-    return operators.compose(
+    return requests.runRequest(
         context -> {
           checkRange("id", request.id(), MAX_ID);
           checkRange("size_bytes", request.sizeBytes(), MAX_IMAGE_BYTES);
@@ -112,48 +100,37 @@ final class ManagerStateService implements StateService {
                 new LogEntry.AddImport(
                     request, chooseHolders(context, request.id()), context.createOrigin(user)));
           }
-          return operators.waitForProposal(
+          return requests.waitForProposal(
               () -> getSavedStates(context).findImport(request.id()).isPresent());
         });
   }
 
   @Override
   public CompletableFuture<?> writeImport(long id, long offset, byte[] chunk) {
-    return operators.compose(
+    return requests.runRequest(
         context -> {
           SavedStates.Import stored =
               getSavedStates(context)
                   .findImport(id)
                   .orElseThrow(
                       () -> new ApiException(Code.NOT_FOUND, "there is no imported state " + id));
-          checkOffset(offset);
-          long expectedBytes = Math.clamp(stored.request().sizeBytes() - offset, 0, CHUNK_BYTES);
-          if (chunk.length != expectedBytes) {
-            throw new ApiException(
-                Code.INVALID,
-                "the chunk at offset=%d has %d bytes; expected %d"
-                    .formatted(offset, chunk.length, expectedBytes));
-          }
-          return writeParts(stored, offset, ByteBuffer.wrap(chunk));
+          return images.writeChunk(stored, offset, chunk);
         });
   }
 
   @Override
   public CompletableFuture<List<StateImport>> listImports() {
-    return operators.compose(
+    return requests.runQuery(
         context ->
-            CompletableFuture.completedFuture(
-                getSavedStates(context).imports().stream()
-                    .map(SavedStates.Import::request)
-                    .toList()));
+            getSavedStates(context).imports().stream().map(SavedStates.Import::request).toList());
   }
 
   @Override
   public CompletableFuture<?> deleteImport(String user, long id) {
-    return operators.compose(
+    return requests.runRequest(
         context -> {
           context.propose(new LogEntry.DeleteImport(id, context.createOrigin(user)));
-          return operators.waitForProposal(() -> getSavedStates(context).findImport(id).isEmpty());
+          return requests.waitForProposal(() -> getSavedStates(context).findImport(id).isEmpty());
         });
   }
 
@@ -162,11 +139,13 @@ final class ManagerStateService implements StateService {
     String description =
         "requested snapshots of %d components up to tick %d"
             .formatted(query.streamIds().size(), query.maxTick());
-    return operators.compose(
+    return requests.runRequest(
         context ->
             auditAction(context, user, description)
                 .thenCompose(
-                    _ -> querySnapshots(context.monitor().observe().workers().keySet(), query)));
+                    _ ->
+                        images.querySnapshots(
+                            context.monitor().observe().workers().keySet(), query)));
   }
 
   @Override
@@ -174,87 +153,26 @@ final class ManagerStateService implements StateService {
       String worker, int streamId, long tick, long offset) {
     return callWorker(
         worker,
-        () -> {
-          checkOffset(offset);
-          return readParts(
-              worker,
-              partOffset -> new StateOperation.ReadSnapshot(streamId, tick, partOffset),
-              offset,
-              new ByteArrayOutputStream());
-        });
-  }
-
-  private CompletableFuture<List<StoredSnapshot>> querySnapshots(
-      Set<String> workers, SnapshotQuery query) {
-    List<StoredSnapshot> snapshots = new ArrayList<>();
-    return CompletableFuture.allOf(
-            workers.stream()
-                .map(
-                    worker ->
-                        relay
-                            .sendOperation(worker, new StateOperation.FindSnapshots(query))
-                            .exceptionally(_ -> new StateResult.Found(List.of()))
-                            .thenAccept(
-                                result ->
-                                    snapshots.addAll(((StateResult.Found) result).snapshots())))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> snapshots);
+        () ->
+            images.readChunk(
+                worker,
+                offset,
+                partOffset -> new StateOperation.ReadSnapshot(streamId, tick, partOffset)));
   }
 
   private CompletableFuture<?> auditAction(LeaderContext context, String user, String description) {
     LogEntry.Origin origin = context.createOrigin(user);
     context.propose(new LogEntry.Audit(description, origin));
-    return operators.waitForProposal(
+    return requests.waitForProposal(
         () -> context.getState().getAdministration().hasAction(origin, description));
   }
 
   private <T> CompletableFuture<T> callWorker(String worker, Supplier<CompletableFuture<T>> call) {
-    return operators.compose(
+    return requests.runRequest(
         context -> {
-          if (!context.topology().getNames(NodeRole.WORKER).contains(worker)) {
-            throw new ApiException(Code.NOT_FOUND, worker + " is not a worker of this cluster");
-          }
+          LeaderRequests.checkWorker(context, worker);
           return call.get();
         });
-  }
-
-  private CompletableFuture<StateExport> requestDescription(
-      String worker, StateOperation operation) {
-    return relay
-        .sendOperation(worker, operation)
-        .thenApply(result -> ((StateResult.Described) result).export());
-  }
-
-  private CompletableFuture<byte[]> readParts(
-      String worker,
-      LongFunction<StateOperation> createRead,
-      long chunkOffset,
-      ByteArrayOutputStream chunk) {
-    return relay
-        .sendOperation(worker, createRead.apply(chunkOffset + chunk.size()))
-        .thenCompose(
-            result -> {
-              byte[] part = ((StateResult.Completed) result).bytes();
-              chunk.writeBytes(part);
-              return part.length < StateOperation.PART_BYTES || chunk.size() == CHUNK_BYTES
-                  ? CompletableFuture.completedFuture(chunk.toByteArray())
-                  : readParts(worker, createRead, chunkOffset, chunk);
-            });
-  }
-
-  private CompletableFuture<Boolean> writeParts(
-      SavedStates.Import stored, long chunkOffset, ByteBuffer chunk) {
-    if (!chunk.hasRemaining()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    long offset = chunkOffset + chunk.position();
-    byte[] part = new byte[Math.min(chunk.remaining(), StateOperation.PART_BYTES)];
-    chunk.get(part);
-    return relay
-        .sendOperation(
-            stored.image().holders().getFirst(),
-            new StateOperation.WriteImport(stored.image().id(), stored.request(), offset, part))
-        .thenCompose(_ -> writeParts(stored, chunkOffset, chunk));
   }
 
   private static DeployedComponent getComponent(LeaderContext context, String name) {
@@ -304,13 +222,6 @@ final class ManagerStateService implements StateService {
     if (value < 1 || value > maxValue) {
       throw new ApiException(
           Code.INVALID, "%s is %d; expected 1 to %d".formatted(name, value, maxValue));
-    }
-  }
-
-  private static void checkOffset(long offset) {
-    if (offset < 0 || offset % CHUNK_BYTES != 0) {
-      throw new ApiException(
-          Code.INVALID, "offset is %d; expected a multiple of %d".formatted(offset, CHUNK_BYTES));
     }
   }
 }

@@ -3,36 +3,27 @@ package io.bumpless.manager.operator;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
-import io.bumpless.manager.change.Preparation;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.Region;
-import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
-import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.WorkerReport;
-import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ApiException;
-import io.bumpless.protocol.api.ChangeState;
-import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.protocol.api.StopVerdict;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * asks no node.
  */
 final class StatusViews {
-  private static final int LATEST_CHANGE_COUNT = 10;
 
   private final LeaderContext context;
   private final ClusterState state;
@@ -52,35 +42,6 @@ final class StatusViews {
     state = context.getState();
     observation = context.monitor().observe();
     layout = context.monitor().getLayout();
-  }
-
-  ChangeStatus describeChange(Change change) {
-    boolean isHeld = change.state() == ChangeState.HELD;
-    if (change.state() != ChangeState.PREPARING && !isHeld) {
-      return change.createStatus("", List.of(), List.of());
-    }
-    List<ChangeStatus.Rehearsal> rehearsals = isHeld ? state.getHeldRehearsals() : List.of();
-    Transition transition = layout == null ? null : layout.getDesired().transition();
-    if (transition == null || transition.epoch() != state.getDesired().lastEpoch()) {
-      return change.createStatus("the plan has not been sent yet", List.of(), rehearsals);
-    }
-    Preparation preparation = new Preparation(requireNonNull(layout), transition, observation);
-    Optional<String> obstacle =
-        isHeld
-            ? preparation.findObstacle()
-            : preparation.findObstacle().or(preparation::findStraggler);
-    return change.createStatus(obstacle.orElse(""), preparation.getTransfers(), rehearsals);
-  }
-
-  Administration describeAdministration() {
-    return state.getAdministration().createSnapshot();
-  }
-
-  List<ChangeStatus> listChanges(long afterSequence, int limit) {
-    return summarizeChanges(
-        state.getChanges().getAll().stream()
-            .filter(change -> change.submission().sequence() > afterSequence),
-        limit);
   }
 
   ClusterStatus describeCluster() {
@@ -102,10 +63,7 @@ final class StatusViews {
         .forEach(
             group ->
                 group.gateways().forEach(gateway -> replicaCounts.merge(gateway, 1, Integer::sum)));
-    Stream<Change> changes =
-        Stream.concat(
-            state.getChanges().getLatestFinished(LATEST_CHANGE_COUNT).stream(),
-            state.getChanges().getUnfinished().stream());
+
     return new ClusterStatus(
         context.environment().nodeName(),
         context.environment().clock().getUnixUs(),
@@ -115,7 +73,7 @@ final class StatusViews {
             .map(node -> describeNode(node, replicaCounts.getOrDefault(node.name(), 0)))
             .toList(),
         getRegions().stream().map(this::describeRegion).toList(),
-        summarizeChanges(changes, Integer.MAX_VALUE));
+        new ChangeViews(context).listRecentChanges());
   }
 
   List<ComponentStatus> listComponents(String regionName) {
@@ -174,14 +132,6 @@ final class StatusViews {
       }
     }
     return new StopVerdict(node, reasons.isEmpty(), reasons);
-  }
-
-  private List<ChangeStatus> summarizeChanges(Stream<Change> changes, int limit) {
-    return changes
-        .sorted(Comparator.comparingLong(change -> change.submission().sequence()))
-        .limit(limit)
-        .map(change -> describeChange(change.withoutDetails()))
-        .toList();
   }
 
   private ClusterStatus.Node describeNode(Topology.Node node, int replicaCount) {

@@ -1,0 +1,73 @@
+package io.bumpless.manager.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.change.Preparation;
+import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.Transition;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Describes changes to operators, with what a running one waits for. */
+final class ChangeViews {
+  private static final int LATEST_CHANGE_COUNT = 10;
+
+  private final LeaderContext context;
+  private final ClusterState state;
+
+  ChangeViews(LeaderContext context) {
+    this.context = context;
+    state = context.getState();
+  }
+
+  ChangeStatus describeChange(Change change) {
+    boolean isHeld = change.state() == ChangeState.HELD;
+    if (change.state() != ChangeState.PREPARING && !isHeld) {
+      return change.createStatus("", List.of(), List.of());
+    }
+    List<ChangeStatus.Rehearsal> rehearsals = isHeld ? state.getHeldRehearsals() : List.of();
+    Layout layout = context.monitor().getLayout();
+    Transition transition = layout == null ? null : layout.getDesired().transition();
+    if (transition == null || transition.epoch() != state.getDesired().lastEpoch()) {
+      return change.createStatus("the plan has not been sent yet", List.of(), rehearsals);
+    }
+    Preparation preparation =
+        new Preparation(requireNonNull(layout), transition, context.monitor().observe());
+    Optional<String> obstacle =
+        isHeld
+            ? preparation.findObstacle()
+            : preparation.findObstacle().or(preparation::findStraggler);
+    return change.createStatus(obstacle.orElse(""), preparation.getTransfers(), rehearsals);
+  }
+
+  List<ChangeStatus> listChanges(long afterSequence, int limit) {
+    return summarizeChanges(
+        state.getChanges().getAll().stream()
+            .filter(change -> change.submission().sequence() > afterSequence),
+        limit);
+  }
+
+  /** Returns the unfinished changes and the latest finished ones. */
+  List<ChangeStatus> listRecentChanges() {
+    Stream<Change> changes =
+        Stream.concat(
+            state.getChanges().getLatestFinished(LATEST_CHANGE_COUNT).stream(),
+            state.getChanges().getUnfinished().stream());
+    return summarizeChanges(changes, Integer.MAX_VALUE);
+  }
+
+  private List<ChangeStatus> summarizeChanges(Stream<Change> changes, int limit) {
+    return changes
+        .sorted(Comparator.comparingLong(change -> change.submission().sequence()))
+        .limit(limit)
+        .map(change -> describeChange(change.withoutDetails()))
+        .toList();
+  }
+}

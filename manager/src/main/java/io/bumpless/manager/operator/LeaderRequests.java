@@ -1,0 +1,58 @@
+package io.bumpless.manager.operator;
+
+import io.bumpless.manager.Leader;
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.ApiException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs operators' requests, which come from any thread, on the event loop of the leader. */
+final class LeaderRequests {
+  private static final long PROPOSAL_TIMEOUT_MS = 5000;
+
+  private final Executor eventLoop;
+  private final Supplier<Leader> leaders;
+  private final StateWatchers watchers;
+
+  LeaderRequests(Executor eventLoop, Supplier<Leader> leaders, StateWatchers watchers) {
+    this.eventLoop = eventLoop;
+    this.leaders = leaders;
+    this.watchers = watchers;
+  }
+
+  static void checkWorker(LeaderContext context, String node) {
+    if (!context.topology().getNames(NodeRole.WORKER).contains(node)) {
+      throw new ApiException(
+          ApiException.Code.NOT_FOUND, node + " is not a worker of this cluster");
+    }
+  }
+
+  <T> CompletableFuture<T> runRequest(Function<LeaderContext, CompletableFuture<T>> request) {
+    return CompletableFuture.completedFuture(leaders)
+        .thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
+  }
+
+  /** Like {@link #runRequest}, for a result that is available at once. */
+  <T> CompletableFuture<T> runQuery(Function<LeaderContext, T> query) {
+    return runRequest(context -> CompletableFuture.completedFuture(query.apply(context)));
+  }
+
+  CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
+    return watchers
+        .waitUntil(isApplied, PROPOSAL_TIMEOUT_MS)
+        .thenAccept(
+            isMet -> {
+              if (!isMet) {
+                throw new ApiException(
+                    ApiException.Code.UNAVAILABLE,
+                    "no majority of managers stored the request within "
+                        + PROPOSAL_TIMEOUT_MS
+                        + " ms");
+              }
+            });
+  }
+}
