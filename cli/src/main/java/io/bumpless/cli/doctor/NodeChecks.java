@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** Checks the certificates and ports of a cluster's nodes. */
 public final class NodeChecks {
@@ -57,7 +56,7 @@ public final class NodeChecks {
     if (isRunning) {
       return new Finding(Level.OK, check, "the node is running");
     }
-    return Stream.of(node.port(), node.raftPort(), node.httpPort())
+    return node.getPorts().stream()
         .flatMap(port -> findBindFailure(node.host(), port).stream())
         .findFirst()
         .map(failure -> new Finding(Level.ERROR, check, failure))

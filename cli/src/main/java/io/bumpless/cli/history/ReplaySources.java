@@ -5,6 +5,7 @@ import io.bumpless.cli.ExitCode;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
+import io.bumpless.engine.loader.CodeResolver;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.api.ApiException;
@@ -14,7 +15,6 @@ import io.bumpless.protocol.api.StoredSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +23,7 @@ import java.util.Optional;
 public final class ReplaySources {
   private final OperatorClient client;
   private final Map<String, byte[]> localJars;
-  private final Map<String, ComponentCode> codeBySha256 = new HashMap<>();
+  private final CodeResolver codeResolver = new CodeResolver(this::readJar);
 
   /** {@code localJars} are used in place of the managers' copies, by SHA-256. */
   public ReplaySources(OperatorClient client, Map<String, byte[]> localJars) {
@@ -32,10 +32,7 @@ public final class ReplaySources {
   }
 
   ComponentCode loadCode(ComponentDefinition definition) {
-    String sha256 = definition.artifactSha256();
-    return sha256 == null
-        ? ComponentCode.getBuiltIn()
-        : codeBySha256.computeIfAbsent(sha256, _ -> ComponentCode.loadJar(readJar(sha256)));
+    return codeResolver.resolveCode(definition);
   }
 
   List<StoredSnapshot> findSnapshots(NetworkHistory region, long maxTick) throws IOException {

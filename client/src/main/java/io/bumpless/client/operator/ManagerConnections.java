@@ -47,7 +47,17 @@ final class ManagerConnections implements AutoCloseable {
   private volatile @Nullable String knownLeader;
 
   /** A request, for which the manager may take {@code serverTime} before it responds. */
-  record Call(String method, String path, String contentType, byte[] body, Duration serverTime) {}
+  record Call(String method, String path, String contentType, byte[] body, Duration serverTime) {
+    private static final String JSON_TYPE = "application/json";
+
+    static Call createEmpty(String method, String path, Duration serverTime) {
+      return new Call(method, path, JSON_TYPE, new byte[0], serverTime);
+    }
+
+    static Call createPost(String path, Object body, Duration serverTime) throws IOException {
+      return new Call("POST", path, JSON_TYPE, ApiJson.writeValue(body), serverTime);
+    }
+  }
 
   ManagerConnections(Map<String, URI> managerUris, SSLContext sslContext, Duration retryTimeout) {
     this.managerUris = managerUris;
@@ -90,6 +100,14 @@ final class ManagerConnections implements AutoCloseable {
       }
       sleep(RETRY_INTERVAL);
     }
+  }
+
+  <T> T getJson(String path, Duration serverTime, Class<T> type) throws IOException {
+    return ApiJson.readResponse(sendCall(Call.createEmpty("GET", path, serverTime)), type);
+  }
+
+  <T> T postJson(String path, Object body, Duration serverTime, Class<T> type) throws IOException {
+    return ApiJson.readResponse(sendCall(Call.createPost(path, body, serverTime)), type);
   }
 
   static void sleep(Duration duration) throws InterruptedIOException {

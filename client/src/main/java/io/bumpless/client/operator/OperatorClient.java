@@ -14,7 +14,6 @@ import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StopVerdict;
-import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
@@ -48,7 +47,6 @@ public final class OperatorClient implements AutoCloseable {
   private static final Duration STOP_CHECK_TIME = Duration.ofMillis(1500);
   private static final Duration PLANNING_TIME = Duration.ofSeconds(5);
   private static final Duration LARGE_RESPONSE_TIME = Duration.ofSeconds(10);
-  private static final String JSON_TYPE = "application/json";
 
   private final ManagerConnections connections;
 
@@ -78,12 +76,12 @@ public final class OperatorClient implements AutoCloseable {
 
   public byte[] downloadArtifact(String sha256) throws IOException {
     return connections.sendCall(
-        new Call("GET", "/artifacts/" + sha256, JSON_TYPE, new byte[0], LARGE_RESPONSE_TIME));
+        Call.createEmpty("GET", "/artifacts/" + sha256, LARGE_RESPONSE_TIME));
   }
 
   /** Returns the versions that ran at some tick from {@code fromTick} to {@code toTick}. */
   public NetworkHistory getNetworkHistory(long fromTick, long toTick) throws IOException {
-    return getJson(
+    return connections.getJson(
         "/network-history?from_tick=" + fromTick + "&to_tick=" + toTick,
         LARGE_RESPONSE_TIME,
         NetworkHistory.class);
@@ -91,28 +89,30 @@ public final class OperatorClient implements AutoCloseable {
 
   /** Reports what applying {@code network} would do, and changes nothing. */
   public PlanReport planChange(Network network) throws IOException {
-    return postJson("/plans", network, PLANNING_TIME, PlanReport.class);
+    return connections.postJson("/plans", network, PLANNING_TIME, PlanReport.class);
   }
 
   /** Queues a change, and returns its status at that time. */
   public ChangeStatus submitChange(ChangeRequest request) throws IOException {
-    return postJson("/changes", request, Duration.ZERO, ChangeStatus.class);
+    return connections.postJson("/changes", request, Duration.ZERO, ChangeStatus.class);
   }
 
   public ChangeStatus revertChange(RevertRequest request) throws IOException {
-    return postJson("/reverts", request, Duration.ZERO, ChangeStatus.class);
+    return connections.postJson("/reverts", request, Duration.ZERO, ChangeStatus.class);
   }
 
   public ChangeStatus commitChange(String id) throws IOException {
-    return postJson(getChangePath(id) + "/commit", Map.of(), Duration.ZERO, ChangeStatus.class);
+    return connections.postJson(
+        getChangePath(id) + "/commit", Map.of(), Duration.ZERO, ChangeStatus.class);
   }
 
   public ChangeStatus cancelChange(String id) throws IOException {
-    return postJson(getChangePath(id) + "/cancel", Map.of(), Duration.ZERO, ChangeStatus.class);
+    return connections.postJson(
+        getChangePath(id) + "/cancel", Map.of(), Duration.ZERO, ChangeStatus.class);
   }
 
   public ChangeStatus getChange(String id) throws IOException {
-    return getJson(getChangePath(id), Duration.ZERO, ChangeStatus.class);
+    return connections.getJson(getChangePath(id), Duration.ZERO, ChangeStatus.class);
   }
 
   /**
@@ -124,7 +124,7 @@ public final class OperatorClient implements AutoCloseable {
     listener.accept(status);
     while (!status.state().isFinal() && status.state() != ChangeState.HELD) {
       String query = "?known_state=" + status.state() + "&wait_ms=" + LONG_POLL_TIME.toMillis();
-      status = getJson(getChangePath(id) + query, LONG_POLL_TIME, ChangeStatus.class);
+      status = connections.getJson(getChangePath(id) + query, LONG_POLL_TIME, ChangeStatus.class);
       listener.accept(status);
     }
     return status;
@@ -136,39 +136,40 @@ public final class OperatorClient implements AutoCloseable {
     ChangeStatus[] page;
     do {
       long lastSequence = changes.isEmpty() ? afterSequence : changes.getLast().sequence();
-      page = getJson("/changes?after=" + lastSequence, Duration.ZERO, ChangeStatus[].class);
+      page =
+          connections.getJson(
+              "/changes?after=" + lastSequence, Duration.ZERO, ChangeStatus[].class);
       changes.addAll(List.of(page));
     } while (page.length == ApiLimits.MAX_PAGE_CHANGES);
     return changes;
   }
 
   public ClusterStatus getStatus() throws IOException {
-    return getJson("/status", Duration.ZERO, ClusterStatus.class);
+    return connections.getJson("/status", Duration.ZERO, ClusterStatus.class);
   }
 
   public List<ComponentStatus> listComponents(String region) throws IOException {
     String path = "/regions/" + encodeSegment(region) + "/components";
-    return List.of(getJson(path, Duration.ZERO, ComponentStatus[].class));
+    return List.of(connections.getJson(path, Duration.ZERO, ComponentStatus[].class));
   }
 
   /** Starts to move all replicas off a worker, or lets it take replicas again. */
   public void setDrained(String node, boolean isDrained) throws IOException {
     String path = "/nodes/" + encodeSegment(node) + "/drain";
-    connections.sendCall(
-        new Call(isDrained ? "PUT" : "DELETE", path, JSON_TYPE, new byte[0], Duration.ZERO));
+    connections.sendCall(Call.createEmpty(isDrained ? "PUT" : "DELETE", path, Duration.ZERO));
   }
 
   public Administration setSafeguard(SafeguardRequest request) throws IOException {
-    return postJson("/safeguards", request, Duration.ZERO, Administration.class);
+    return connections.postJson("/safeguards", request, Duration.ZERO, Administration.class);
   }
 
   public Administration getAdministration() throws IOException {
-    return getJson("/administration", Duration.ZERO, Administration.class);
+    return connections.getJson("/administration", Duration.ZERO, Administration.class);
   }
 
   public StopVerdict checkSafeToStop(String node) throws IOException {
     String path = "/nodes/" + encodeSegment(node) + "/safe-to-stop";
-    return getJson(path, STOP_CHECK_TIME, StopVerdict.class);
+    return connections.getJson(path, STOP_CHECK_TIME, StopVerdict.class);
   }
 
   /** Returns the operations that export and import state, on this client's connections. */
@@ -179,17 +180,6 @@ public final class OperatorClient implements AutoCloseable {
   @Override
   public void close() {
     connections.close();
-  }
-
-  private <T> T getJson(String path, Duration serverTime, Class<T> type) throws IOException {
-    Call call = new Call("GET", path, JSON_TYPE, new byte[0], serverTime);
-    return ApiJson.readResponse(connections.sendCall(call), type);
-  }
-
-  private <T> T postJson(String path, Object body, Duration serverTime, Class<T> type)
-      throws IOException {
-    Call call = new Call("POST", path, JSON_TYPE, ApiJson.writeValue(body), serverTime);
-    return ApiJson.readResponse(connections.sendCall(call), type);
   }
 
   private static String getChangePath(String id) {

@@ -7,7 +7,6 @@ import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.api.StoredSnapshot;
-import io.bumpless.protocol.http.ApiJson;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +23,6 @@ import java.util.zip.CRC32C;
  * {@link OperatorClient}.
  */
 public final class StateClient {
-  private static final String JSON_TYPE = "application/json";
   private static final Duration RELAY_TIME = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final long MIN_ID = 100_000_000_000L;
@@ -37,12 +35,12 @@ public final class StateClient {
 
   /** Takes an image of a component's current state, and waits until a worker has written it. */
   public StateExport createExport(String component) throws IOException {
-    byte[] request = ApiJson.writeValue(new StateExportRequest(createId(), component));
+    StateExportRequest request = new StateExportRequest(createId(), component);
     StateExport export =
-        ApiJson.readResponse(sendCall("POST", "/state-exports", request), StateExport.class);
+        connections.postJson("/state-exports", request, RELAY_TIME, StateExport.class);
     while (!export.isReady()) {
       ManagerConnections.sleep(POLL_INTERVAL);
-      export = ApiJson.readResponse(sendCall("GET", getExportPath(export, "")), StateExport.class);
+      export = connections.getJson(getExportPath(export, ""), RELAY_TIME, StateExport.class);
     }
     return export;
   }
@@ -76,9 +74,7 @@ public final class StateClient {
   /** Returns the snapshots from which a replay could start. */
   public List<StoredSnapshot> findSnapshots(SnapshotQuery query) throws IOException {
     return List.of(
-        ApiJson.readResponse(
-            sendCall("POST", "/snapshot-queries", ApiJson.writeValue(query)),
-            StoredSnapshot[].class));
+        connections.postJson("/snapshot-queries", query, RELAY_TIME, StoredSnapshot[].class));
   }
 
   /** Passes the chunks of {@code snapshot}, which its worker has verified, to {@code consumer}. */
@@ -99,7 +95,7 @@ public final class StateClient {
   /** Registers an image, which {@link #uploadImport} then fills. */
   public StateImport createImport(long sizeBytes, long crc32c) throws IOException {
     StateImport stateImport = new StateImport(createId(), sizeBytes, crc32c);
-    sendCall("POST", "/state-imports", ApiJson.writeValue(stateImport));
+    connections.sendCall(Call.createPost("/state-imports", stateImport, RELAY_TIME));
     return stateImport;
   }
 
@@ -122,7 +118,7 @@ public final class StateClient {
   }
 
   public List<StateImport> listImports() throws IOException {
-    return List.of(ApiJson.readResponse(sendCall("GET", "/state-imports"), StateImport[].class));
+    return List.of(connections.getJson("/state-imports", RELAY_TIME, StateImport[].class));
   }
 
   /** Deletes an import. Workers keep it for as long as a component may need it for recovery. */
@@ -131,11 +127,7 @@ public final class StateClient {
   }
 
   private byte[] sendCall(String method, String path) throws IOException {
-    return sendCall(method, path, new byte[0]);
-  }
-
-  private byte[] sendCall(String method, String path, byte[] json) throws IOException {
-    return connections.sendCall(new Call(method, path, JSON_TYPE, json, RELAY_TIME));
+    return connections.sendCall(Call.createEmpty(method, path, RELAY_TIME));
   }
 
   private static String getExportPath(StateExport export, String suffix) {

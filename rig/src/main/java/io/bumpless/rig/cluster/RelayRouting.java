@@ -71,8 +71,8 @@ final class RelayRouting {
           !server.name().equals(client)
               && (relayedNodes.contains(client) || relayedNodes.contains(server.name()));
       servers.add(isRelayed ? replaceHost(server, relayHost) : server);
-      for (int port : List.of(server.port(), server.raftPort(), server.httpPort())) {
-        if (isRelayed && port != 0) {
+      for (int port : server.getPorts()) {
+        if (isRelayed) {
           relay.addRoute(
               new Relay.Route(
                   client,

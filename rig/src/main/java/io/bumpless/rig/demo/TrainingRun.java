@@ -10,7 +10,6 @@ import io.bumpless.rig.scenario.Scenario;
 import io.bumpless.rig.scenario.ScenarioReader;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -19,24 +18,12 @@ import java.nio.file.Path;
  * change.
  */
 public final class TrainingRun {
-  private static final String SCENARIO =
-      """
-      cluster: {managers: 3, gateways: 3, workers: 3}
-      network: initial.yaml
-      warmup_s: 1
-      duration_s: 3
-      feeds: [{substations: [sub-0], drop_percent: 10}]
-      events: [{at_s: 0, apply: upgrade.yaml, id: upgrade}]
-      """;
-
   private TrainingRun() {}
 
   /** Takes an empty directory, which the caller deletes. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = Path.of(arguments[0]);
-    Scenario scenario =
-        ScenarioReader.readScenario(
-            Files.writeString(TrainingScenario.writeFiles(directory), SCENARIO));
+    Scenario scenario = ScenarioReader.readScenario(TrainingScenario.writeFiles(directory));
     ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
     LocalCluster.createDirectory(cluster, scenario.cluster());
     for (String name : scenario.cluster().getNames()) {

@@ -7,13 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes the scenario of the {@link TrainingRun}. */
-public final class TrainingScenario {
+final class TrainingScenario {
   private static final int SUBSTATION_COUNT = 12;
 
   private TrainingScenario() {}
 
   /** Writes the scenario and the files that it names, and returns the scenario file. */
-  public static Path writeFiles(Path directory) throws IOException {
+  static Path writeFiles(Path directory) throws IOException {
     Files.createDirectories(directory);
     ComponentJar.writeJar(
         directory.resolve("estimator-2.jar"), "io.bumpless.components.probe.ProbeType");
@@ -29,11 +29,10 @@ public final class TrainingScenario {
         """
         cluster: {managers: 3, gateways: 3, workers: 3}
         network: initial.yaml
-        warmup_s: 5
-        duration_s: 15
-        events:
-          - {at_s: 1, apply: upgrade.yaml, id: upgrade-estimator}
-          - {when: {change: upgrade-estimator, state: committed}, fault: kill, nodes: [manager-leader, worker-0], for_s: 4}
+        warmup_s: 1
+        duration_s: 3
+        feeds: [{substations: [sub-0], drop_percent: 10}]
+        events: [{at_s: 0, apply: upgrade.yaml, id: upgrade}]
         """);
   }
 

@@ -3,8 +3,7 @@ package io.bumpless.rig.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Interpreter;
-import io.bumpless.engine.loader.ComponentCode;
-import io.bumpless.model.ComponentDefinition;
+import io.bumpless.engine.loader.CodeResolver;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -27,11 +26,12 @@ final class Replay implements AutoCloseable {
 
   private final Deque<Activation> pendingActivations;
   private final Set<AbsentLinkRow> absentLinks;
-  private final Map<String, ComponentCode> codeBySha256 = new HashMap<>();
-  private final Interpreter interpreter = new Interpreter(this::getCode);
+  private final CodeResolver codeResolver = new CodeResolver(this::getJar);
+  private final Interpreter interpreter = new Interpreter(codeResolver::resolveCode);
   private final Set<Long> activeEpochs = new HashSet<>();
   private final Map<String, Long> minimumEpochs = new HashMap<>();
   private Network network;
+  private Map<String, byte[]> artifacts = Map.of();
   private Set<String> substations = Set.of();
   private Set<Link> links = Set.of();
   private List<Link> producedLinks = List.of();
@@ -107,10 +107,8 @@ final class Replay implements AutoCloseable {
     activation
         .findAffectedSubstations(network)
         .forEach(name -> minimumEpochs.put(name, activation.epoch()));
-    Map<String, byte[]> artifacts = activation.content().artifacts();
-    codeBySha256.keySet().retainAll(artifacts.keySet());
-    artifacts.forEach(
-        (sha256, jar) -> codeBySha256.computeIfAbsent(sha256, _ -> ComponentCode.loadJar(jar)));
+    artifacts = activation.content().artifacts();
+    codeResolver.retainJars(artifacts.keySet());
     network = activation.content().network();
     interpreter.switchNetwork(network);
     substations =
@@ -124,8 +122,7 @@ final class Replay implements AutoCloseable {
             .collect(Collectors.toSet());
   }
 
-  private ComponentCode getCode(ComponentDefinition definition) {
-    String sha256 = definition.artifactSha256();
-    return sha256 == null ? ComponentCode.getBuiltIn() : requireNonNull(codeBySha256.get(sha256));
+  private byte[] getJar(String sha256) {
+    return requireNonNull(artifacts.get(sha256));
   }
 }
