@@ -4,6 +4,7 @@ import io.bumpless.cli.ClusterOptions;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.cli.Text;
 import io.bumpless.model.NodeRole;
 import io.bumpless.rig.cluster.ClusterAccess;
 import io.bumpless.rig.cluster.LocalCluster;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,7 +94,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (count == null) {
       return DEFAULT_NODE_COUNT;
     }
-    String option = "--" + role.name().toLowerCase(Locale.ROOT) + "s";
+    String option = "--" + Text.formatEnum(role) + "s";
     CommandException.checkRange(option, count, 1, maxCount);
     if (existing != null && existing.getMembers(role).size() != count) {
       throw new CommandException(

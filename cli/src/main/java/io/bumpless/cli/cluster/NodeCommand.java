@@ -2,8 +2,6 @@ package io.bumpless.cli.cluster;
 
 import io.bumpless.cli.deployment.NodeAddCommand;
 import io.bumpless.cli.deployment.NodeReplaceCommand;
-import io.bumpless.cli.operator.DrainCommand;
-import io.bumpless.cli.operator.SafeToStopCommand;
 import picocli.CommandLine.Command;
 
 /** The commands that act on one node. */

@@ -4,6 +4,7 @@ import io.bumpless.cli.ClusterOptions;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.cli.Text;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority.IssuedCertificate;
 import io.bumpless.runtime.security.Identity;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -115,7 +115,7 @@ public final class CredentialCommand {
     return "%-24s %-13s %32s  %s"
         .formatted(
             certificate.name(),
-            certificate.kind().name().toLowerCase(Locale.ROOT),
+            Text.formatEnum(certificate.kind()),
             certificate.serial(),
             certificate.isRevoked() ? "revoked" : "expires " + certificate.expiry());
   }
@@ -123,11 +123,7 @@ public final class CredentialCommand {
   private static void writeCredential(
       ClusterDirectory directory, Identity identity, int lifetimeDays, OutputOptions output)
       throws IOException {
-    if (lifetimeDays < 1 || lifetimeDays > MAX_LIFETIME_DAYS) {
-      throw new CommandException(
-          ExitCode.INVALID_INPUT,
-          "--days=" + lifetimeDays + " is outside [1, " + MAX_LIFETIME_DAYS + "]");
-    }
+    CommandException.checkRange("--days", lifetimeDays, 1, MAX_LIFETIME_DAYS);
     try {
       directory.issueCredential(identity, Duration.ofDays(lifetimeDays));
     } catch (IllegalArgumentException e) {

@@ -1,5 +1,6 @@
 package io.bumpless.cli.deployment;
 
+import io.bumpless.cli.Text;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.file.Document;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /** Reads an inventory file: the hosts, roles, zones, memory and link delays of a cluster. */
 final class InventoryReader {
-  static final int FIRST_DEFAULT_PORT = 7400;
+  private static final int FIRST_DEFAULT_PORT = 7400;
   static final String HOST_PATTERN = "[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}";
   static final String ZONE_PATTERN = "[\\p{L}\\p{M}\\p{N}._-]{1,63}";
 
@@ -46,7 +46,7 @@ final class InventoryReader {
         root.get("nodes").getElements().stream().map(new InventoryReader()::readNode).toList();
     for (NodeRole role : NodeRole.values()) {
       if (members.stream().noneMatch(member -> member.role() == role)) {
-        root.get("nodes").addError("no node has role " + role.name().toLowerCase(Locale.ROOT));
+        root.get("nodes").addError("no node has role " + Text.formatEnum(role));
       }
     }
     Set<String> zones =
@@ -59,12 +59,16 @@ final class InventoryReader {
     return new Cluster(members, links);
   }
 
+  static int chooseDefaultPort(NavigableSet<Integer> usedPorts) {
+    return usedPorts.isEmpty() ? FIRST_DEFAULT_PORT : usedPorts.last() + 1;
+  }
+
   private Member readNode(Entry entry) {
     entry.checkKeys("name", "role", "host", "port", "zone", "memory_mib");
     String name =
         readToken(
             entry.get("name"),
-            "[A-Za-z0-9][A-Za-z0-9._-]{0,62}",
+            Member.NAME_PATTERN,
             "a name of up to 63 letters, digits, '.', '_' and '-'");
     if (!names.add(name)) {
       entry.get("name").addError("the name is taken");
@@ -97,9 +101,7 @@ final class InventoryReader {
    */
   private int allocatePorts(Entry entry, String host, int count) {
     NavigableSet<Integer> usedPorts = portsByHost.computeIfAbsent(host, _ -> new TreeSet<>());
-    int firstPort =
-        entry.getInt(
-            1, 65_536 - count, usedPorts.isEmpty() ? FIRST_DEFAULT_PORT : usedPorts.last() + 1);
+    int firstPort = entry.getInt(1, 65_536 - count, chooseDefaultPort(usedPorts));
     for (int port = firstPort; port < firstPort + count; port++) {
       if (!usedPorts.add(port)) {
         entry.addError("another node uses port " + port + " of host " + host);

@@ -101,9 +101,7 @@ final class MachineOptions {
     if (port == null && previous.port() != 0 && newHost.equals(previous.host())) {
       return previous.getPorts();
     }
-    int firstPort =
-        Objects.requireNonNullElse(
-            port, usedPorts.isEmpty() ? InventoryReader.FIRST_DEFAULT_PORT : usedPorts.last() + 1);
+    int firstPort = Objects.requireNonNullElse(port, InventoryReader.chooseDefaultPort(usedPorts));
     return IntStream.range(0, previous.getPorts().size())
         .mapToObj(index -> firstPort + index)
         .toList();

@@ -1,20 +1,16 @@
 package io.bumpless.cli.history;
 
 import io.bumpless.engine.Interpreter;
-import io.bumpless.engine.Snapshot;
-import io.bumpless.engine.State;
-import io.bumpless.engine.StateBuilder;
+import io.bumpless.engine.StateImages;
 import io.bumpless.model.Network;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.api.NetworkHistory;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Runs a candidate network on the recorded inputs, as if it had been applied at one past tick. */
 final class CandidateReplay implements AutoCloseable {
-  private static final int COPY_BYTES = 1 << 20;
 
   private final Interpreter interpreter;
   private final Set<String> substations = new HashSet<>();
@@ -29,7 +25,8 @@ final class CandidateReplay implements AutoCloseable {
     for (RegionReplay region : regions) {
       for (NetworkHistory.ComponentVersion version : region.getRunningVersions().components()) {
         String name = version.definition().name();
-        interpreter.replaceState(name, copyState(region.getInterpreter().getState(name)));
+        interpreter.replaceState(
+            name, StateImages.copyState(region.getInterpreter().getState(name)));
       }
     }
     interpreter.switchNetwork(candidate);
@@ -48,17 +45,5 @@ final class CandidateReplay implements AutoCloseable {
   @Override
   public void close() {
     interpreter.close();
-  }
-
-  private static State copyState(State state) {
-    try (Snapshot snapshot = state.openSnapshot();
-        StateBuilder builder = State.restore(snapshot.getSizeBytes())) {
-      for (long offset = 0; offset < snapshot.getSizeBytes(); offset += COPY_BYTES) {
-        byte[] chunk = new byte[(int) Math.min(COPY_BYTES, snapshot.getSizeBytes() - offset)];
-        snapshot.read(offset, ByteBuffer.wrap(chunk));
-        builder.write(ByteBuffer.wrap(chunk));
-      }
-      return builder.finish();
-    }
   }
 }

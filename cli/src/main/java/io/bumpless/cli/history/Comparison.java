@@ -1,16 +1,16 @@
 package io.bumpless.cli.history;
 
+import io.bumpless.cli.Text;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Counts the cycles whose computed command differs from the recorded one. */
-public final class Comparison {
+final class Comparison {
   private static final int MAX_LISTED_COUNT = 100;
 
   /** A command is its payload in hexadecimal, or "absent" or "failed". */
@@ -50,6 +50,6 @@ public final class Comparison {
   private static String formatCommand(Value command) {
     return command.kind() == ValueKind.PRESENT
         ? HexFormat.of().formatHex(command.copyPayload())
-        : command.kind().name().toLowerCase(Locale.ROOT);
+        : Text.formatEnum(command.kind());
   }
 }

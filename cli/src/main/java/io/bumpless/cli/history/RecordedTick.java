@@ -25,7 +25,7 @@ import java.util.zip.CRC32;
  * @param inputs the payloads of the substations whose input was accepted
  * @param delayedInputs the payloads of the delayed links that were present, by producer
  */
-public record RecordedTick(
+record RecordedTick(
     long tick,
     Map<String, byte[]> inputs,
     Map<String, byte[]> delayedInputs,
@@ -56,7 +56,7 @@ public record RecordedTick(
     return isConsistent ? Optional.of(recorded) : Optional.empty();
   }
 
-  public boolean isLinkAbsent(String producer, String consumer) {
+  boolean isLinkAbsent(String producer, String consumer) {
     return absentLinks.contains(new SubstationReply.AbsentLink(tick, producer, consumer));
   }
 

@@ -16,10 +16,10 @@ import java.util.Map;
 import java.util.Set;
 
 /** Reads ascending ticks from gateways, a page per group at a time, each from any that has it. */
-public final class RecordedTicks {
+final class RecordedTicks {
   /** Reads one page from one gateway. */
   @FunctionalInterface
-  public interface PageSource {
+  interface PageSource {
     StoredHistory retrieveHistory(String gateway, int groupId, long firstTick, long endTick)
         throws IOException;
   }
@@ -29,7 +29,7 @@ public final class RecordedTicks {
   private final Map<Integer, Map<Long, RecordedTick>> pagesByGroup = new HashMap<>();
   private final Set<String> failedGateways = new HashSet<>();
 
-  public RecordedTicks(PageSource source, long lastTick) {
+  RecordedTicks(PageSource source, long lastTick) {
     this.source = source;
     this.lastTick = lastTick;
   }
@@ -40,7 +40,7 @@ public final class RecordedTicks {
    * @throws CommandException if no gateway has it
    * @throws IOException if a gateway that may have it does not answer
    */
-  public RecordedTick readTick(List<GroupVersion> groups, long tick) throws IOException {
+  RecordedTick readTick(List<GroupVersion> groups, long tick) throws IOException {
     RecordedTick merged = new RecordedTick(tick);
     for (GroupVersion group : groups) {
       RecordedTick recorded = pagesByGroup.getOrDefault(group.groupId(), Map.of()).get(tick);

@@ -23,14 +23,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Recomputes a range of past ticks in this process, and compares it with the recorded commands. */
-public final class Replay implements AutoCloseable {
+final class Replay implements AutoCloseable {
   /**
    * The result of {@code bumpless replay}.
    *
    * @param candidate null without a candidate network
    * @param failures the first failure of each component in the range
    */
-  public record Result(
+  record Result(
       long fromTick,
       long toTick,
       Comparison recomputed,
@@ -38,7 +38,7 @@ public final class Replay implements AutoCloseable {
       List<Failure> failures) {}
 
   /** A step that threw or exhausted its budget. */
-  public record Failure(String component, long tick, String cause) {}
+  record Failure(String component, long tick, String cause) {}
 
   private final NetworkHistory history;
   private final ReplaySources sources;
@@ -49,7 +49,7 @@ public final class Replay implements AutoCloseable {
   private final Map<String, RegionReplay> regionsBySubstation = new HashMap<>();
   private final Map<String, Failure> failures = new LinkedHashMap<>();
 
-  public Replay(
+  Replay(
       NetworkHistory history,
       ReplaySources sources,
       RecordedTicks.PageSource gateways,
@@ -63,7 +63,7 @@ public final class Replay implements AutoCloseable {
   }
 
   /** Returns the substations that were in the network at some tick of the range. */
-  public Set<String> getSubstations() {
+  Set<String> getSubstations() {
     return history.selectTicks(fromTick, toTick).toNetwork().substations().stream()
         .map(SubstationSpec::name)
         .collect(Collectors.toCollection(TreeSet::new));
@@ -72,7 +72,7 @@ public final class Replay implements AutoCloseable {
   /**
    * Compares the cycles of {@code substations}. A candidate may read any region, so it needs all.
    */
-  public Result compareCycles(
+  Result compareCycles(
       Set<String> substations, @Nullable Network candidate, Consumer<String> progressListener)
       throws IOException {
     for (String substation : candidate == null ? substations : getSubstations()) {

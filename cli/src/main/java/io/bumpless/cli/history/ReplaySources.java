@@ -20,13 +20,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Fetches the code and the state from which a replay starts. */
-public final class ReplaySources {
+final class ReplaySources {
   private final OperatorClient client;
   private final Map<String, byte[]> localJars;
   private final CodeResolver codeResolver = new CodeResolver(this::readJar);
 
   /** {@code localJars} are used in place of the managers' copies, by SHA-256. */
-  public ReplaySources(OperatorClient client, Map<String, byte[]> localJars) {
+  ReplaySources(OperatorClient client, Map<String, byte[]> localJars) {
     this.client = client;
     this.localJars = localJars;
   }

@@ -7,17 +7,16 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 
 /** Reads a tick that an operator gives as a number or as a time. */
-public final class TickArgument {
-  public static final String DESCRIPTION =
-      "A tick number, or a time such as 2027-01-08T06:30:00.25Z.";
+final class TickArgument {
+  static final String DESCRIPTION = "A tick number, or a time such as 2027-01-08T06:30:00.25Z.";
 
   private TickArgument() {}
 
-  public static boolean isNumber(String text) {
+  static boolean isNumber(String text) {
     return text.matches("[0-9]{1,15}");
   }
 
-  public static long parseTick(String name, String text, Timing timing) {
+  static long parseTick(String name, String text, Timing timing) {
     if (isNumber(text)) {
       return Long.parseLong(text);
     }

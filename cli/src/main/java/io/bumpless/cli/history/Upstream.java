@@ -21,14 +21,13 @@ import java.util.TreeSet;
  * @param substations those whose inputs the components read
  * @param groups the input groups of the region
  */
-public record Upstream(
+record Upstream(
     List<ComponentVersion> components,
     SortedSet<String> substations,
     List<NetworkHistory.GroupVersion> groups) {
 
   /** Returns nothing if {@code history} does not have the substation at that tick. */
-  public static Optional<Upstream> findUpstream(
-      NetworkHistory history, String substation, long tick) {
+  static Optional<Upstream> findUpstream(NetworkHistory history, String substation, long tick) {
     NetworkHistory running = history.selectTicks(tick, tick);
     return tick < history.firstTick()
         ? Optional.empty()

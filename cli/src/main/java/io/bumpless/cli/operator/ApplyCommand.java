@@ -2,6 +2,7 @@ package io.bumpless.cli.operator;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -54,7 +55,7 @@ public final class ApplyCommand extends OperatorCommand {
   private boolean isStateSaved;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     Network network = PlanCommand.uploadNetwork(client, networkPath);
     for (String name : importedStates.keySet()) {
       if (network.components().stream().noneMatch(component -> component.name().equals(name))) {
@@ -98,7 +99,7 @@ public final class ApplyCommand extends OperatorCommand {
   private static void confirmDeletion(Set<String> names) {
     String warning = "components that lose state in this change: " + Text.formatNames(names);
     Console console = System.console();
-    if (console == null || !console.isTerminal() || !console.isTerminal()) {
+    if (console == null || !console.isTerminal()) {
       throw new CommandException(ExitCode.FAILURE, warning + "; confirm with --yes");
     }
     String answer = console.readLine("%s. Continue? [y/N] ", warning);

@@ -14,7 +14,7 @@ public final class CancelCommand extends OperatorCommand {
   private String id;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     client.cancelChange(id);
     ChangeState state = ChangeProgress.printOutcome(client, id, output);
     return state == ChangeState.REFUSED || state == ChangeState.ROLLED_BACK

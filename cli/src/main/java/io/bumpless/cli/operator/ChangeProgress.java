@@ -2,6 +2,7 @@ package io.bumpless.cli.operator;
 
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;

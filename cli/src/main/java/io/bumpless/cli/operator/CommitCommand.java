@@ -12,7 +12,7 @@ public final class CommitCommand extends OperatorCommand {
   private String id;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     client.commitChange(id);
     return ChangeProgress.followChange(client, id, output);
   }

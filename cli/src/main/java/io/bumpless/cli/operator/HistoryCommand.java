@@ -1,6 +1,7 @@
 package io.bumpless.cli.operator;
 
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -20,7 +21,7 @@ public final class HistoryCommand extends OperatorCommand {
   private @Nullable String id;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     if (id == null) {
       List<ChangeStatus> changes = client.listChanges(0);
       output.printResult(changes, () -> describeChanges(changes));

@@ -4,21 +4,21 @@ import io.bumpless.cli.ClusterOptions;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that talks to the manager leader. */
-abstract class OperatorCommand implements Callable<Integer> {
-  @Mixin OutputOptions output;
+public abstract class OperatorCommand implements Callable<Integer> {
+  @Mixin protected OutputOptions output;
 
   @Mixin private ClusterOptions cluster;
 
@@ -37,16 +37,11 @@ abstract class OperatorCommand implements Callable<Integer> {
   private int timeoutSeconds;
 
   /** Returns the {@link ExitCode}. */
-  abstract int runCommand(OperatorClient client) throws IOException;
+  protected abstract int runCommand(OperatorClient client) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
-    ClusterDirectory directory = getClusterDirectory();
-    if (!Files.exists(directory.getClusterFile())) {
-      throw new CommandException(
-          ExitCode.INVALID_INPUT,
-          directory.getClusterFile() + " does not exist; select a cluster with --cluster");
-    }
+    ClusterDirectory directory = cluster.openDirectory();
     try (OperatorClient client =
         new OperatorClient(directory.readCluster(), readCredential(directory), getTimeout())) {
       return runCommand(client);
@@ -56,20 +51,16 @@ abstract class OperatorCommand implements Callable<Integer> {
     }
   }
 
-  HistoryClient connectGateways() throws IOException {
-    ClusterDirectory directory = getClusterDirectory();
+  protected HistoryClient connectGateways() throws IOException {
+    ClusterDirectory directory = cluster.openDirectory();
     return new HistoryClient(directory.readCluster(), readCredential(directory), getTimeout());
   }
 
-  ClusterDirectory getClusterDirectory() {
-    return new ClusterDirectory(cluster.getDirectory());
-  }
-
-  Duration getTimeout() {
+  private Duration getTimeout() {
     return Duration.ofSeconds(timeoutSeconds);
   }
 
-  Credential readCredential(ClusterDirectory directory) {
+  private Credential readCredential(ClusterDirectory directory) {
     try {
       return directory.readCredential(user);
     } catch (IOException | IllegalArgumentException e) {

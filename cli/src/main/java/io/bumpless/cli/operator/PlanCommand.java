@@ -1,6 +1,7 @@
 package io.bumpless.cli.operator;
 
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.model.Network;
 import io.bumpless.model.file.NetworkFile;
@@ -20,7 +21,7 @@ public final class PlanCommand extends OperatorCommand {
   private Path networkPath;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     PlanReport plan = client.planChange(uploadNetwork(client, networkPath));
     output.printResult(plan, () -> describePlan(plan));
     return plan.refusals().isEmpty() ? ExitCode.SUCCESS : ExitCode.FAILURE;

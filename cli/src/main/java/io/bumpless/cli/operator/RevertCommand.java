@@ -29,7 +29,7 @@ public final class RevertCommand extends OperatorCommand {
   @Mixin private SubmissionOptions submission;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     if (resetState && restoreState) {
       throw new CommandException(
           ExitCode.INVALID_INPUT, "--reset-state and --restore-state are mutually exclusive");

@@ -2,6 +2,7 @@ package io.bumpless.cli.operator;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.Safeguard;
@@ -9,7 +10,6 @@ import io.bumpless.protocol.api.SafeguardRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +33,7 @@ public final class SafeguardCommand extends OperatorCommand {
   private String comment = "";
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     if (safeguard == null && isDisabled) {
       throw new CommandException(ExitCode.INVALID_INPUT, "--disable requires NAME");
     }
@@ -49,7 +49,7 @@ public final class SafeguardCommand extends OperatorCommand {
     List<List<Object>> states = new ArrayList<>();
     for (Safeguard each : Safeguard.values()) {
       boolean isEnabled = administration.safeguards().contains(each);
-      states.add(List.of(each.name().toLowerCase(Locale.ROOT), isEnabled ? "enabled" : "disabled"));
+      states.add(List.of(Text.formatEnum(each), isEnabled ? "enabled" : "disabled"));
     }
     List<List<Object>> actions = new ArrayList<>();
     actions.add(List.of("TIME", "BY", "ACTION", "COMMENT"));

@@ -1,6 +1,7 @@
 package io.bumpless.cli.operator;
 
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -21,7 +22,7 @@ public final class StatusCommand extends OperatorCommand {
   private @Nullable String regionName;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     if (regionName != null) {
       List<ComponentStatus> components = client.listComponents(regionName);
       output.printResult(components, () -> describeComponents(components));

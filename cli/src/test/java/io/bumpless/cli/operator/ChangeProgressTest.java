@@ -2,6 +2,7 @@ package io.bumpless.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.cli.Text;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;

@@ -27,9 +27,11 @@ public record Member(
     long revision,
     List<BigInteger> revokedSerials) {
 
+  public static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+
   public Member {
     revokedSerials = List.copyOf(revokedSerials);
-    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+    if (!name.matches(NAME_PATTERN)) {
       throw new IllegalArgumentException(
           "node name '" + name + "' is not 1 to 63 letters, digits, '.', '_' or '-'");
     }

@@ -1,4 +1,4 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.history;
 
 import static io.bumpless.cli.InProcessCluster.createPayload;
 import static io.bumpless.cli.InProcessCluster.waitUntil;

@@ -1,6 +1,7 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.state;
 
 import io.bumpless.cli.OutputOptions;
+import io.bumpless.cli.Text;
 import java.util.function.LongConsumer;
 
 /** Prints the progress of an upload or download, once a second. */

@@ -1,6 +1,7 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.cluster;
 
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code bumpless node drain}. */
 @Command(name = "drain", description = "Start to move all replicas off a worker.")
-public final class DrainCommand extends OperatorCommand {
+final class DrainCommand extends OperatorCommand {
   @Parameters(paramLabel = "NODE", description = "The worker.")
   private String nodeName;
 
@@ -19,7 +20,7 @@ public final class DrainCommand extends OperatorCommand {
   private record Result(String node, boolean isDrained) {}
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     client.setDrained(nodeName, !isUndo);
     output.printResult(
         new Result(nodeName, !isUndo),

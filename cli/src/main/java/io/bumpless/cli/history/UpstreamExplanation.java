@@ -1,7 +1,6 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.history;
 
-import io.bumpless.cli.history.RecordedTick;
-import io.bumpless.cli.history.Upstream;
+import io.bumpless.cli.Text;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.api.NetworkHistory;
 import java.util.ArrayList;

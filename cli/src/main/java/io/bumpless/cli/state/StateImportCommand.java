@@ -1,7 +1,8 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.state;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.operator.StateClient;
 import io.bumpless.engine.state.StateFile;
@@ -21,7 +22,7 @@ final class StateImportCommand extends OperatorCommand {
   private Path file;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     StateFile header = verifyFile();
     StateClient states = client.getStateClient();
     StateImport created = states.createImport(header.imageBytes(), header.imageCrc32c());

@@ -1,9 +1,11 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.state;
 
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.operator.StateClient;
 import io.bumpless.engine.state.StateFile;
@@ -30,7 +32,7 @@ final class StateExportCommand extends OperatorCommand {
   private boolean isForced;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     Path partialFile = createPartialFile();
     try {
       StateClient states = client.getStateClient();

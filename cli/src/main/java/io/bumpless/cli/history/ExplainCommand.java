@@ -1,11 +1,8 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.history;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
-import io.bumpless.cli.history.RecordedTick;
-import io.bumpless.cli.history.RecordedTicks;
-import io.bumpless.cli.history.TickArgument;
-import io.bumpless.cli.history.Upstream;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.protocol.SubstationReply;
@@ -34,7 +31,7 @@ public final class ExplainCommand extends OperatorCommand {
   private String tickText;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     long tick =
         TickArgument.isNumber(tickText)
             ? Long.parseLong(tickText)

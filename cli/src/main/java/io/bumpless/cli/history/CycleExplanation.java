@@ -1,7 +1,8 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.cli.Text;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationReply.AbsentLink;

@@ -1,11 +1,9 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.history;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
-import io.bumpless.cli.history.Comparison;
-import io.bumpless.cli.history.Replay;
-import io.bumpless.cli.history.ReplaySources;
-import io.bumpless.cli.history.TickArgument;
+import io.bumpless.cli.Text;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.engine.ComponentException;
@@ -64,7 +62,7 @@ public final class ReplayCommand extends OperatorCommand {
   private List<Path> jarFiles = new ArrayList<>();
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     NetworkFile candidate = candidateFile == null ? null : NetworkFile.read(candidateFile);
     ReplaySources sources = new ReplaySources(client, readJars(candidate));
     NetworkHistory history = client.getNetworkHistory(0, Long.MAX_VALUE);

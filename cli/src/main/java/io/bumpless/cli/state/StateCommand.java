@@ -1,7 +1,9 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.state;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.StateImport;
 import java.io.IOException;
@@ -24,7 +26,7 @@ public final class StateCommand {
   @Command(name = "list", description = "List the imported states.")
   static final class ListCommand extends OperatorCommand {
     @Override
-    int runCommand(OperatorClient client) throws IOException {
+    protected int runCommand(OperatorClient client) throws IOException {
       List<StateImport> imports = client.getStateClient().listImports();
       List<List<Object>> rows = new ArrayList<>();
       rows.add(List.of("ID", "SIZE"));
@@ -41,7 +43,7 @@ public final class StateCommand {
     private long id;
 
     @Override
-    int runCommand(OperatorClient client) throws IOException {
+    protected int runCommand(OperatorClient client) throws IOException {
       StateImport deleted =
           client.getStateClient().listImports().stream()
               .filter(stored -> stored.id() == id)

@@ -1,4 +1,4 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli;
 
 import java.time.Instant;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Formats values for a terminal. */
-final class Text {
+public final class Text {
   private static final int MAX_LISTED_NAMES = 8;
   private static final int MAX_HEX_DIGITS = 64;
   private static final List<String> SIZE_UNITS =
@@ -17,7 +17,7 @@ final class Text {
 
   private Text() {}
 
-  static String formatBytes(long sizeBytes) {
+  public static String formatBytes(long sizeBytes) {
     if (sizeBytes < 1024) {
       return sizeBytes + " B";
     }
@@ -29,7 +29,7 @@ final class Text {
         SIZE_UNITS.get(unitIndex));
   }
 
-  static String formatDuration(long durationUs) {
+  public static String formatDuration(long durationUs) {
     return Math.abs(durationUs) < 1_000_000
         ? String.format(Locale.ROOT, "%.1f ms", durationUs / 1e3)
         : String.format(Locale.ROOT, "%.1f s", durationUs / 1e6);
@@ -38,7 +38,7 @@ final class Text {
   /**
    * Describes a copy: its bytes and, once {@code bytesPerSecond} is positive, rate and time left.
    */
-  static String formatProgress(long completedBytes, long totalBytes, double bytesPerSecond) {
+  public static String formatProgress(long completedBytes, long totalBytes, double bytesPerSecond) {
     String text = formatBytes(completedBytes) + " of " + formatBytes(totalBytes);
     if (bytesPerSecond <= 0) {
       return text;
@@ -48,23 +48,23 @@ final class Text {
         .formatted(text, formatBytes(Math.round(bytesPerSecond)), formatDuration(remainingUs));
   }
 
-  static String formatTime(long unixUs) {
+  public static String formatTime(long unixUs) {
     return Instant.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(unixUs)).toString();
   }
 
   /** Shortens a long payload; {@code --json} prints all of it. */
-  static String abbreviateHex(String hex) {
+  public static String abbreviateHex(String hex) {
     return hex.length() <= MAX_HEX_DIGITS
         ? hex
         : hex.substring(0, MAX_HEX_DIGITS) + "... (" + hex.length() / 2 + " bytes)";
   }
 
-  static String formatEnum(Enum<?> value) {
+  public static String formatEnum(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the count of {@code names}, and the first few. */
-  static String formatNames(Collection<String> names) {
+  public static String formatNames(Collection<String> names) {
     if (names.isEmpty()) {
       return "none";
     }
@@ -76,7 +76,7 @@ final class Text {
   }
 
   /** Aligns the columns of {@code rows}, and shows only the first line of each cell. */
-  static String formatTable(List<List<Object>> rows) {
+  public static String formatTable(List<List<Object>> rows) {
     List<List<String>> cells =
         rows.stream().map(row -> row.stream().map(Text::formatCell).toList()).toList();
     int[] widths = new int[cells.getFirst().size()];
@@ -95,7 +95,7 @@ final class Text {
   }
 
   /** Keeps another user's text from sending commands to the terminal. */
-  static String escapeControls(String text) {
+  public static String escapeControls(String text) {
     return text.replaceAll("[\\p{Cc}&&[^\\n\\t]]", "?");
   }
 

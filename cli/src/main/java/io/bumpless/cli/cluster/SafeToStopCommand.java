@@ -1,6 +1,7 @@
-package io.bumpless.cli.operator;
+package io.bumpless.cli.cluster;
 
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.protocol.api.StopVerdict;
 import java.io.IOException;
@@ -11,12 +12,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "safe-to-stop",
     description = "Check that stopping a node now would cost no cycle. Exit 0 if so, else 1.")
-public final class SafeToStopCommand extends OperatorCommand {
+final class SafeToStopCommand extends OperatorCommand {
   @Parameters(paramLabel = "NODE", description = "A manager, gateway or worker.")
   private String nodeName;
 
   @Override
-  int runCommand(OperatorClient client) throws IOException {
+  protected int runCommand(OperatorClient client) throws IOException {
     StopVerdict verdict = client.checkSafeToStop(nodeName);
     output.printResult(
         verdict,
