@@ -15,21 +15,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A data directory on a local file system, which one process at a time may use. */
 public final class FileStorage implements Storage, Closeable {
   private static final String LOCK_FILE = ".lock";
   private static final OpenOption DIRECT = findDirectOption();
-
-  /** Freeing gigabytes at once stalls every fsync on the same disk, so it is done in steps. */
-  static final long DELETION_STEP_BYTES = 64 << 20;
-
-  /** The files that are open, whose content must outlive their deletion. */
-  private final Map<FileChannel, String> namesByChannel = new ConcurrentHashMap<>();
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -71,25 +63,12 @@ public final class FileStorage implements Storage, Closeable {
         directory.resolve(sourceName),
         directory.resolve(targetName),
         StandardCopyOption.ATOMIC_MOVE);
-    namesByChannel.replaceAll((_, name) -> name.equals(sourceName) ? targetName : name);
     syncDirectory(directory);
   }
 
   @Override
   public void delete(String name) throws IOException {
-    Path file = directory.resolve(name);
-    namesByChannel.keySet().removeIf(channel -> !channel.isOpen());
-    if (file.toFile().length() <= 2 * DELETION_STEP_BYTES || namesByChannel.containsValue(name)) {
-      Files.deleteIfExists(file);
-      return;
-    }
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      Files.delete(file);
-      syncDirectory(directory);
-      while (channel.size() > DELETION_STEP_BYTES && !namesByChannel.containsValue(name)) {
-        channel.truncate(channel.size() - DELETION_STEP_BYTES).force(true);
-      }
-    }
+    Files.deleteIfExists(directory.resolve(name));
   }
 
   @Override
@@ -142,9 +121,6 @@ public final class FileStorage implements Storage, Closeable {
     Set<OpenOption> options = new HashSet<>(List.of(extraOptions));
     Collections.addAll(
         options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-    namesByChannel.keySet().removeIf(channel -> !channel.isOpen());
-    FileChannel channel = FileChannel.open(directory.resolve(name), options);
-    namesByChannel.put(channel, name);
-    return channel;
+    return FileChannel.open(directory.resolve(name), options);
   }
 }

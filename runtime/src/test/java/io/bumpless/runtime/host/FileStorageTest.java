@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -45,27 +44,6 @@ class FileStorageTest {
         assertThatThrownBy(() -> file.read(expected.length, ByteBuffer.allocate(1)))
             .isInstanceOf(EOFException.class);
       }
-    }
-  }
-
-  @Test
-  void deletesLargeFilesAndKeepsAnOpenOneReadable(@TempDir Path dataDirectory) throws IOException {
-    long offset = 4 * FileStorage.DELETION_STEP_BYTES;
-    try (FileStorage files = new FileStorage(dataDirectory);
-        StorageFile open = files.open("partial", Storage.AccessPattern.RANDOM)) {
-      try (StorageFile closed = files.open("closed", Storage.AccessPattern.RANDOM)) {
-        closed.write(offset, ByteBuffer.wrap(new byte[] {7}));
-      }
-      open.write(offset, ByteBuffer.wrap(new byte[] {7}));
-      files.rename("partial", "open");
-
-      files.delete("closed");
-      files.delete("open");
-
-      ByteBuffer content = ByteBuffer.allocate(1);
-      open.read(offset, content);
-      assertThat(content.array()).containsExactly(7);
-      assertThat(files.list("")).isEmpty();
     }
   }
 }
