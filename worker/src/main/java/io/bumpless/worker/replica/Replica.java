@@ -119,7 +119,7 @@ final class Replica implements Steppable {
         && nextTick != UNKNOWN_TICK
         && (nextTick >= current.getEndTick() || current.hasInputs(nextTick))) {
       isQueued = true;
-      services.stepScheduler().enqueue(this, nextTick);
+      services.stepScheduler().enqueue(this, nextTick, current.getWcetUs());
     }
   }
 

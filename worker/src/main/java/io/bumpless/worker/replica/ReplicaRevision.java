@@ -29,6 +29,7 @@ final class ReplicaRevision implements StreamReader {
   private final Replica replica;
   private final WorkerAssignment.Revision plan;
   private final long identity;
+  private final long wcetUs;
   private long activationTick = Epoch.NOT_ACTIVATED;
   private long endTick = Epoch.NOT_ACTIVATED;
   private @Nullable RevisionInputs inputs;
@@ -39,6 +40,7 @@ final class ReplicaRevision implements StreamReader {
     this.replica = replica;
     this.plan = plan;
     ComponentDefinition definition = plan.definition();
+    wcetUs = definition == null ? 0 : definition.wcetUs();
     identity =
         definition == null
             ? 0
@@ -84,6 +86,10 @@ final class ReplicaRevision implements StreamReader {
   /** Returns null if this revision removes the component. */
   @Nullable ComponentDefinition getDefinition() {
     return plan.definition();
+  }
+
+  long getWcetUs() {
+    return wcetUs;
   }
 
   long getIdentity() {

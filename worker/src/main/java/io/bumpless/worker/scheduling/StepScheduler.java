@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The schedulability analysis assumes this order.
  *
  * <p>A step whose deadline has passed belongs to a replica that is catching up. It runs only when
- * no live step is ready, so that recovery makes no other cycle late.
+ * no live step is ready, so that recovery makes no other cycle late. If it is longer than a slice,
+ * it also waits for the {@link IdleWindow}.
  */
 public final class StepScheduler {
   private static final long SLICE_NS = CostModel.SLICE_US * 1_000;
@@ -34,6 +35,8 @@ public final class StepScheduler {
 
   private final Deque<StepQueue> spareQueues = new ArrayDeque<>();
   private final StepQueue overdueQueue = new StepQueue();
+  private final StepQueue longOverdueQueue = new StepQueue();
+  private final IdleWindow idleWindow = new IdleWindow();
   private @Nullable Timing timing;
   private long deadlineTicks;
 
@@ -53,38 +56,56 @@ public final class StepScheduler {
     return tick < newestTick.getAsLong() - deadlineTicks;
   }
 
-  /** Queues the step of {@code target} at {@code tick}. */
-  public void enqueue(Steppable target, long tick) {
-    (isOverdue(tick) ? overdueQueue : getLiveQueue(tick)).add(target);
+  /**
+   * Queues the step of {@code target} at {@code tick}, which is declared to take {@code wcetUs}.
+   */
+  public void enqueue(Steppable target, long tick, long wcetUs) {
+    if (!isOverdue(tick)) {
+      getLiveQueue(tick).add(target);
+    } else {
+      (wcetUs > CostModel.SLICE_US ? longOverdueQueue : overdueQueue).add(target);
+    }
   }
 
   public boolean hasReadySteps() {
-    return !liveQueues.isEmpty() || !overdueQueue.isEmpty();
+    return !liveQueues.isEmpty() || !overdueQueue.isEmpty() || isLongStepReady();
   }
 
   /** Runs ready steps for one slice. A step of a later tick would hold back the slice's outputs. */
   public void runSlice() {
     if (!liveQueues.isEmpty()) {
       StepQueue queue = liveQueues.getFirst();
-      runSteps(queue);
-      pacer.recordStep(requireNonNull(timing), queue.tick, clock.getMonotonicNs());
+      int stepCount = runSteps(queue);
+      long nowNs = clock.getMonotonicNs();
+      idleWindow.recordLiveSteps(queue.tick, stepCount, nowNs);
+      pacer.recordStep(requireNonNull(timing), queue.tick, nowNs);
       if (queue.isEmpty()) {
         liveQueues.remove(queue);
         spareQueues.push(queue);
       }
     } else if (!overdueQueue.isEmpty()) {
       runSteps(overdueQueue);
+    } else if (isLongStepReady()) {
+      idleWindow.recordLongStep();
+      longOverdueQueue.remove().step();
     }
   }
 
-  private void runSteps(StepQueue queue) {
+  private boolean isLongStepReady() {
+    return !longOverdueQueue.isEmpty()
+        && idleWindow.allowsLongStep(
+            clock.getMonotonicNs(), 1000 * requireNonNull(timing).getStartUs(1));
+  }
+
+  /** Returns the count of steps. */
+  private int runSteps(StepQueue queue) {
     long endNs = clock.getMonotonicNs() + SLICE_NS;
     int stepCount = 0;
     do {
       queue.remove().step();
-    } while (!queue.isEmpty()
-        && ++stepCount < MAX_STEPS_PER_SLICE
-        && clock.getMonotonicNs() < endNs);
+      stepCount++;
+    } while (!queue.isEmpty() && stepCount < MAX_STEPS_PER_SLICE && clock.getMonotonicNs() < endNs);
+    return stepCount;
   }
 
   private StepQueue getLiveQueue(long tick) {
