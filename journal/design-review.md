@@ -1,0 +1,49 @@
+# Design review
+
+## Problem
+
+The transport and the stream buffers had just been rewritten, and `rig`, `cli`, `node`, `client`, `engine` and gateway delivery had
+never been reviewed. A model that wrote none of them read them, with the recent changes to managers and workers, and every caveat in `docs/`.
+
+## Defects
+
+None was in the new buffers or in the framing. Most were at the edge of an operator's task, and three stood in the docs as caveats.
+
+| defect | options | choice |
+| --- | --- | --- |
+| A new version that omitted a table deleted it, while the plan showed 0 B to delete | Compare the two formats in the manager; have the worker load the old JAR too; send the worker the old format | The last. Only the component's migration plan tells a renamed table from a dropped one |
+| Removing a component whose state starts empty needed no confirmation, because workers report only sizes from 1 MiB on | Report every size; add a flag to the profile | The flag. Polls would otherwise visit every replica again |
+| `apply --id USED other.yaml` printed the earlier change's success, and a test required that | Compare in the command; store a hash of the request | The hash, which also covers API clients. It omits the base epoch, which differs in an honest repetition |
+| An unchecked exception in a socket handler reached Netty, which then sleeps for 1 s on the event loop | | Close that socket. No input that causes one was found |
+| Each result query for an unknown group added an entry to the result log's memory | | Reads add nothing |
+| An added host and the Python client had no revocation list | | Both get it. The Python client reads it only when it starts |
+| A revoked manager kept receiving the Raft log | See below | |
+
+## The revoked manager
+
+The first fix reconnected to all peers after each revocation, on the assumption that the new handshake would fail. The test showed
+the revoked manager still connected after 60 s. Every connection used the TLS authority `manager`, which is also the key of the client's
+session cache, and a resumed session skips the trust manager. With a random authority per channel, the test passes.
+
+The same log showed that Ratis waits 3 s for each of a peer's two channels to close. With two peers, that blocked the leader's control
+lane, and so changes and repair, for 12 s. Each reconnection now has its own thread.
+
+## Structure
+
+Both paths of `ARCHITECTURE.md` match the code, and no module depends on a later one. A search for runs of six equal lines found
+almost only constructors, option declarations and test fixtures. The real duplicates were shorter or differently named, and only reading found them.
+
+| finding | change |
+| --- | --- |
+| Two token buckets, three caches of loaded JARs, two builders of JSON requests | `TokenBuckets`, `CodeResolver`, `ManagerConnections` |
+| The two operator services depended on each other | `LeaderRequests` |
+| Second jobs in `Connection`, `NodeMonitor`, `StatusViews` and `ManagerStateService` | `SilenceMonitor`, `AssignmentSender`, `ChangeViews`, `WorkerImages` |
+| One command package for changes, state, history and nodes | A package each |
+
+## Left as it is
+
+- `Replica` has about 400 lines but one job. Splitting it would add an object, and so a cache miss, to each step.
+- The codec and the write-ahead log are hand-written, and no library was measured against either. `TlsSocket` and the HTTP router have
+  measurements, in `cycle-path-cpu.md` and `http-server.md`.
+- Name lookups share one thread with the certificate checks of handshakes. By reading, not by test, a silent DNS server therefore delays all new
+  connections of a node.
