@@ -1,6 +1,5 @@
 package io.bumpless.protocol;
 
-
 /** Between managers, outside the Raft protocol: how a restarted one catches up before it votes. */
 public sealed interface ManagerPeerMessage extends Message {
 
