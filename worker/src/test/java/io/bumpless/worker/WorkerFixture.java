@@ -46,6 +46,7 @@ final class WorkerFixture {
   final List<String> upstreamHosts = new ArrayList<>(List.of("a"));
   final List<String> downstreamHosts = List.of("d");
   int activationDelayTicks;
+  int retainedRevisionCount = 2;
   private final List<Configuration> configurations = new ArrayList<>();
   private @Nullable ScriptedEdge edge;
   private long nextTick = FIRST_TICK;
@@ -95,10 +96,11 @@ final class WorkerFixture {
     simulation.runFor(Duration.ofMillis(250));
   }
 
-  /** Sends the latest two revisions; the older ones count as retired. */
+  /** Sends the latest {@link #retainedRevisionCount} revisions; the older ones count as retired. */
   void sendAssignments() {
     List<Configuration> retained =
-        configurations.subList(Math.max(0, configurations.size() - 2), configurations.size());
+        configurations.subList(
+            Math.max(0, configurations.size() - retainedRevisionCount), configurations.size());
     List<Epoch> epochs =
         retained.stream()
             .map(Configuration::epoch)

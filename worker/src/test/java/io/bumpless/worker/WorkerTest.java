@@ -143,6 +143,7 @@ class WorkerTest {
 
   @Test
   void skipsRevisionThatASnapshotLoadedUnderAnOutdatedAssignmentHasPassed() {
+    fixture.retainedRevisionCount = 3;
     fixture.upstreamHosts.add("b");
     prepareProbes(1, 0);
     fixture.runTicks(5);
@@ -150,6 +151,8 @@ class WorkerTest {
     fixture.runTicks(5);
     fixture.simulation.getNode("a").crash();
     prepareProbes(2, 13);
+    fixture.runTicks(10);
+    prepareProbes(3, 13);
     fixture.runTicks(10);
 
     fixture.simulation.getNode("a").start();
