@@ -11,7 +11,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends a {@link StateOperation} to a worker, and repeats it until the worker answers. */
+/**
+ * Sends a {@link StateOperation} to a worker, and repeats it until the worker answers.
+ *
+ * <p>An operation that transfers a part of an image is sent once, and the client repeats it after
+ * the timeout. On a slow link or worker, each duplicate would delay all later parts.
+ */
 public final class StateRelay {
   private static final long RETRY_INTERVAL_NS = 250_000_000;
   private static final int MAX_ATTEMPT_COUNT = 16;
@@ -45,11 +50,11 @@ public final class StateRelay {
     long requestId = environment.random().nextLong();
     Call call = new Call(worker, operation, new CompletableFuture<>());
     calls.put(requestId, call);
-    sendAttempt(requestId, 0);
+    sendAttempt(requestId, 0, false);
     return call.result();
   }
 
-  private void sendAttempt(long requestId, int attemptCount) {
+  private void sendAttempt(long requestId, int attemptCount, boolean wasSent) {
     Call call = calls.get(requestId);
     if (call == null) {
       return;
@@ -64,14 +69,26 @@ public final class StateRelay {
               new ApiException(ApiException.Code.UNAVAILABLE, message, environment.nodeName()));
       return;
     }
-    environment
-        .transport()
-        .send(
-            call.worker(),
-            Transport.TrafficClass.BULK,
-            new WorkerCommand.StateRequest(requestId, call.operation()));
+    Transport transport = environment.transport();
+    boolean isSendDue =
+        !transfersPart(call.operation())
+            || (!wasSent && transport.isWritable(call.worker(), Transport.TrafficClass.BULK));
+    if (isSendDue) {
+      transport.send(
+          call.worker(),
+          Transport.TrafficClass.BULK,
+          new WorkerCommand.StateRequest(requestId, call.operation()));
+    }
     environment
         .scheduler()
-        .schedule(RETRY_INTERVAL_NS, () -> sendAttempt(requestId, attemptCount + 1));
+        .schedule(
+            RETRY_INTERVAL_NS,
+            () -> sendAttempt(requestId, attemptCount + 1, wasSent || isSendDue));
+  }
+
+  private static boolean transfersPart(StateOperation operation) {
+    return operation instanceof StateOperation.ReadExport
+        || operation instanceof StateOperation.ReadSnapshot
+        || operation instanceof StateOperation.WriteImport;
   }
 }
