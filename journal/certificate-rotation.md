@@ -59,3 +59,16 @@ It now leaves the connection unread for up to a second. There was also one unexp
 of the rotation, which cost 330 cycles.
 
 With that delay, a second run missed no cycle during its 20 s of flood, and the flooding process used under a tenth of a core.
+
+## At 400 substations
+
+One run each, with all 12 nodes and the rig on one machine.
+
+| operation | missed on an oversubscribed machine | missed with 7 cores |
+| --- | --- | --- |
+| `flood` | 0 of 179,151 | not run |
+| `poll` | 0 of 214,400, with a worst latency of 99.6 ms | not run |
+| `replay` | 0 of 41,200 | not run |
+| `restart` | 5,318 of 795,200 | 0 |
+| `rotate` | 428 of 601,200 | no result yet |
+| `replace` | 8,010 of 456,800 | no result yet |
