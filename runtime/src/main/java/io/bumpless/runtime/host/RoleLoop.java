@@ -156,8 +156,10 @@ final class RoleLoop implements Scheduler {
       flusher.run();
       logIfSlow(role, startNs);
       if (hasWork) {
-        // Unlike a queued task, a timer runs only after the sockets were polled again.
-        schedule(0, () -> {});
+        // Unlike a queued task, a timer runs only after the sockets were polled again. The turn
+        // stays open, or completions that arrive during each slice would keep postponing that.
+        isTurnOpen = true;
+        var _ = eventLoop.schedule(turnFinisher, 0, TimeUnit.NANOSECONDS);
       }
     } catch (Throwable e) {
       termination.completeExceptionally(e);
