@@ -62,4 +62,5 @@ matters when one member of the change is slow: then quiescence stalls all 20 reg
 The two copies over loopback took 9 s and more, while Flink wrote and read the same state in 2.4 s. That is not a merit of savepoints.
 On this machine, `scripts/benchmark roofline` touched 256 MiB in 163 ms and transferred it in 132 ms, which would be 2.4 s for 2 GiB.
 The likely cause is that this virtual machine is several times slower to touch pages that it has not used recently; that was not
-confirmed. So compare these rows by their counts of blocked components, and not by their stalls.
+confirmed. On a 32-core machine that keeps its memory, the same code stalled for 0.9 to 1.1 s and Flink for 1.8 to 2.2 s.
+`docs/benchmark-results.md` has those runs. Flink was not tuned again for that machine.
