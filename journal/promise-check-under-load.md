@@ -1,0 +1,52 @@
+# Second independent check of the promises
+
+It followed the new transport, entry slabs, voting, saved state, node replacement and replay. Its author wrote none of that code.
+[The first check](promise-check.md) had at most 4 substations.
+
+## Promises and how each was checked
+
+| promise | check of the clients' record |
+| --- | --- |
+| P1, one configuration per cycle; P4, an accepted input is applied once and no answer changes; P6, faults cost only time | The acceptance checker recomputed every command and checked its epoch |
+| P2, 99.9% on time under one fault; every other cycle is reported | Misses per change window, and the time of each report |
+| P3, a committed change is applied; P5, no partial change | Faults just after commits, then end states and one activation tick |
+| Voting masks one wrong replica; two that differ recompute | A component that flips a state bit on one worker, also while a second worker is slow, partitioned or paused |
+| An export is the exact state after its tick; imports and restores act at the activation tick; a used import may be deleted | The reference model's state was compared with each file, and replaced at the reported ticks |
+| A replaced node of any role catches up | Later faults and changes, with every command recomputed |
+| `explain` and `replay` show what ran | Commands, payloads and versions against the reference model; the count of differing cycles |
+
+Graphs were random, with uneven regions and delayed loops. Feeds had jitter, drops and duplicates; some were silent or late.
+Some components changed their output size in every tick, around the 112 bytes of a slot and up to 96 kB; the checker was extended for that.
+Clusters had 3 managers, 3 gateways and 3 or 4 workers on 2 cores. *Shared* means that another job was running when the run began.
+
+## Every run
+
+| run | build | substations, replicas, deadline | faults | result |
+| --- | --- | --- | --- | --- |
+| Operator 1, shared | f35cc74 | 28, 1 to 3, 200 ms | Worker killed at a commit | The test's driver failed before it recorded its change, so the checkers reported wrong commands. With that change entered at the first tick of epoch 2: 71,120 rows, no violation |
+| Operator 2, shared | 3c4e531 | The same | Also a replaced gateway | 71,120 rows, no violation. The second export failed (finding 1), which ended the commands |
+| Voting | 3c4e531 | 21, 3, 200 ms | 41 corrupted steps, kill, partitions, slow link, pause | 32,760 rows, no violation. 387 missed, all around a second worker's fault; slowest 2.2 s |
+| Overlapping faults | 3c4e531 | 25 to 30, 1 to 3, 250 ms | Slow links with a partition, wipes, clock jump, pause; total outage after a commit, with two empty disks and one old one | 49,022 rows, no violation, 4 changes applied. 15,855 missed; finding 4 |
+| Single faults, shared | 3c4e531 | 79 to 84, 2 or 3, 100 ms | Partition, one-way partition, slow link, wipe, old disk, in turn | 132,297 rows, no violation, 6 changes applied. **Over the miss limit**; finding 2 |
+| Starvation | 27de163 | 8, 2, 400 ms | Gateway majority partitioned three times, twice beside 32 busy processes | 17,600 rows, no violation; finding 3 |
+| Operator 3 | 27de163 | 28, 1 to 3, 200 ms | Each role replaced; total outage at a restore's commit; wipe at an import's commit; all workers killed after the import was deleted | 71,120 rows, no violation; 11,337 missed. 3 exports and 6 explanations were exact; 0 of 47,583 replayed cycles differed; a replay across the restore was refused, as documented |
+
+## Findings
+
+1. **State transfers collapsed on a slow path; fixed.** With the CPU saturated, an export of 3 MiB timed out at 2 MiB. The manager
+   repeated each request for a 1 MiB part every 250 ms, so duplicates delayed later parts. It now sends such a request once.
+   `StateRelayTest` failed at the third part before the fix. Operator 3 had the fix but no other job beside it, so only the test shows the effect.
+2. **P2 was not met; open.** 2,570 of 100,581 cycles were missed, and 78 of 1,371 in the worst change window. 2,333 came 1 to 6 s
+   after one gateway's 1 Mbit/s link was restored. The other job may explain them, but the unshared run with overlapping faults also missed
+   187 just after such a link was restored. The guess is that the gateway's backlog takes both cores. The silent substations made
+   ticks wait for `input_wait_ms`, so the median was already 48 ms.
+3. **Reconnection under starvation works; elections do not.** At a load average of 49, inputs sent from 0.6 and 1.5 s after the partitions
+   ended were accepted; the first check saw 30 s of refusals. Most cycles were on time again after 14 and 7 s, and at once without
+   starvation. But the managers, which run at nice 12, had no leader for the whole 50 s, so a change took 46 s.
+4. **A total outage with an empty gateway disk seems to wait for the managers; open.** Gateways listened 9.5 s after the outage began, but
+   inputs were refused for 18.5 s. Allowing for the 64 buffered ticks, sealing resumed about 1 s after a manager led. Probably the empty
+   gateway needs its assignment before its restarted peers can recover from it.
+
+## Not covered
+
+P2 at full load, states above 3 MiB, five managers, `node add`, `replay --candidate` and real power loss.
