@@ -30,6 +30,7 @@ Clusters had 3 managers, 3 gateways and 3 or 4 workers on 2 cores. *Shared* mean
 | Single faults, shared | 3c4e531 | 79 to 84, 2 or 3, 100 ms | Partition, one-way partition, slow link, wipe, old disk, in turn | 132,297 rows, no violation, 6 changes applied. **Over the miss limit**; finding 2 |
 | Starvation | 27de163 | 8, 2, 400 ms | Gateway majority partitioned three times, twice beside 32 busy processes | 17,600 rows, no violation; finding 3 |
 | Operator 3 | 27de163 | 28, 1 to 3, 200 ms | Each role replaced; total outage at a restore's commit; wipe at an import's commit; all workers killed after the import was deleted | 71,120 rows, no violation; 11,337 missed. 3 exports and 6 explanations were exact; 0 of 47,583 replayed cycles differed; a replay across the restore was refused, as documented |
+| Slow link alone, to isolate finding 2 | 27de163 | 80, 2 or 3, 100 ms | That run's slow link, twice; no change | 51,200 rows, no violation. **Over the miss limit**: 47 of 33,159 |
 
 ## Findings
 
@@ -38,7 +39,8 @@ Clusters had 3 managers, 3 gateways and 3 or 4 workers on 2 cores. *Shared* mean
    `StateRelayTest` failed at the third part before the fix. Operator 3 had the fix but no other job beside it, so only the test shows the effect.
 2. **P2 was not met; open.** 2,570 of 100,581 cycles were missed, and 78 of 1,371 in the worst change window. 2,333 came 1 to 6 s
    after one gateway's 1 Mbit/s link was restored. The other job may explain them, but the unshared run with overlapping faults also missed
-   187 just after such a link was restored. The guess is that the gateway's backlog takes both cores. The silent substations made
+   187 just after such a link was restored. Alone, one of two restorations was followed by 47 misses, so most of the burst did not recur.
+   The cause of the rest is unknown; the gateway's backlog is a guess. The silent substations made
    ticks wait for `input_wait_ms`, so the median was already 48 ms.
 3. **Reconnection under starvation works; elections do not.** At a load average of 49, inputs sent from 0.6 and 1.5 s after the partitions
    ended were accepted; the first check saw 30 s of refusals. Most cycles were on time again after 14 and 7 s, and at once without
