@@ -61,3 +61,9 @@ faults fall within one round trip. `SealingMonitor` therefore checks the rules t
 Its ballot check was wrong twice. It first "caught" four unrelated bugs, because a gateway rightly repeats an old batch after a
 new token. It then failed seed 28 of the correct code, because it compared replies to different peers, which have no order within
 a turn. It now compares first transmissions to one peer. A catch counts only if the correct code passes the same seed.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 took 24 minutes on up to 32 cores. One failed: in seed 97707, a component had no caught-up and prepared replica long after
+overlapping faults, the last of them an old disk during a change. It replays, and is not diagnosed. The run counted 637,891 ballot takeovers,
+67,127 no-gos, 950,940 ticks in doubt and 49,999 old disks.
