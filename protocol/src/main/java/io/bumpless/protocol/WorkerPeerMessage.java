@@ -39,7 +39,10 @@ public sealed interface WorkerPeerMessage extends Message {
     public static final long CURRENT_TICK = -1;
   }
 
-  /** Part of a snapshot, with the CRC-32C of {@code bytes}. */
+  /**
+   * Part of a snapshot, with the CRC-32C of {@code bytes}. Sending it transfers the ownership of
+   * {@code bytes}, which is reused afterwards.
+   */
   record SnapshotChunk(
       long transferId, long tick, long sizeBytes, long offset, byte[] bytes, int checksum)
       implements WorkerPeerMessage {}

@@ -32,7 +32,7 @@ final class ByteSource {
   }
 
   static byte[] readBytes(ByteBuffer source) {
-    byte[] bytes = new byte[readLength(source)];
+    byte[] bytes = ChunkArrays.acquireArray(readLength(source));
     source.get(bytes);
     return bytes;
   }

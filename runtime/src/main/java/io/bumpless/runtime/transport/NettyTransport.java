@@ -3,6 +3,8 @@ package io.bumpless.runtime.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.codec.ChunkArrays;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
@@ -119,6 +121,9 @@ public final class NettyTransport implements Transport {
   private void sendBulkMessage(String peer, Message message) {
     try {
       bulkPool.sendMessage(peer, message);
+      if (message instanceof WorkerPeerMessage.SnapshotChunk chunk) {
+        ChunkArrays.releaseArray(chunk.bytes());
+      }
       bulkPool.flushConnections();
     } finally {
       unencodedBulkCount.decrementAndGet();

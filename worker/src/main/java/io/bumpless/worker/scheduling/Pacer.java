@@ -11,27 +11,36 @@ import java.util.function.Consumer;
 /**
  * Runs background work as fast as the slack of live cycles allows.
  *
- * <p>It compares how late in their ticks the live steps finish with the best of the last seconds.
- * While they have lost more than a share of the deadline, it halves the fraction of time that
- * background work gets. It uses differences of the monotonic clock only, so a wrong wall clock does
- * not affect it.
+ * <p>While live steps finish late in their deadline, it halves the fraction of time that background
+ * work gets. Jitter that leaves enough of the deadline does not count.
+ *
+ * <p>The wall clock may be wrong, and some networks are always close to their deadline. So steps
+ * must also be later than the best of the last seconds, which the monotonic clock tells.
  */
 public final class Pacer {
   private static final long WINDOW_NS = 100_000_000;
   private static final int BASELINE_WINDOW_COUNT = 100;
-  private static final double TOLERATED_DEADLINE_FRACTION = 0.15;
+
+  /** Leaves the rest of the deadline for delivery, and for the window that a reaction takes. */
+  private static final double MAX_LATENCY_DEADLINE_FRACTION = 0.7;
+
+  /** A smaller increase over the recent best is not attributed to background work. */
+  private static final double TOLERATED_INCREASE_DEADLINE_FRACTION = 0.15;
+
   private static final double MIN_DUTY_CYCLE = 1.0 / 8;
   private static final double DUTY_CYCLE_INCREMENT = 1.0 / 4;
   private static final long MAX_PAUSE_NS = 100_000_000;
 
-  private record Timed<T>(T result, long durationNs) {}
+  /** The result of a task, and the time for which it used its processor or disk. */
+  public record Timed<T>(T result, long durationNs) {}
 
   private final Clock clock;
   private final Scheduler scheduler;
   private final long[] recentLatenessNs = new long[BASELINE_WINDOW_COUNT];
   private int windowIndex;
   private long windowLatenessNs = Long.MIN_VALUE;
-  private long toleranceNs;
+  private long deadlineNs;
+  private long totalPauseNs;
   private double dutyCycle = 1;
   private long pausedUntilNs;
 
@@ -47,19 +56,32 @@ public final class Pacer {
 
   /** Like {@link Scheduler#submit}, but delays the completion to keep the duty cycle. */
   public <T> void submit(Scheduler.Lane lane, Callable<T> task, Consumer<T> onCompletion) {
+    submitTimed(lane, task, timed -> onCompletion.accept(timed.result()));
+  }
+
+  /** Like {@link #submit}, and also reports the task's duration. */
+  public <T> void submitTimed(
+      Scheduler.Lane lane, Callable<T> task, Consumer<Timed<T>> onCompletion) {
     scheduler.submit(
         lane,
-        () -> measureTask(task),
+        () -> measureTask(lane, task),
         timed -> {
           long nowNs = clock.getMonotonicNs();
+          long pauseStartNs = Math.max(pausedUntilNs, nowNs);
           long pauseNs = (long) (timed.durationNs() * (1 / dutyCycle - 1));
-          pausedUntilNs = Math.min(Math.max(pausedUntilNs, nowNs) + pauseNs, nowNs + MAX_PAUSE_NS);
+          pausedUntilNs = Math.min(pauseStartNs + pauseNs, nowNs + MAX_PAUSE_NS);
+          totalPauseNs += pausedUntilNs - pauseStartNs;
           if (pausedUntilNs == nowNs) {
-            onCompletion.accept(timed.result());
+            onCompletion.accept(timed);
           } else {
-            scheduler.schedule(pausedUntilNs - nowNs, () -> onCompletion.accept(timed.result()));
+            scheduler.schedule(pausedUntilNs - nowNs, () -> onCompletion.accept(timed));
           }
         });
+  }
+
+  /** Returns the time for which background work has been paused since the start. */
+  public long getTotalPauseNs() {
+    return totalPauseNs;
   }
 
   /** Like {@link #submit}, for a task without a result. */
@@ -69,14 +91,19 @@ public final class Pacer {
 
   /** Records that a live step of {@code tick} finished at {@code monotonicNs}. */
   void recordStep(Timing timing, long tick, long monotonicNs) {
-    toleranceNs = (long) (timing.deadlineUs() * 1000 * TOLERATED_DEADLINE_FRACTION);
+    deadlineNs = timing.deadlineUs() * 1000;
     windowLatenessNs = Math.max(windowLatenessNs, monotonicNs - timing.getStartUs(tick) * 1000);
   }
 
-  private <T> Timed<T> measureTask(Callable<T> task) throws Exception {
-    long startNs = clock.getMonotonicNs();
+  private <T> Timed<T> measureTask(Scheduler.Lane lane, Callable<T> task) throws Exception {
+    long startNs = readUsageNs(lane);
     T result = task.call();
-    return new Timed<>(result, clock.getMonotonicNs() - startNs);
+    return new Timed<>(result, readUsageNs(lane) - startNs);
+  }
+
+  /** A task that cycles have preempted has yielded already, so that time earns no pause. */
+  private long readUsageNs(Scheduler.Lane lane) {
+    return lane == Scheduler.Lane.DISK ? clock.getMonotonicNs() : clock.getThreadCpuNs();
   }
 
   private void adjustDutyCycle() {
@@ -84,12 +111,24 @@ public final class Pacer {
     if (windowLatenessNs != Long.MIN_VALUE) {
       recentLatenessNs[windowIndex] = windowLatenessNs;
       windowIndex = (windowIndex + 1) % BASELINE_WINDOW_COUNT;
-      for (long latenessNs : recentLatenessNs) {
-        hasSlack &= windowLatenessNs - toleranceNs <= latenessNs;
-      }
+      hasSlack = isEarlyInDeadline() || isNearRecentBest();
       windowLatenessNs = Long.MIN_VALUE;
     }
     dutyCycle =
         Math.clamp(hasSlack ? dutyCycle + DUTY_CYCLE_INCREMENT : dutyCycle / 2, MIN_DUTY_CYCLE, 1);
+  }
+
+  /** A negative latency shows that the wall clock is behind, so it proves no slack. */
+  private boolean isEarlyInDeadline() {
+    long latencyNs = windowLatenessNs + (clock.getUnixUs() * 1000 - clock.getMonotonicNs());
+    return latencyNs >= 0 && latencyNs <= deadlineNs * MAX_LATENCY_DEADLINE_FRACTION;
+  }
+
+  private boolean isNearRecentBest() {
+    long bestNs = windowLatenessNs;
+    for (long latenessNs : recentLatenessNs) {
+      bestNs = Math.min(bestNs, latenessNs);
+    }
+    return windowLatenessNs - bestNs <= deadlineNs * TOLERATED_INCREASE_DEADLINE_FRACTION;
   }
 }

@@ -3,6 +3,7 @@ package io.bumpless.worker.snapshot;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
+import io.bumpless.protocol.codec.ChunkArrays;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,6 +37,8 @@ public final class SnapshotDownload {
   private long receivedBytes;
   private long writtenBytes;
   private long startNs;
+  private long pauseAtStartNs;
+  private long writeNs;
   private long lastActivityNs;
   private int retryCount;
   private boolean isClosed;
@@ -62,12 +65,14 @@ public final class SnapshotDownload {
   public void close() {
     if (!isClosed && sizeBytes >= MIN_LOGGED_BYTES) {
       LOGGER.info(
-          "A transfer from {} ended: streamId={} writtenBytes={} sizeBytes={} durationMs={}",
+          "A transfer from {} ended: streamId={} writtenBytes={} sizeBytes={} durationMs={} writeMs={} pacedMs={}",
           source.worker(),
           source.streamId(),
           writtenBytes,
           sizeBytes,
-          (lastActivityNs - startNs) / 1_000_000);
+          (lastActivityNs - startNs) / 1_000_000,
+          writeNs / 1_000_000,
+          (downloader.getTotalPauseNs() - pauseAtStartNs) / 1_000_000);
     }
     isClosed = true;
     requests.values().forEach(request -> window.release(request.windowBytes()));
@@ -91,6 +96,7 @@ public final class SnapshotDownload {
       }
       if (requestedBytes == 0) {
         startNs = nowNs;
+        pauseAtStartNs = downloader.getTotalPauseNs();
       }
       Request request = new Request(length, Math.min(length, sizeBytes - requestedBytes), nowNs);
       window.acquire(request.windowBytes());
@@ -158,12 +164,13 @@ public final class SnapshotDownload {
     downloader.submitWrite(
         sink.getLane(),
         () -> writeChunk(chunk),
-        isWritten -> {
+        write -> {
           if (isClosed) {
             return;
           }
           writtenBytes += length;
-          if (!isWritten) {
+          writeNs += write.durationNs();
+          if (!write.result()) {
             fail();
           } else if (writtenBytes == sizeBytes) {
             close();
@@ -181,6 +188,7 @@ public final class SnapshotDownload {
       sink.open(chunk.tick(), chunk.sizeBytes());
     }
     isCorrupt = !sink.write(chunk.bytes());
+    ChunkArrays.releaseArray(chunk.bytes());
     return !isCorrupt;
   }
 }

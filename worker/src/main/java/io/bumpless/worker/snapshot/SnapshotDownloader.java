@@ -84,6 +84,10 @@ public final class SnapshotDownloader {
     }
   }
 
+  long getTotalPauseNs() {
+    return pacer.getTotalPauseNs();
+  }
+
   boolean isLocal(String worker) {
     return worker.equals(environment.nodeName());
   }
@@ -97,13 +101,14 @@ public final class SnapshotDownloader {
     environment.transport().send(worker, Transport.TrafficClass.BULK, message);
   }
 
-  void submitWrite(Scheduler.Lane lane, Callable<Boolean> write, Consumer<Boolean> onCompletion) {
-    pacer.submit(
+  void submitWrite(
+      Scheduler.Lane lane, Callable<Boolean> write, Consumer<Pacer.Timed<Boolean>> onCompletion) {
+    pacer.submitTimed(
         lane,
         write,
-        isWritten -> {
+        timed -> {
           hasNewCapacity = true;
-          onCompletion.accept(isWritten);
+          onCompletion.accept(timed);
         });
   }
 }

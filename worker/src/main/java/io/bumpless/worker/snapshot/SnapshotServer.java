@@ -9,6 +9,7 @@ import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotOffer;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotQuery;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotUnavailable;
+import io.bumpless.protocol.codec.ChunkArrays;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
@@ -139,7 +140,8 @@ public final class SnapshotServer {
       throws IOException {
     image.release(request.receivedBytes());
     byte[] bytes =
-        new byte[(int) Math.min(request.length(), image.getSizeBytes() - request.offset())];
+        ChunkArrays.acquireArray(
+            (int) Math.min(request.length(), image.getSizeBytes() - request.offset()));
     if (!image.read(request.offset(), bytes, bytes.length)) {
       return new SnapshotUnavailable(request.transferId());
     }

@@ -11,7 +11,10 @@ public interface SnapshotSink {
 
   void open(long tick, long sizeBytes) throws IOException;
 
-  /** Appends the next bytes of the image. Returns false to fail the transfer. */
+  /**
+   * Appends the next bytes of the image, without retaining {@code bytes}. Returns false to fail the
+   * transfer.
+   */
   boolean write(byte[] bytes) throws IOException;
 
   /** Runs on the event loop after the last write. */

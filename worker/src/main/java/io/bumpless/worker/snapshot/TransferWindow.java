@@ -1,5 +1,7 @@
 package io.bumpless.worker.snapshot;
 
+import io.bumpless.protocol.codec.ChunkArrays;
+
 /**
  * Limits the snapshot bytes in flight from one peer, so that they do not queue ahead of cycle
  * traffic on a shared link.
@@ -13,7 +15,6 @@ final class TransferWindow {
   private static final long MEASUREMENT_INTERVAL_NS = 100_000_000;
   private static final long MIN_WINDOW_BYTES = 2L * SnapshotImage.BLOCK_BYTES;
   private static final long MAX_WINDOW_BYTES = 8 << 20;
-  private static final int MAX_CHUNK_BLOCKS = 8;
 
   /** Each chunk wakes four threads on both workers, so it is as long as the allowance permits. */
   private static final long CHUNK_DURATION_NS = 6_000_000;
@@ -60,8 +61,11 @@ final class TransferWindow {
               (long) (bytesPerNs * (minRoundTripNs + QUEUEING_ALLOWANCE_NS)),
               MIN_WINDOW_BYTES,
               MAX_WINDOW_BYTES);
-      long chunkBlockCount = (long) (bytesPerNs * CHUNK_DURATION_NS) / SnapshotImage.BLOCK_BYTES;
-      chunkBytes = SnapshotImage.BLOCK_BYTES * Math.clamp(chunkBlockCount, 1, MAX_CHUNK_BLOCKS);
+      chunkBytes =
+          Math.clamp(
+              Long.highestOneBit((long) (bytesPerNs * CHUNK_DURATION_NS)),
+              SnapshotImage.BLOCK_BYTES,
+              ChunkArrays.MAX_LENGTH);
       intervalStartNs = nowNs;
       intervalBytes = 0;
     }

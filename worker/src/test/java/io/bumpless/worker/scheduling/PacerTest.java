@@ -9,6 +9,7 @@ import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
@@ -22,17 +23,39 @@ class PacerTest {
   private long tick;
   private int taskCount;
 
-  @Test
-  void slowsBackgroundWorkOnlyWhileLiveStepsLoseSlack() {
+  @BeforeEach
+  void startBackgroundWork() {
+    tick = simulation.getUnixUs() * 1000 / PERIOD_NS + 1;
+    simulation.runFor(Duration.ofNanos(1000 * (TIMING.getStartUs(tick) - simulation.getUnixUs())));
     pacer.start();
     submitTask();
+  }
 
+  @Test
+  void slowsBackgroundWorkOnlyWhileLiveStepsAreNearTheDeadline() {
     assertThat(countTasksInOneSecond(5)).isGreaterThan(990);
-    assertThat(countTasksInOneSecond(19)).isGreaterThan(990);
-    assertThat(countTasksInOneSecond(30)).isLessThan(500);
-    assertThat(countTasksInOneSecond(30)).isBetween(120, 130);
-    assertThat(countTasksInOneSecond(5)).isGreaterThan(500);
-    assertThat(countTasksInOneSecond(5)).isGreaterThan(990);
+    assertThat(countTasksInOneSecond(65)).isGreaterThan(990);
+    assertThat(countTasksInOneSecond(75)).isLessThan(500);
+    assertThat(countTasksInOneSecond(75)).isBetween(120, 130);
+    assertThat(countTasksInOneSecond(40)).isGreaterThan(500);
+    assertThat(countTasksInOneSecond(40)).isGreaterThan(990);
+  }
+
+  @Test
+  void keepsFullSpeedInANetworkThatIsAlwaysNearTheDeadline() {
+    assertThat(countTasksInOneSecond(75)).isGreaterThan(990);
+    assertThat(countTasksInOneSecond(85)).isGreaterThan(990);
+    assertThat(countTasksInOneSecond(95)).isLessThan(500);
+  }
+
+  @Test
+  void followsLatencyIncreasesIfTheWallClockIsWrong() {
+    for (long offsetUs : new long[] {-500_000, 500_000}) {
+      machine.wallClockOffsetUs = offsetUs;
+      assertThat(countTasksInOneSecond(5)).isGreaterThan(500);
+      assertThat(countTasksInOneSecond(19)).isGreaterThan(990);
+      assertThat(countTasksInOneSecond(30)).isLessThan(500);
+    }
   }
 
   private int countTasksInOneSecond(long stepLatencyMs) {
@@ -57,6 +80,7 @@ class PacerTest {
   /** Unlike on a simulated node, a task sees its own duration on the clock. */
   private final class VirtualMachine implements Clock, Scheduler {
     long taskOffsetNs;
+    long wallClockOffsetUs;
 
     @Override
     public long getMonotonicNs() {
@@ -65,7 +89,7 @@ class PacerTest {
 
     @Override
     public long getUnixUs() {
-      return simulation.getUnixUs();
+      return simulation.getUnixUs() + wallClockOffsetUs;
     }
 
     @Override
