@@ -1,5 +1,6 @@
 package io.bumpless.manager;
 
+import io.bumpless.manager.cluster.HolderSelector;
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.LogEntry;
@@ -27,5 +28,10 @@ public record LeaderContext(
 
   public LogEntry.Origin createOrigin(String user) {
     return new LogEntry.Origin(user, environment.clock().getUnixUs());
+  }
+
+  public HolderSelector createHolderSelector() {
+    return new HolderSelector(
+        topology(), monitor().observe(), getState().getDesired().drainedNodes());
   }
 }

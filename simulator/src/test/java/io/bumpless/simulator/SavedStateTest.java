@@ -166,6 +166,21 @@ class SavedStateTest {
     assertThat(fixture.checkHistory()).isZero();
   }
 
+  /** A component has its archive only some time after the change that creates it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void restoresASingleReplicaThatWasReplacedBeforeItHadAnArchive(int delayMs) {
+    Network network = createNetwork(COMPONENT, 1, 0, 64, 1);
+    Map<String, Long> imports = Map.of(COMPONENT, fixture.importImage(startAndExport(network)));
+    fixture.simulation.runFor(Duration.ofMillis(2000 + delayMs));
+    fixture.applyNetwork(network, imports, false);
+    ChangeStatus replacement = fixture.applyNetwork(network, imports, false);
+
+    ChangeStatus revert = fixture.restoreState(replacement, network);
+
+    assertThat(revert.state()).as(revert.reason()).isEqualTo(ChangeState.APPLIED);
+  }
+
   @Test
   void restoresARemovedComponentAfterEveryDiskWasReplaced() {
     checkRestoration(

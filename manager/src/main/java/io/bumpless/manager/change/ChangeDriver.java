@@ -3,6 +3,7 @@ package io.bumpless.manager.change;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.HolderSelector;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.planning.Plan;
@@ -149,15 +150,18 @@ public final class ChangeDriver {
     }
     List<String> refusals = plan.report().refusals();
     if (plan.transition() != null) {
+      HolderSelector holders = context.createHolderSelector();
+      var originsByStream = replacement.getOriginsByStream(plan.transition());
+      originsByStream.replaceAll((_, image) -> holders.addHolders(image));
       propose(
           new LogEntry.Prepare(
               plan.transition(),
-              replacement.getOriginsByStream(plan.transition()),
+              originsByStream,
               RestorePoints.planRestorePoint(
                   change,
                   plan.transition(),
                   context.getState().getDesired().deployment(),
-                  context.monitor().observe())));
+                  holders)));
     } else if (refusals.size() > MAX_REASON_COUNT) {
       abort(
           change,

@@ -1,5 +1,6 @@
 package io.bumpless.manager.change;
 
+import io.bumpless.manager.cluster.HolderSelector;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.DeployedComponent;
@@ -26,7 +27,8 @@ final class RestorePoints {
 
   /** Returns the restore point of {@code transition}, or null if it gets none. */
   static SavedStates.@Nullable RestorePoint planRestorePoint(
-      Change change, Transition transition, Deployment deployment, Observation observation) {
+      Change change, Transition transition, Deployment deployment, HolderSelector holders) {
+    Observation observation = holders.observation();
     List<DeployedComponent> components = findAffectedComponents(transition, deployment);
     boolean isRequested = change.request() != null && change.request().saveState();
     if (!isRequested
@@ -39,10 +41,11 @@ final class RestorePoints {
     for (DeployedComponent component : components) {
       images.put(
           component.spec().name(),
-          new SavedStates.Image(
-              SavedStateId.ofRestorePoint(component.streamId(), transition.epoch()),
-              observation.getStateBytes(component),
-              component.hosting().getHolders()));
+          holders.addHolders(
+              new SavedStates.Image(
+                  SavedStateId.ofRestorePoint(component.streamId(), transition.epoch()),
+                  observation.getStateBytes(component),
+                  component.hosting().getHolders())));
     }
     return new SavedStates.RestorePoint(change.getId(), images);
   }

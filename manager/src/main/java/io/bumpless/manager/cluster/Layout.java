@@ -33,6 +33,9 @@ import org.agrona.collections.IntArrayList;
  * so an assignment from a deposed leader is merely old, never wrong.
  */
 public final class Layout {
+  /** The count of disks that hold each stored state. */
+  static final int COPY_COUNT = 2;
+
   private static final Codec<WorkerAssignment> WORKER_CODEC = Codec.of(WorkerAssignment.class);
   private static final Codec<GatewayAssignment> GATEWAY_CODEC = Codec.of(GatewayAssignment.class);
 
@@ -53,7 +56,7 @@ public final class Layout {
     this.desired = desired;
     overlap = desired.createOverlap();
     savedStates = new SavedStateLayout(desired, overlap);
-    requiredCopyCount = Math.min(2, topology.getNames(NodeRole.WORKER).size());
+    requiredCopyCount = Math.min(COPY_COUNT, topology.getNames(NodeRole.WORKER).size());
     regions = Region.findAll(overlap);
     Map<String, List<DeployedComponent>> componentsByWorker = new HashMap<>();
     for (DeployedComponent component : overlap.components().values()) {

@@ -5,7 +5,6 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.SavedStates;
-import io.bumpless.model.Topology;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
@@ -15,14 +14,10 @@ import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.api.StoredSnapshot;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Exports and imports state images on the leader. Only their descriptions enter the log. */
 final class ManagerStateService implements StateService {
@@ -195,23 +190,12 @@ final class ManagerStateService implements StateService {
                     "no replica of " + component.spec().name() + " is up and caught up"));
   }
 
-  /** Returns two workers that are up, in different zones if possible. */
   private static List<String> chooseHolders(LeaderContext context, long importId) {
-    Observation observation = context.monitor().observe();
-    List<Topology.Node> workers = new ArrayList<>(context.topology().nodes());
-    workers.removeIf(
-        node ->
-            !observation.workers().containsKey(node.name())
-                || context.getState().getDesired().drainedNodes().contains(node.name()));
-    if (workers.isEmpty()) {
+    List<String> holders = context.createHolderSelector().addHolders(List.of(), importId);
+    if (holders.isEmpty()) {
       throw new ApiException(Code.UNAVAILABLE, "every worker is down or drained");
     }
-    Collections.rotate(workers, (int) (importId % workers.size()));
-    Topology.Node first = workers.removeFirst();
-    workers.sort(Comparator.comparing(node -> node.zone().equals(first.zone())));
-    return Stream.concat(Stream.of(first), workers.stream().limit(1))
-        .map(Topology.Node::name)
-        .toList();
+    return holders;
   }
 
   private static SavedStates getSavedStates(LeaderContext context) {

@@ -1,0 +1,50 @@
+package io.bumpless.manager.cluster;
+
+import io.bumpless.manager.state.SavedStates;
+import io.bumpless.model.Topology;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the workers that store a saved state: two that are up, in different zones if possible.
+ */
+public record HolderSelector(
+    Topology topology, Observation observation, Collection<String> drainedNodes) {
+  /** Adds holders to {@code image} until two are up. The new ones copy it from the others. */
+  public SavedStates.Image addHolders(SavedStates.Image image) {
+    return new SavedStates.Image(
+        image.id(), image.sizeBytes(), addHolders(image.holders(), image.id().streamId()));
+  }
+
+  /** Returns {@code holders} and those that they lack. {@code rotation} spreads the choice. */
+  public List<String> addHolders(List<String> holders, long rotation) {
+    if (holders.stream().filter(this::isUsable).count() >= Layout.COPY_COUNT) {
+      return holders;
+    }
+    List<Topology.Node> chosen = new ArrayList<>();
+    List<Topology.Node> candidates = new ArrayList<>();
+    for (Topology.Node node : topology.nodes()) {
+      if (isUsable(node.name())) {
+        (holders.contains(node.name()) ? chosen : candidates).add(node);
+      }
+    }
+    Collections.rotate(candidates, Long.hashCode(rotation));
+    while (chosen.size() < Layout.COPY_COUNT && !candidates.isEmpty()) {
+      candidates.sort(
+          Comparator.comparing(
+              node -> chosen.stream().anyMatch(other -> other.zone().equals(node.zone()))));
+      chosen.add(candidates.removeFirst());
+    }
+    return Stream.concat(holders.stream(), chosen.stream().map(Topology.Node::name))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isUsable(String worker) {
+    return observation.workers().containsKey(worker) && !drainedNodes.contains(worker);
+  }
+}
