@@ -34,6 +34,7 @@ final class HostBundles {
       RestartSec=1
       SuccessExitStatus=143
       LimitNOFILE=65536
+      LimitRTPRIO=2
       NoNewPrivileges=yes
       PrivateTmp=yes
       ProtectHome=yes

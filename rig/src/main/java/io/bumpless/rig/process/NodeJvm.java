@@ -3,6 +3,7 @@ package io.bumpless.rig.process;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.host.ThreadPriority;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class NodeJvm {
       options.add("-XX:CompileThresholdScaling=0.2");
       // The first touch of a page would otherwise happen during a collection.
       options.add("-XX:+AlwaysPreTouch");
+      options.add("-D" + ThreadPriority.REAL_TIME_PROPERTY + "=true");
     }
     return options;
   }

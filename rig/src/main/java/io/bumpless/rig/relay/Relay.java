@@ -1,6 +1,7 @@
 package io.bumpless.rig.relay;
 
 import io.bumpless.rig.scenario.FaultEffect;
+import io.bumpless.runtime.host.ThreadPriority;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -13,7 +14,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -29,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 public final class Relay implements AutoCloseable {
   private final EventLoopGroup eventLoop =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+          1, ThreadPriority.CYCLE.createFactory("relay"), NioIoHandler.newFactory());
   private final LinkConditions conditions = new LinkConditions();
   private final Set<Forwarder> forwarders = new LinkedHashSet<>();
 

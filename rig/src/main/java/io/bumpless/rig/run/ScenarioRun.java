@@ -13,6 +13,7 @@ import io.bumpless.rig.history.History;
 import io.bumpless.rig.history.RunRecord;
 import io.bumpless.rig.scenario.Action;
 import io.bumpless.rig.scenario.Scenario;
+import io.bumpless.runtime.host.ThreadPriority;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -131,7 +132,13 @@ final class ScenarioRun {
     faults.prepareFaults(startUs + scenario.warmupUs() / 3);
     tasks.runAt(warmupEndUs, "measuring CPU time", nodes::startMeasurement);
     events.scheduleTimedEvents(warmupEndUs);
-    new LoadGenerator(scenario, roster, recorder, substations::sendInputs).sendLoad(period);
+    // Substations have their own processors, so the cluster's load must not delay their inputs.
+    ThreadPriority.URGENT.applyToCurrentThread();
+    try {
+      new LoadGenerator(scenario, roster, recorder, substations::sendInputs).sendLoad(period);
+    } finally {
+      ThreadPriority.NORMAL.applyToCurrentThread();
+    }
     WallClock.sleepUntil(timing.getStartUs(period.lastTick() + 1));
     nodes.finishMeasurement();
     // A node that restarts now would compete with the last cycles for the CPU.

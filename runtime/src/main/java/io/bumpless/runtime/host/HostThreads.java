@@ -2,8 +2,6 @@ package io.bumpless.runtime.host;
 
 import io.bumpless.runtime.security.Credential;
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -11,25 +9,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads of a {@link RoleHost} and its siblings, and the termination that ends them all. */
 record HostThreads(
     IoEventLoop cycleLoop,
     IoEventLoop bulkLoop,
     ScheduledExecutorService connector,
-    CompletableFuture<Void> termination) {
+    CompletableFuture<Void> termination,
+    AtomicBoolean isRealTimeStarted) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostThreads.class);
   private static final long FILE_RELOAD_SECONDS = 1;
 
   /** Creates threads that also keep {@code credential} up to date with its files. */
   static HostThreads create(Credential credential) throws IOException {
-    ThreadPriority.lowerCompilerThreads();
+    ThreadPriority.applyToJvmThreads();
     HostThreads threads =
         new HostThreads(
-            createEventLoop("cycle-loop", ThreadPriority.CYCLE),
-            createEventLoop("bulk-loop", ThreadPriority.LOW),
+            new LockFreeEventLoop(ThreadPriority.NORMAL.createFactory("cycle-loop")),
+            new LockFreeEventLoop(ThreadPriority.LOW.createFactory("bulk-loop")),
             Executors.newSingleThreadScheduledExecutor(
                 ThreadPriority.MEDIUM.createFactory("connector")),
-            new CompletableFuture<>());
+            new CompletableFuture<>(),
+            new AtomicBoolean());
     threads.scheduleFileReload(credential::reloadFiles);
     return threads;
   }
@@ -49,9 +53,22 @@ record HostThreads(
     connector.shutdown();
   }
 
-  private static IoEventLoop createEventLoop(String name, ThreadPriority priority) {
-    return new MultiThreadIoEventLoopGroup(
-            1, priority.createFactory(name), EpollIoHandler.newFactory())
-        .next();
+  /** Does nothing after the first call, or unless real-time scheduling is turned on. */
+  void startRealTimeScheduling() {
+    if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
+      return;
+    }
+    if (!ThreadPriority.isRealTimePermitted()) {
+      LOGGER.warn(
+          "Real-time scheduling is not permitted, so busy cores can delay cycles. Set `ulimit -r 2`");
+      return;
+    }
+    RealTimeGuard guard = new RealTimeGuard(ThreadPriority::applyToCurrentThread);
+    var _ =
+        cycleLoop.scheduleWithFixedDelay(
+            () -> guard.checkLoad(System.nanoTime(), RealTimeGuard.readRunnableNs()),
+            RealTimeGuard.CHECK_INTERVAL_NS,
+            RealTimeGuard.CHECK_INTERVAL_NS,
+            TimeUnit.NANOSECONDS);
   }
 }

@@ -124,6 +124,7 @@ public final class RoleHost implements Executor, AutoCloseable {
           startup.cause());
     }
     transport.start();
+    threads.startRealTimeScheduling();
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */

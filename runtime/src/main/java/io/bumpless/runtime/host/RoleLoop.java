@@ -15,8 +15,9 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class RoleLoop implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleLoop.class);
   private static final long SLOW_ACTION_NS = 2_000_000;
   private static final boolean IS_TIMED = LOGGER.isDebugEnabled();
+
+  /** Otherwise a loop that catches up would keep its core from other nodes' loops for 100 ms. */
+  private static final int SLICES_PER_YIELD = 4;
 
   /** A class, because creating a lambda is a native call without the optimizing compiler. */
   private record Delivery(Role role, String sender, Message message) implements Runnable {
@@ -44,6 +48,7 @@ final class RoleLoop implements Scheduler {
   private @Nullable Role role;
   private Runnable flusher = () -> {};
   private boolean isTurnOpen;
+  private int consecutiveSliceCount;
 
   /** Nothing of the role runs once {@code termination} is complete. A failure completes it. */
   RoleLoop(EventLoop eventLoop, CompletableFuture<Void> termination) {
@@ -52,13 +57,22 @@ final class RoleLoop implements Scheduler {
     for (Lane lane : Lane.values()) {
       ThreadPriority priority =
           switch (lane) {
-            case LOG -> ThreadPriority.CYCLE;
+            case LOG -> ThreadPriority.URGENT;
             case CONTROL -> ThreadPriority.MEDIUM;
             case COMPUTE -> ThreadPriority.LOW;
             case BULK, DISK -> ThreadPriority.LOWEST;
           };
       String name = "lane-" + lane.name().toLowerCase(Locale.ROOT);
-      lanes.put(lane, Executors.newSingleThreadExecutor(priority.createFactory(name)));
+      // The queue has no lock, which a preempted lane could hold while the event loop needs it.
+      lanes.put(
+          lane,
+          new ThreadPoolExecutor(
+              1,
+              1,
+              0,
+              TimeUnit.SECONDS,
+              new LinkedTransferQueue<>(),
+              priority.createFactory(name)));
     }
   }
 
@@ -145,6 +159,7 @@ final class RoleLoop implements Scheduler {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding is well defined for real-time threads.
   private void finishTurn() {
     isTurnOpen = false;
     if (termination.isDone() || role == null) {
@@ -155,7 +170,11 @@ final class RoleLoop implements Scheduler {
       boolean hasWork = role.finishTurn();
       flusher.run();
       logIfSlow(role, startNs);
+      consecutiveSliceCount = hasWork ? consecutiveSliceCount + 1 : 0;
       if (hasWork) {
+        if (ThreadPriority.IS_REAL_TIME_ENABLED && consecutiveSliceCount % SLICES_PER_YIELD == 0) {
+          Thread.yield();
+        }
         // Unlike a queued task, a timer runs only after the sockets were polled again. The turn
         // stays open, or completions that arrive during each slice would keep postponing that.
         isTurnOpen = true;
