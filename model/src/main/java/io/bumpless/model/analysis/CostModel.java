@@ -9,8 +9,11 @@ import io.bumpless.model.Topology;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The time and memory that the runtime and the declared links add to what components declare. */
 public final class CostModel {
@@ -37,6 +40,9 @@ public final class CostModel {
 
   /** What an open snapshot, transfer or rehearsal fork may add to a state. */
   private static final int SNAPSHOT_OVERHEAD_PERCENT = 25;
+
+  /** Each fault case costs one analysis, so more zones than this are analyzed as one case. */
+  private static final int MAX_FAULT_CASE_COUNT = 8;
 
   private final Map<String, Integer> zoneIndexesByNode = new HashMap<>();
   private final long[][] zoneDelaysUs;
@@ -80,6 +86,22 @@ public final class CostModel {
   /** Returns the time after the start of a tick by which it is sealed. */
   long getSealedUs(Timing timing) {
     return timing.inputWaitUs() + sealingUs;
+  }
+
+  /**
+   * Returns cases that together cover the loss of any one worker. Each accepts the indexes of the
+   * zones that may hold that worker. Separate cases let a path through an intact zone avoid the
+   * links.
+   */
+  List<IntPredicate> listFaultCases() {
+    boolean hasLinkDelay =
+        Arrays.stream(zoneDelaysUs).flatMapToLong(Arrays::stream).anyMatch(delayUs -> delayUs > 0);
+    if (!hasLinkDelay || zoneDelaysUs.length > MAX_FAULT_CASE_COUNT) {
+      return List.of(_ -> true);
+    }
+    return IntStream.range(0, zoneDelaysUs.length)
+        .<IntPredicate>mapToObj(faultyZone -> zone -> zone == faultyZone)
+        .toList();
   }
 
   int getZoneIndex(String node) {

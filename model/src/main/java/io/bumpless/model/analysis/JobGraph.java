@@ -5,22 +5,28 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.SubstationSpec;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of one tick in one mode, and the propagation of their bounds along the edges. */
 final class JobGraph {
+  private record Arrival(long timeUs, Job sender, RemoteInput input) {}
+
   private final Mode mode;
   private final CostModel costs;
   private final Map<String, Replicas> components = new LinkedHashMap<>();
   private final Map<WorkerDemand, List<Job>> jobsByWorker = new LinkedHashMap<>();
   private final Queue<Job> releasedJobs =
       new PriorityQueue<>((first, second) -> Long.compare(first.releaseUs, second.releaseUs));
+  private final Queue<Arrival> arrivals =
+      new PriorityQueue<>((first, second) -> Long.compare(first.timeUs(), second.timeUs()));
 
   JobGraph(
       Mode mode, CostModel costs, Function<String, WorkerDemand> workers, boolean isVotingAllowed) {
@@ -43,7 +49,7 @@ final class JobGraph {
         if (producer == null) {
           consumer.substationInputCount++;
         } else {
-          producer.consumers.add(consumer);
+          consumer.jobs.forEach(receiver -> addEdge(producer, receiver));
         }
       }
     }
@@ -65,12 +71,14 @@ final class JobGraph {
    * Bounds every job under the workers' assumptions about earlier ticks, and returns the last
    * finish. Jobs are visited in order of release, so a job that has not been visited is known to
    * have a later one.
+   *
+   * @param faultyZones accepts the index of each zone that may hold the lost worker
    */
-  long computeBounds() {
+  long computeBounds(IntPredicate faultyZones) {
     long sealedUs = getSealedUs();
     jobsByWorker.forEach((worker, jobs) -> worker.startPass(jobs, sealedUs));
     for (Replicas replicas : components.values()) {
-      replicas.unfinishedCount = replicas.jobs.size();
+      replicas.remoteInputs.forEach(RemoteInput::clearCopies);
       for (Job job : replicas.jobs) {
         job.releaseUs = job.worker.getPreviousReleaseUs(job);
         job.criticalInput = null;
@@ -81,11 +89,18 @@ final class JobGraph {
       }
     }
     long lastFinishUs = 0;
-    while (!releasedJobs.isEmpty()) {
-      Job job = releasedJobs.remove();
-      job.finishUs = job.worker.computeFinishUs(job);
-      lastFinishUs = Math.max(lastFinishUs, job.finishUs);
-      propagateOutput(job);
+    while (!releasedJobs.isEmpty() || !arrivals.isEmpty()) {
+      if (isArrivalNext()) {
+        Arrival arrival = arrivals.remove();
+        if (arrival.input().addCopy(faultyZones.test(arrival.sender().worker.zoneIndex))) {
+          addInput(arrival.input().receiver, arrival.timeUs(), arrival.sender());
+        }
+      } else {
+        Job job = releasedJobs.remove();
+        job.finishUs = job.worker.computeFinishUs(job);
+        lastFinishUs = Math.max(lastFinishUs, job.finishUs);
+        propagateOutput(job);
+      }
     }
     return lastFinishUs;
   }
@@ -102,12 +117,11 @@ final class JobGraph {
   }
 
   /** Returns the bound of each substation's cycle. */
-  List<CycleBound> getCycleBounds() {
+  List<CycleBound> getCycleBounds(IntPredicate faultyZones) {
     List<CycleBound> bounds = new ArrayList<>();
     for (SubstationSpec substation : mode.substations()) {
       Job last =
-          requireNonNull(components.get(substation.commandFrom()))
-              .findDecidingCopy(this::getDeliveryUs);
+          findDeliveredCopy(requireNonNull(components.get(substation.commandFrom())), faultyZones);
       List<CycleBound.Stage> path = new ArrayList<>();
       for (Job job = last; job != null; job = job.criticalInput) {
         path.add(
@@ -126,41 +140,48 @@ final class JobGraph {
    * their worker stays busy until both have run, so its other work delays the pair once.
    */
   private void propagateOutput(Job job) {
-    Replicas producer = job.replicas;
-    producer.unfinishedCount--;
-    for (Replicas consumer : producer.consumers) {
-      for (Job receiver : consumer.jobs) {
-        if (readsLocally(receiver, producer)) {
-          if (receiver.worker == job.worker) {
-            addInput(receiver, job.releaseUs, job);
-          }
-        } else if (producer.unfinishedCount == 0) {
-          Job copy = producer.findDecidingCopy(sender -> getArrivalUs(sender, receiver));
-          addInput(receiver, Math.max(getArrivalUs(copy, receiver), job.releaseUs), copy);
-        }
+    for (Job receiver : job.replicas.localReaders) {
+      if (receiver.worker == job.worker) {
+        addInput(receiver, job.releaseUs, job);
       }
+    }
+    for (RemoteInput input : job.replicas.remoteInputs) {
+      long hopUs = costs.getHopUs(job.worker.zoneIndex, input.receiver.worker.zoneIndex);
+      arrivals.add(new Arrival(job.finishUs + hopUs, job, input));
     }
   }
 
-  private static boolean readsLocally(Job receiver, Replicas producer) {
+  private boolean isArrivalNext() {
+    return releasedJobs.isEmpty()
+        || (!arrivals.isEmpty() && arrivals.element().timeUs() < releasedJobs.element().releaseUs);
+  }
+
+  /** Returns the last copy of a command that its substation may have to wait for. */
+  private Job findDeliveredCopy(Replicas producer, IntPredicate faultyZones) {
+    List<Job> copies = new ArrayList<>(producer.jobs);
+    copies.sort(Comparator.comparingLong(this::getDeliveryUs));
+    int arrivedCount = 0;
+    boolean hasLostCopy = false;
+    do {
+      hasLostCopy |= faultyZones.test(copies.get(arrivedCount++).worker.zoneIndex);
+    } while (!producer.areCopiesSufficient(arrivedCount, hasLostCopy));
+    return copies.get(arrivedCount - 1);
+  }
+
+  private static void addEdge(Replicas producer, Job receiver) {
     for (Job copy : producer.jobs) {
       if (copy.worker == receiver.worker) {
-        return true;
+        producer.localReaders.add(receiver);
+        return;
       }
     }
-    return false;
+    producer.remoteInputs.add(new RemoteInput(producer, receiver));
   }
 
   private void addInput(Job job, long arrivalUs, @Nullable Job producer) {
     if (job.addInput(arrivalUs, producer)) {
       releasedJobs.add(job);
     }
-  }
-
-  private long getArrivalUs(Job sender, Job receiver) {
-    return sender.worker == receiver.worker
-        ? sender.finishUs
-        : sender.finishUs + costs.getHopUs(sender.worker.zoneIndex, receiver.worker.zoneIndex);
   }
 
   private long getDeliveryUs(Job sender) {

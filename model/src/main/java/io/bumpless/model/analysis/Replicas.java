@@ -2,10 +2,7 @@ package io.bumpless.model.analysis;
 
 import io.bumpless.model.ComponentSpec;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** The jobs of one component, and the rule for which of their copies a receiver waits for. */
 final class Replicas {
@@ -13,11 +10,12 @@ final class Replicas {
   final boolean isVoted;
   final List<Job> jobs = new ArrayList<>(3);
 
-  /** One element per edge, so a consumer that reads this component twice appears twice. */
-  final List<Replicas> consumers = new ArrayList<>(1);
+  /** One element per edge, so a job that reads this component twice appears twice. */
+  final List<Job> localReaders = new ArrayList<>();
+
+  final List<RemoteInput> remoteInputs = new ArrayList<>();
 
   int substationInputCount;
-  int unfinishedCount;
 
   Replicas(Mode.Task task, boolean isVotingAllowed) {
     spec = task.spec();
@@ -25,12 +23,14 @@ final class Replicas {
     isVoted = isVotingAllowed && replicaCount >= CostModel.MIN_VOTING_REPLICAS;
   }
 
-  /** Returns the last copy that a receiver needs if the worker with the earliest one is lost. */
-  Job findDecidingCopy(ToLongFunction<Job> arrivalUs) {
-    int neededCount = (isVoted ? 2 : 1) + 1;
-    int spareCount = Math.max(0, Math.min(spec.replicas(), jobs.size()) - neededCount);
-    Job[] copies = jobs.toArray(new Job[0]);
-    Arrays.sort(copies, Comparator.comparingLong(arrivalUs));
-    return copies[copies.length - 1 - spareCount];
+  /**
+   * Returns true if a receiver certainly has the output once {@code arrivedCount} copies are due.
+   * During a move, any of the replicas beyond the declared count may not be running.
+   *
+   * @param hasLostCopy whether one of those copies may be from the lost worker
+   */
+  boolean areCopiesSufficient(int arrivedCount, boolean hasLostCopy) {
+    int missingCount = Math.max(0, jobs.size() - spec.replicas()) + (hasLostCopy ? 1 : 0);
+    return arrivedCount == jobs.size() || arrivedCount - missingCount >= (isVoted ? 2 : 1);
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The response time bounds of every cycle while each tick runs one of several modes.
@@ -24,11 +25,30 @@ record ResponseTimes(
   /** The iteration gives up once a bound exceeds this many deadlines. */
   private static final int MAX_DEADLINE_MULTIPLE = 4;
 
+  /** Returns the worst bound of each cycle over the loss of any one worker. */
+  static ResponseTimes compute(Workload workload) {
+    return workload.costs().listFaultCases().stream()
+        .map(faultyZones -> computeFaultCase(workload, faultyZones))
+        .reduce(ResponseTimes::mergeWorst)
+        .orElseThrow();
+  }
+
+  private ResponseTimes mergeWorst(ResponseTimes other) {
+    List<CycleBound> worstCycles = new ArrayList<>(cycles);
+    for (int index = 0; index < cycles.size(); index++) {
+      if (other.cycles.get(index).boundUs() > cycles.get(index).boundUs()) {
+        worstCycles.set(index, other.cycles.get(index));
+      }
+    }
+    return new ResponseTimes(worstCycles, isBounded && other.isBounded, loadsUs, periodUs);
+  }
+
   /**
    * Iterates until the bounds of a tick are within what was assumed of earlier ticks. By induction
    * over ticks, they then hold for every tick.
    */
-  static ResponseTimes compute(Workload workload) {
+  private static ResponseTimes computeFaultCase(Workload workload, IntPredicate faultyZones) {
+    workload.workers().forEach(WorkerDemand::clearAssumptions);
     long periodUs = workload.periodUs();
     List<JobGraph> graphs = workload.graphs();
     if (workload.workers().isEmpty()) {
@@ -42,7 +62,8 @@ record ResponseTimes(
     long limitUs = MAX_DEADLINE_MULTIPLE * graphs.getLast().getMode().timing().deadlineUs();
     boolean isBounded = false;
     for (int passCount = 0; passCount < MAX_PASS_COUNT && !isBounded; passCount++) {
-      long finishUs = graphs.stream().mapToLong(JobGraph::computeBounds).max().orElseThrow();
+      long finishUs =
+          graphs.stream().mapToLong(graph -> graph.computeBounds(faultyZones)).max().orElseThrow();
       if (isOverloaded || finishUs > Math.max(limitUs, nextSealedUs)) {
         break;
       }
@@ -50,7 +71,7 @@ record ResponseTimes(
       isBounded = finishUs <= nextSealedUs || !widenAssumptions(graphs);
     }
     List<CycleBound> cycles =
-        graphs.stream().flatMap(graph -> graph.getCycleBounds().stream()).toList();
+        graphs.stream().flatMap(graph -> graph.getCycleBounds(faultyZones).stream()).toList();
     return new ResponseTimes(cycles, isBounded, loadsUs, periodUs);
   }
 

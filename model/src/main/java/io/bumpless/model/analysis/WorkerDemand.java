@@ -104,6 +104,10 @@ final class WorkerDemand {
     return true;
   }
 
+  void clearAssumptions() {
+    assumptions.clear();
+  }
+
   private long addRelease(long releaseUs, long costUs) {
     boolean hasNextTickStarted = releaseUs >= periodUs;
     long blockingUs = hasNextTickStarted ? Math.min(CostModel.SLICE_US + maxCostUs, maxLoadUs) : 0;

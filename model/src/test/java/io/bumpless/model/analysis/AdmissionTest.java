@@ -143,6 +143,22 @@ class AdmissionTest {
   }
 
   @Test
+  void intactZoneDeliversWithoutCrossingALinkAtEachStage() {
+    Mode chain = createChain(3, 5, 5, 5, 5, 5);
+    List<Mode.Task> tasks = new ArrayList<>(chain.tasks());
+    tasks.set(1, createTask("c1", 5, "c0", "w3", "w4", "w5"));
+    tasks.set(3, createTask("c3", 5, "c2", "w3", "w4", "w5"));
+
+    Admission admission =
+        Admission.analyzeChange(
+            createTopology(6, 15_000), EMPTY, new Mode(TIMING, chain.substations(), tasks));
+
+    // 45 ms until sealing, and 15 ms each way between the gateway's zone and an intact one.
+    assertThat(admission.marginAfterUs()).isBetween(23_000L, 25_000L);
+    assertThat(admission.deadlineRefusals()).isEmpty();
+  }
+
+  @Test
   void swapAndMoveHoldStateOncePerWorkerAndMigrationTwice() {
     Mode before = createStateful("w0", "old");
 
