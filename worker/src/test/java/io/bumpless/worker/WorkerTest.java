@@ -165,6 +165,31 @@ class WorkerTest {
   }
 
   @Test
+  void discardsInitialStateWhoseRevisionIsRetiredWhileItIsBuilt() {
+    upstreamStateBytes = 4 << 20;
+    fixture.upstreamHosts.add("b");
+    prepareProbes(1, 0);
+    // The worker never learns the activation tick of the first epoch.
+    Runnable heal = network.partitionNodes(List.of("a"), false);
+    for (int version = 2; version <= 3; version++) {
+      fixture.runTicks(5);
+      prepareProbes(version, 0);
+    }
+    fixture.runTicks(5);
+    fixture.simulation.getNode("a").crash();
+    heal.run();
+    restartWorker("a");
+    fixture.runTicks(200);
+
+    fixture.simulation.getNode("b").crash();
+    fixture.upstreamHosts.remove("b");
+    fixture.sendAssignments();
+    fixture.runTicks(20);
+
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
   void discardsUnfinishedSnapshotOfOutvotedReplica() {
     fixture.upstreamHosts.addAll(List.of("b", "c"));
     prepareProbes(1, 0);

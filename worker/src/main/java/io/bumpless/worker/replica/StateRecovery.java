@@ -7,6 +7,7 @@ import io.bumpless.stream.Subscription;
 import io.bumpless.worker.snapshot.SnapshotFinder.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,14 +89,13 @@ final class StateRecovery {
     }
   }
 
-  /** Goes back to a snapshot before {@code tick}, to recompute outputs that a consumer lacks. */
+  /**
+   * Goes back to a snapshot before {@code tick}, to recompute outputs that a consumer lacks. It
+   * does not wait to learn the cut, because after a total outage no manager may be running.
+   */
   void rewind(long tick) {
-    ReplicaCheckpoints checkpoints = replica.getCheckpoints();
     long retainedTick = replica.getOutput().getFirstTick();
-    if (!isBusy
-        && tick < retainedTick
-        && checkpoints.isCutKnown()
-        && tick > getOldestUsefulTick()) {
+    if (!isBusy && tick < retainedTick && tick > getOldestUsefulTick()) {
       LOGGER.info(
           "Rewinding for a consumer: streamId={} tick={}", replica.getPlan().streamId(), tick);
       replayEndTick = Math.max(replayEndTick, retainedTick);
@@ -178,7 +178,8 @@ final class StateRecovery {
   }
 
   private void download(Source source) {
-    startLoad(source.offer().tick() + 1).download(source);
+    startLoad(source.offer().tick() + 1, nextTick -> nextTick > getOldestSteppableTick())
+        .download(source);
   }
 
   /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */
@@ -194,21 +195,28 @@ final class StateRecovery {
   private void createInitialState() {
     ReplicaRevision first = replica.getRevisions().getFirst();
     if (first.getFailure() == null) {
-      startLoad(first.getActivationTick()).initialize(first);
+      // A newer assignment can retire the creation revision while its state is being built.
+      startLoad(first.getActivationTick(), _ -> first == replica.getRevisions().getFirst())
+          .initialize(first);
     }
   }
 
-  private StateLoad startLoad(long expectedTick) {
+  /** {@code isUsable} checks the loaded state's next tick against the revisions at completion. */
+  private StateLoad startLoad(long expectedTick, LongPredicate isUsable) {
     isBusy = true;
     replica.discardState(expectedTick);
-    load = new StateLoad(replica.getPlan().streamId(), services, this::finishLoad);
+    load =
+        new StateLoad(
+            replica.getPlan().streamId(),
+            services,
+            (state, nextTick) -> finishLoad(state, nextTick, isUsable.test(nextTick)));
     return load;
   }
 
-  private void finishLoad(@Nullable State state, long nextTick) {
+  private void finishLoad(@Nullable State state, long nextTick, boolean isUsable) {
     isBusy = false;
     load = null;
-    if (state != null && nextTick > getOldestSteppableTick()) {
+    if (state != null && isUsable) {
       // An initial state that is built before its activation steps every tick of the component.
       startTick = nextTick == Replica.UNKNOWN_TICK ? 0 : nextTick;
       replica.installState(state, nextTick);
