@@ -63,6 +63,7 @@ public final class GroupSealer implements Sealer {
   /** Replays the seal log. Blocks on storage. */
   public void start() throws IOException {
     storedGroups = context.sealLog().open();
+    storedGroups.keySet().forEach(context.links()::addKnownGroup);
     context.environment().scheduler().scheduleRepeating(TRUNCATION_INTERVAL_NS, this::truncateLog);
   }
 
@@ -71,6 +72,9 @@ public final class GroupSealer implements Sealer {
     for (GatewayAssignment.GroupLocation location : assignment.directory()) {
       context.gatewaysByGroup().put(location.groupId(), location.gateways());
       context.links().addKnownGroup(location.groupId());
+    }
+    for (GatewayAssignment.EndedGroup ended : assignment.endedGroups()) {
+      context.links().addKnownGroup(ended.groupId());
     }
     Set<Integer> retiredGroupIds = new TreeSet<>(groups.keySet());
     for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
@@ -243,6 +247,8 @@ public final class GroupSealer implements Sealer {
       GroupMember group = groups.get(groupId);
       if (group != null) {
         group.handleMessage(peer, message);
+      } else if (message instanceof GroupMessage.Recover) {
+        context.links().announceUnknownGroup(peer, groupId);
       }
     }
 

@@ -65,6 +65,18 @@ final class PeerLinks {
     return groupId > getLink(peer).initialMaxGroupId;
   }
 
+  /**
+   * Shows a recovering {@code peer} that this gateway has no vote in {@code groupId}, if it has
+   * never known that group. The peer then need not wait until a manager sends this gateway its
+   * assignment.
+   */
+  void announceUnknownGroup(String peer, int groupId) {
+    Link link = getLink(peer);
+    if (groupId > maxGroupId) {
+      sendBatch(peer, link, link.lastSent);
+    }
+  }
+
   void send(String peer, int groupId, GroupMessage message) {
     getLink(peer).unsent.add(new Addressed(groupId, message));
     hasUnsent = true;
