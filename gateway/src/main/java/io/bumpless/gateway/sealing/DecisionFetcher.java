@@ -20,11 +20,15 @@ final class DecisionFetcher {
   /** The tick that each member asked for while it was still being read from disk, or 0. */
   private final long[] deferredTicks;
 
+  /** The requested tick of the last reply to each member. */
+  private final long[] answeredTicks;
+
   private long nextFetchNs;
 
   DecisionFetcher(Members members, DecidedLog decided) {
     this.members = members;
     this.decided = decided;
+    this.answeredTicks = new long[members.getCount()];
     this.deferredTicks = new long[members.getCount()];
   }
 
@@ -37,10 +41,13 @@ final class DecisionFetcher {
 
   void handleFetch(int memberIndex, long requestedTick) {
     long firstTick = Math.max(requestedTick, decided.getFirstTick());
+    // The reply to a repeated request may still be queued on a slow link. If it was lost, one
+    // record makes the member ask for the rest.
+    int maxTickCount = requestedTick == answeredTicks[memberIndex] ? 1 : MAX_REPLY_TICKS;
     List<SealRecord> records = new ArrayList<>();
     long sizeBytes = 0;
     for (SealRecord next;
-        records.size() < MAX_REPLY_TICKS
+        records.size() < maxTickCount
             && sizeBytes < MAX_REPLY_BYTES
             && (next = decided.read(firstTick + records.size())) != null; ) {
       records.add(next);
@@ -49,6 +56,7 @@ final class DecisionFetcher {
     boolean isExpired = requestedTick < firstTick;
     deferredTicks[memberIndex] = 0;
     if (isExpired || !records.isEmpty()) {
+      answeredTicks[memberIndex] = requestedTick;
       members.send(
           memberIndex,
           new GroupMessage.Decided(firstTick, isExpired ? decided.getBaseState() : null, records));

@@ -6,7 +6,9 @@ import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -24,6 +26,11 @@ final class ResultRepair {
 
   /** The peers that have no tick of the gap that starts at {@link #gapTick}. */
   private final Set<String> peersWithoutGap = new TreeSet<>();
+
+  /** The first tick of each peer's last request for the newest results, and for a gap. */
+  private final Map<String, Long> servedNewestTicks = new HashMap<>();
+
+  private final Map<String, Long> servedGapTicks = new HashMap<>();
 
   /** Results before this tick come only from peers; later ones are still being delivered. */
   long historyEndTick;
@@ -94,6 +101,14 @@ final class ResultRepair {
         sendRequest(peers.indexOf(peer), missingTick, Long.MAX_VALUE);
       }
     }
+  }
+
+  /** Records a peer's request. Returns true if it repeats the last one of its kind. */
+  boolean recordRequest(String peer, FetchResults request) {
+    Long previousTick =
+        (request.endTick() == Long.MAX_VALUE ? servedNewestTicks : servedGapTicks)
+            .put(peer, request.firstTick());
+    return previousTick != null && previousTick == request.firstTick();
   }
 
   private static boolean isFull(FetchedResults reply) {

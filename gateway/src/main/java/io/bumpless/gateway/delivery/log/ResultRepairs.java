@@ -70,10 +70,15 @@ public final class ResultRepairs {
         .schedule(isRepairing ? REPAIR_INTERVAL_NS : IDLE_INTERVAL_NS, this::repairNextGap);
   }
 
+  /**
+   * A repeated request gets only one block, because its page may still be queued on a slow link.
+   */
   public void serveRequest(String peer, FetchResults request) {
+    ResultRepair repair = repairsByGroupId.get(request.groupId());
+    int maxBytes =
+        repair != null && repair.recordRequest(peer, request) ? 1 : ResultRepair.MAX_PAGE_BYTES;
     log.readBlocks(
-        new ResultRange(
-            request.groupId(), request.firstTick(), request.endTick(), ResultRepair.MAX_PAGE_BYTES),
+        new ResultRange(request.groupId(), request.firstTick(), request.endTick(), maxBytes),
         blocks ->
             new FetchedResults(request.groupId(), request.firstTick(), request.endTick(), blocks),
         reply -> environment.transport().send(peer, Transport.TrafficClass.BULK, reply));

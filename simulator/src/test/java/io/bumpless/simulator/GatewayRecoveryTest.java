@@ -1,0 +1,117 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes catch up with their peers, in a whole cluster. */
+class GatewayRecoveryTest {
+  private static final int GROUP_COUNT = 2;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 3);
+  private final SubstationFeed feed =
+      new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
+  private final SimulatedOperator operator =
+      new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
+  private int resentRecordCount;
+  private int resentBlockCount;
+
+  @ParameterizedTest
+  @CsvSource({"gateway-0, 5000", "gateway-1, 5700", "worker-0, 5000", "worker-1, 6400"})
+  void cyclesResumeWithoutManagersAfterATotalOutageAndOneEmptyDisk(String wipedNode, int uptimeMs) {
+    runNetwork(Duration.ofMillis(uptimeMs));
+    cluster.getTopology().nodes().forEach(node -> simulation.getNode(node.name()).crash());
+    simulation.getNode(wipedNode).setStorage(new MemoryStorage());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    for (NodeRole role : List.of(NodeRole.GATEWAY, NodeRole.WORKER)) {
+      cluster.getTopology().getNames(role).forEach(name -> simulation.getNode(name).start());
+    }
+    simulation.runFor(Duration.ofSeconds(4));
+    long recoveredTick = feed.getLastTick();
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster
+        .getTopology()
+        .getNames(NodeRole.MANAGER)
+        .forEach(name -> simulation.getNode(name).start());
+
+    assertNoMissAfter(recoveredTick);
+  }
+
+  @Test
+  void repliesQueuedForALaggingGatewayStayBelowTheLiveTraffic() {
+    runNetwork(Duration.ofSeconds(1));
+    long firstTick = feed.getLastTick();
+    simulation.getNetwork().addFilter(this::countResentData);
+    // Only heartbeats arrive, so the gateway knows that it lags and repeats its requests.
+    Runnable heal =
+        simulation
+            .getNetwork()
+            .addFilter(
+                (_, receiver, message) ->
+                    !receiver.equals("gateway-2") || retainHeartbeats(message));
+    simulation.runFor(Duration.ofSeconds(4));
+
+    long liveRecordCount = GROUP_COUNT * (feed.getLastTick() - firstTick);
+    assertThat(List.of(resentRecordCount, resentBlockCount))
+        .allSatisfy(count -> assertThat((long) count).isBetween(1L, liveRecordCount));
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNode("gateway-0").crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertNoMissAfter(firstTick);
+  }
+
+  private static boolean retainHeartbeats(Message message) {
+    if (message instanceof GatewayPeerMessage.Batch batch) {
+      batch
+          .messages()
+          .removeIf(addressed -> !(addressed.message() instanceof GroupMessage.Progress));
+      return true;
+    }
+    return false;
+  }
+
+  private boolean countResentData(String sender, String receiver, Message message) {
+    if (message instanceof GatewayPeerMessage.Batch batch) {
+      for (GatewayPeerMessage.Addressed addressed : batch.messages()) {
+        if (addressed.message() instanceof GroupMessage.Decided decided) {
+          resentRecordCount += decided.records().size();
+        }
+      }
+    } else if (message instanceof ResultPeerMessage.FetchedResults results) {
+      resentBlockCount += results.blocks().size();
+    }
+    return true;
+  }
+
+  private void runNetwork(Duration duration) {
+    operator.applyNetwork(
+        new RegionalNetwork(GROUP_COUNT, 1, 0)
+            .createNetwork(definition -> new ComponentSpec(definition, 2, List.of())));
+    simulation.runFor(duration);
+  }
+
+  private void assertNoMissAfter(long tick) {
+    new HistoryChecker(feed).checkHistory(operator.getActivations());
+    assertThat(
+            feed.getResults().values().stream()
+                .filter(result -> result.tick() > tick)
+                .map(SubstationFeed::isMissed)
+                .distinct())
+        .containsExactly(false);
+  }
+}
