@@ -26,13 +26,17 @@ class FrozenTableTest {
   @Test
   void aRangeThatIsRewrittenWordByWordCostsItsSizeOnce() {
     try (FrozenTables snapshot = tables.freeze(SnapshotPolicy.OVERWRITE_LOG)) {
-      for (int step = 0; step < 3; step++) {
+      overwriteRange(12_345, WORD_COUNT / 2, 1);
+      long firstPassBytes = snapshot.getExtraBytes();
+      for (int step = 0; step < 2; step++) {
         overwriteRange(12_345, WORD_COUNT / 2, 1);
       }
 
       // A slab of 1 MiB holds 15 chunks with their headers, and the last slab is partly empty.
       long rangeBytes = tables.getSizeBytes() / 2;
-      assertThat(snapshot.getExtraBytes()).isLessThan(rangeBytes * 16 / 15 + (1 << 20));
+      assertThat(snapshot.getExtraBytes())
+          .isEqualTo(firstPassBytes)
+          .isLessThan(rangeBytes * 16 / 15 + (1 << 20));
       assertUnchanged(snapshot);
     }
   }
