@@ -2,6 +2,7 @@ package io.bumpless.engine;
 
 import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
+import io.bumpless.engine.binding.StepContext;
 import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.loader.ComponentAbortedError;
 import io.bumpless.engine.loader.ComponentCode;
@@ -33,6 +34,7 @@ public final class Instance {
   private final BoundComponent component;
   private final ComponentProfile profile;
   private final long definitionHash;
+  private StepContext context = new StepContext();
   private @Nullable State lastSteppedState;
   private @Nullable Throwable lastFailure;
   private @Nullable StateLayout refusedLayout;
@@ -64,6 +66,11 @@ public final class Instance {
   /** Returns another instance of this definition, as a restarted replica would load it. */
   public Instance createSibling() {
     return new Instance(type, definition);
+  }
+
+  /** Steps with {@code shared} from now on. An output is then valid until its next use. */
+  public void setStepContext(StepContext shared) {
+    context = shared;
   }
 
   public ComponentDefinition getDefinition() {
@@ -182,7 +189,7 @@ public final class Instance {
     boolean isCommitted = false;
     tables.beginStep();
     try {
-      failure = component.tryStep(tables, tick, inputs, output);
+      failure = component.tryStep(context, tables, tick, inputs, output);
       isCommitted = failure == null;
     } finally {
       tables.endStep(isCommitted);

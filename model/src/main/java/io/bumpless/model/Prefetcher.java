@@ -1,22 +1,49 @@
 package io.bumpless.model;
 
-/** Loads what a batch of operations will use into the cache, one level of references at a time. */
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads what a batch of operations will use into the cache, one level of references at a time.
+ *
+ * <p>An operation's objects leave the cache between ticks, and it reaches each through the one
+ * before, so its misses come in sequence. Read from an array first, they overlap. See
+ * journal/cycle-path-cpu.md.
+ */
 public final class Prefetcher {
   /** An operation whose memory can be loaded ahead. */
-  public interface Target {
-    WorkingSet getWorkingSet();
+  public abstract static class Target {
+    private Object @Nullable [] workingSet;
+
+    /** Reports that the operation uses other objects now. Omitting the call costs only time. */
+    public final void invalidateWorkingSet() {
+      workingSet = null;
+    }
+
+    /** Adds the objects that the operation uses to {@code objects}. */
+    protected abstract void collectWorkingSet(List<Object> objects);
 
     /**
      * Starts to load the array elements and off-heap words that the next operation will use. The
      * result only keeps the reads from being optimized away.
      */
-    int prefetchData();
+    protected abstract int prefetchData();
+
+    private Object[] getWorkingSet() {
+      return workingSet != null ? workingSet : buildWorkingSet();
+    }
+
+    private Object[] buildWorkingSet() {
+      List<Object> objects = new ArrayList<>();
+      collectWorkingSet(objects);
+      workingSet = objects.toArray(new Object[0]);
+      return workingSet;
+    }
   }
 
   /** Enough to saturate the memory system, and few enough to stay in the cache. */
   public static final int MAX_TARGET_COUNT = 32;
-
-  private final WorkingSet[] workingSets = new WorkingSet[MAX_TARGET_COUNT];
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
   private int checksum;
@@ -25,13 +52,17 @@ public final class Prefetcher {
   public void prefetch(Target[] targets, int count) {
     int sum = 0;
     for (int index = 0; index < count; index++) {
-      workingSets[index] = targets[index].getWorkingSet();
+      sum += targets[index].getWorkingSet().length;
     }
     for (int index = 0; index < count; index++) {
-      sum += workingSets[index].prefetchIndex();
+      Object[] objects = targets[index].getWorkingSet();
+      sum += objects.length > 0 && objects[objects.length - 1] == this ? 1 : 0;
     }
     for (int index = 0; index < count; index++) {
-      sum += workingSets[index].prefetchObjects();
+      for (Object object : targets[index].getWorkingSet()) {
+        // Unlike a type check, nothing depends on this read, so more of them are in flight.
+        var _ = object.getClass();
+      }
     }
     for (int index = 0; index < count; index++) {
       sum += targets[index].prefetchData();

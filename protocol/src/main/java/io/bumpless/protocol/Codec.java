@@ -3,7 +3,6 @@ package io.bumpless.protocol;
 import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.protocol.codec.Format;
 import io.bumpless.protocol.codec.Formats;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /**
@@ -51,10 +50,7 @@ public final class Codec<T> {
         throw new IllegalArgumentException(source.remaining() + " bytes follow the value");
       }
       return value;
-    } catch (BufferUnderflowException
-        | IllegalArgumentException
-        | IndexOutOfBoundsException
-        | ArithmeticException e) {
+    } catch (RuntimeException e) {
       throw new MalformedDataException("malformed " + type.getSimpleName() + ": " + e, e);
     }
   }

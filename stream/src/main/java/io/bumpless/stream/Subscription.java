@@ -1,7 +1,6 @@
 package io.bumpless.stream;
 
 import io.bumpless.model.Prefetcher;
-import io.bumpless.model.WorkingSet;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The receiving side of one stream on one node. It merges the copies of all publishers into one
  * gapless sequence that its readers share, and asks again for whatever was lost.
  */
-public final class Subscription implements StreamSource, Prefetcher.Target {
+public final class Subscription extends Prefetcher.Target implements StreamSource {
   /** Entries kept after every reader has passed them, to compare late copies and to rehearse on. */
   public static final int RECENT_TICKS = 8;
 
@@ -40,8 +39,6 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
   private StreamReader[] readers = {};
   private Upstream[] upstreams = {};
   private final CopyVote vote;
-  private final WorkingSet workingSet = new WorkingSet();
-  private boolean isWorkingSetStale;
   private List<String> publishers = List.of();
 
   Subscription(int streamId, StreamHub hub) {
@@ -116,7 +113,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
     List<StreamReader> remaining = new ArrayList<>(Arrays.asList(readers));
     remaining.remove(reader);
     readers = remaining.toArray(new StreamReader[0]);
-    isWorkingSetStale = true;
+    invalidateWorkingSet();
     if (remaining.isEmpty()) {
       hub.removeSubscription(streamId);
       buffer.close();
@@ -126,7 +123,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
   void addReader(StreamReader reader) {
     readers = Arrays.copyOf(readers, readers.length + 1);
     readers[readers.length - 1] = reader;
-    isWorkingSetStale = true;
+    invalidateWorkingSet();
     refresh();
   }
 
@@ -147,7 +144,7 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
       }
     }
     publishers = route.publishers();
-    isWorkingSetStale = true;
+    invalidateWorkingSet();
   }
 
   /** Takes one copy. Returns false if {@code peer} is not a publisher of this stream. */
@@ -208,20 +205,12 @@ public final class Subscription implements StreamSource, Prefetcher.Target {
   }
 
   @Override
-  public WorkingSet getWorkingSet() {
-    if (isWorkingSetStale) {
-      isWorkingSetStale = false;
-      workingSet.rebuild(this::collectWorkingSet);
-    }
-    return workingSet;
-  }
-
-  @Override
-  public int prefetchData() {
+  protected int prefetchData() {
     return buffer.prefetchSlot(hub.getPrefetchTick());
   }
 
-  private void collectWorkingSet(List<Object> objects) {
+  @Override
+  protected void collectWorkingSet(List<Object> objects) {
     Collections.addAll(objects, buffer, vote, readers, upstreams);
     objects.addAll(Arrays.asList(upstreams));
     for (StreamReader reader : readers) {

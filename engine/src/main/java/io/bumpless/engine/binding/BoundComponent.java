@@ -30,15 +30,16 @@ public final class BoundComponent {
   private final Declarations declarations;
   private final Component component;
   private final StateLayout layout;
-  private final StepContext context;
 
   // Copies of the definition's fields, which lies on another memory page.
+  private final int inputCount;
   private final int sameTickInputCount;
   private final boolean stepsWhenAbsent;
   private final boolean failsWithInput;
   private final long wcetUs;
 
   private @Nullable TableSet boundTables;
+  private @Nullable ComponentLog log;
 
   /**
    * Creates the component.
@@ -52,7 +53,7 @@ public final class BoundComponent {
     failsWithInput = definition.onFailedInput() == ComponentDefinition.FailedInputPolicy.FAIL;
     wcetUs = definition.wcetUs();
     declarations = new Declarations(this, definition);
-    context = new StepContext(definition.name(), declarations.getInputNames().size());
+    inputCount = declarations.getInputNames().size();
     component = callWithSetupBudget("", () -> type.get().create(declarations));
     layout = callWithSetupBudget("", declarations::finish);
   }
@@ -75,7 +76,7 @@ public final class BoundComponent {
 
   /** Sends the component's log lines to the process log; a rehearsal's are dropped. */
   public void enableLog() {
-    context.enableLog();
+    log = new ComponentLog(definition.name());
   }
 
   public void checkSuccessorOf(ComponentDefinition previous) {
@@ -133,8 +134,9 @@ public final class BoundComponent {
    *
    * @return null if it wrote {@code output}, otherwise what the component threw
    */
-  public @Nullable Throwable tryStep(TableSet tables, long tick, Value[] inputs, Value output) {
-    context.reset(tick, inputs);
+  public @Nullable Throwable tryStep(
+      StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+    context.reset(tick, inputs, inputCount, log);
     boundTables = tables;
     ExecutionBudget.arm(wcetUs);
     try {
@@ -147,7 +149,7 @@ public final class BoundComponent {
       ExecutionBudget.disarm();
       boundTables = null;
     }
-    context.getOutput().exposeAs(output);
+    context.exposeOutputAs(output);
     return null;
   }
 
@@ -173,7 +175,6 @@ public final class BoundComponent {
   public void collectWorkingSet(List<Object> objects) {
     Collections.addAll(objects, this, component);
     objects.addAll(declarations.getTableHandles());
-    context.collectWorkingSet(objects);
   }
 
   private static void runWithSetupBudget(String failurePrefix, Runnable call) {

@@ -5,8 +5,6 @@ import io.bumpless.sdk.Input;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32;
 
@@ -32,10 +30,6 @@ sealed class ByteView implements Input permits WritableByteView {
   /** Moves the view to the bytes that follow it. */
   void moveToNext() {
     start += sizeBytes;
-  }
-
-  void collectWorkingSet(List<Object> objects) {
-    Collections.addAll(objects, this, crc);
   }
 
   void setAbsent() {

@@ -6,8 +6,6 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Output;
 import io.bumpless.sdk.WritableBytes;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 
 /** A reusable payload that a component writes. */
 final class OutputBuffer implements Output {
@@ -39,9 +37,5 @@ final class OutputBuffer implements Output {
   /** Makes {@code value} a view of the payload. */
   void exposeAs(Value value) {
     value.wrap(ValueKind.PRESENT, array, 0, view.getSizeBytes());
-  }
-
-  void collectWorkingSet(List<Object> objects) {
-    Collections.addAll(objects, this, view, array);
   }
 }

@@ -5,42 +5,33 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Input;
+import io.bumpless.sdk.Output;
 import io.bumpless.sdk.Step;
-import java.util.Collections;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The reusable {@link Step} of one component object. */
-final class StepContext implements Step {
-  private static final Logger LOGGER = LoggerFactory.getLogger("io.bumpless.component");
-  private static final int LOG_WINDOW_TICKS = 256;
-  private static final int MAX_LINES_PER_WINDOW = 16;
-  private static final int MAX_LINE_LENGTH = 1000;
-
-  private final String componentName;
-  private final ByteView[] inputs;
+/**
+ * A reusable {@link Step}. Components that one thread steps can share one, so that it stays cached.
+ */
+public final class StepContext implements Step {
   private final OutputBuffer output = new OutputBuffer();
-  private boolean isLogEnabled;
+  private ByteView[] inputs = {};
+  private int inputCount;
   private long tick;
-  private long logWindow;
-  private int loggedLineCount;
+  private @Nullable ComponentLog log;
 
-  StepContext(String componentName, int inputCount) {
-    this.componentName = componentName;
-    inputs = new ByteView[inputCount];
-    for (int i = 0; i < inputCount; i++) {
-      inputs[i] = new ByteView();
+  /**
+   * Starts a step on the first {@code inputCount} of {@code values}. Without a log, it is silent.
+   */
+  void reset(long tick, Value[] values, int inputCount, @Nullable ComponentLog log) {
+    if (inputCount > inputs.length) {
+      inputs = Stream.generate(ByteView::new).limit(inputCount).toArray(ByteView[]::new);
     }
-  }
-
-  void enableLog() {
-    isLogEnabled = true;
-  }
-
-  void reset(long tick, Value[] values) {
     this.tick = tick;
-    for (int i = 0; i < inputs.length; i++) {
+    this.inputCount = inputCount;
+    this.log = log;
+    for (int i = 0; i < inputCount; i++) {
       Value value = values[i];
       if (value.kind() == ValueKind.PRESENT) {
         inputs[i].wrap(value.array(), value.offset(), value.length());
@@ -58,16 +49,16 @@ final class StepContext implements Step {
 
   @Override
   public int getInputCount() {
-    return inputs.length;
+    return inputCount;
   }
 
   @Override
   public Input getInput(int inputIndex) {
-    return inputs[inputIndex];
+    return inputs[Objects.checkIndex(inputIndex, inputCount)];
   }
 
   @Override
-  public OutputBuffer getOutput() {
+  public Output getOutput() {
     return output;
   }
 
@@ -75,22 +66,13 @@ final class StepContext implements Step {
   public void log(String message) {
     // Whether a line is dropped differs between replicas, so the check must not depend on it.
     requireNonNull(message, "message");
-    if (logWindow != tick / LOG_WINDOW_TICKS) {
-      logWindow = tick / LOG_WINDOW_TICKS;
-      loggedLineCount = 0;
-    }
-    if (isLogEnabled && loggedLineCount < MAX_LINES_PER_WINDOW) {
-      loggedLineCount++;
-      String line = message.substring(0, Math.min(message.length(), MAX_LINE_LENGTH));
-      LOGGER.info("{} at tick {}: {}", componentName, tick, line.replaceAll("\\p{Cntrl}", " "));
+    if (log != null) {
+      log.writeLine(tick, message);
     }
   }
 
-  void collectWorkingSet(List<Object> objects) {
-    Collections.addAll(objects, this, inputs);
-    for (ByteView input : inputs) {
-      input.collectWorkingSet(objects);
-    }
-    output.collectWorkingSet(objects);
+  /** Makes {@code value} a view of the output, until the next step. */
+  void exposeOutputAs(Value value) {
+    output.exposeAs(value);
   }
 }

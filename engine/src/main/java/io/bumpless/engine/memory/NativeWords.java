@@ -2,19 +2,31 @@ package io.bumpless.engine.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Objects;
 
 /** Contiguous off-heap words, initially zero. */
 public final class NativeWords implements Words {
   public static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle WORDS = WORD.varHandle();
   private static final long MIN_HUGE_BYTES = 8 << 20;
 
+  /**
+   * A constant, so that the compiler resolves its methods. Single words are accessed through it.
+   */
+  private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   private final MemorySegment segment;
+  private final long address;
+  private final long capacityWords;
 
   public NativeWords(long wordCount) {
     segment = NativeMemory.allocate(wordCount * Long.BYTES);
+    address = segment.address();
+    capacityWords = wordCount;
   }
 
   public MemorySegment getSegment() {
@@ -41,12 +53,12 @@ public final class NativeWords implements Words {
 
   @Override
   public long get(long wordIndex) {
-    return segment.get(WORD, wordIndex * Long.BYTES);
+    return (long) WORDS.get(ADDRESS_SPACE, getAddress(wordIndex));
   }
 
   @Override
   public void set(long wordIndex, long value) {
-    segment.set(WORD, wordIndex * Long.BYTES, value);
+    WORDS.set(ADDRESS_SPACE, getAddress(wordIndex), value);
   }
 
   @Override
@@ -62,5 +74,9 @@ public final class NativeWords implements Words {
   @Override
   public void free() {
     FreedMemory.free(segment);
+  }
+
+  private long getAddress(long wordIndex) {
+    return address + Objects.checkIndex(wordIndex, capacityWords) * Long.BYTES;
   }
 }

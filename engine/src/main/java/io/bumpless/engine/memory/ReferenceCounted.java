@@ -1,8 +1,8 @@
 package io.bumpless.engine.memory;
 
-import java.util.Collections;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.lang.invoke.ConstantBootstraps;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /**
  * Off-heap memory that its owner may close while other threads use it. No method blocks, so a
@@ -12,16 +12,21 @@ public abstract class ReferenceCounted implements AutoCloseable {
   /** The count of users, plus this flag while the owner has not closed. */
   private static final int OPEN = 1 << 30;
 
-  private final AtomicInteger references = new AtomicInteger(OPEN);
+  private static final VarHandle REFERENCES =
+      ConstantBootstraps.fieldVarHandle(
+          MethodHandles.lookup(), "references", VarHandle.class, ReferenceCounted.class, int.class);
+
+  @SuppressWarnings("FieldCanBeFinal") // REFERENCES writes it.
+  private volatile int references = OPEN;
 
   /** Keeps the memory valid until {@link #dropReference}; returns false if it is closed. */
   public final boolean tryAddReference() {
     while (true) {
-      int current = references.get();
+      int current = references;
       if (current < OPEN) {
         return false;
       }
-      if (references.compareAndSet(current, current + 1)) {
+      if (REFERENCES.compareAndSet(this, current, current + 1)) {
         return true;
       }
     }
@@ -35,33 +40,28 @@ public abstract class ReferenceCounted implements AutoCloseable {
   }
 
   public final void dropReference() {
-    if (references.decrementAndGet() == 0) {
+    if ((int) REFERENCES.getAndAdd(this, -1) == 1) {
       deallocate();
     }
   }
 
   public final boolean isClosed() {
-    return references.get() < OPEN;
+    return references < OPEN;
   }
 
   /** Frees the memory once its last user is done. Any thread may call this, repeatedly. */
   @Override
   public final void close() {
     while (true) {
-      int current = references.get();
+      int current = references;
       if (current < OPEN) {
         return;
       }
-      if (references.compareAndSet(current, current - OPEN + 1)) {
+      if (REFERENCES.compareAndSet(this, current, current - OPEN + 1)) {
         dropReference();
         return;
       }
     }
-  }
-
-  /** Adds the objects that a step uses to {@code objects}. */
-  public void collectWorkingSet(List<Object> objects) {
-    Collections.addAll(objects, this, references);
   }
 
   /** Runs once, on the thread that drops the last reference. */

@@ -2,6 +2,7 @@ package io.bumpless.engine.rehearsal;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.binding.BoundComponent;
+import io.bumpless.engine.binding.StepContext;
 import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.FrozenTable;
@@ -28,6 +29,7 @@ public final class Fork implements AutoCloseable {
   private final BoundComponent component;
   private final List<OverlayWords> overlays = new ArrayList<>();
   private final TableSet tables;
+  private final StepContext context = new StepContext();
 
   /**
    * What one step did.
@@ -80,7 +82,7 @@ public final class Fork implements AutoCloseable {
     tables.beginStep();
     try {
       long startNs = threadCpuNs.getAsLong();
-      Throwable failure = component.tryStep(tables, tick, inputs, output);
+      Throwable failure = component.tryStep(context, tables, tick, inputs, output);
       long cpuNs = threadCpuNs.getAsLong() - startNs;
       long accessCount = countOverlayAccesses() - startAccessCount;
       output.wrap(output.kind(), output.copyPayload(), 0, output.length());

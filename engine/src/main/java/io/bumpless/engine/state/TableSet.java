@@ -4,6 +4,7 @@ import io.bumpless.engine.memory.ReferenceCounted;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of one state, and the write barrier that serves undo, snapshots and migration. Only
@@ -20,17 +21,24 @@ public final class TableSet extends ReferenceCounted {
 
   private final StateLayout layout;
   private final StoredTable[] tables;
-  private final long[] recordCountsBeforeStep;
+
+  /** Null if no table is growable. */
+  private final long @Nullable [] recordCountsBeforeStep;
+
   private final UndoLog undoLog = new UndoLog();
   private final ArrayList<FrozenTables> snapshots = new ArrayList<>();
   private final ArrayList<WriteObserver> observers = new ArrayList<>();
   private long stepCount;
 
+  /** False if there is no snapshot and no observer, so that most steps read neither list. */
+  private boolean isShared;
+
   /** Takes ownership of {@code tables}. */
   public TableSet(StateLayout layout, List<StoredTable> tables) {
     this.layout = layout;
     this.tables = tables.toArray(new StoredTable[0]);
-    recordCountsBeforeStep = new long[tables.size()];
+    boolean isGrowable = layout.getTables().stream().anyMatch(TableLayout::isGrowable);
+    recordCountsBeforeStep = isGrowable ? new long[tables.size()] : null;
   }
 
   public StateLayout getLayout() {
@@ -66,6 +74,7 @@ public final class TableSet extends ReferenceCounted {
 
   public void addObserver(WriteObserver observer) {
     observers.add(observer);
+    isShared = true;
   }
 
   /** Returns a view of the current content that later steps do not change. */
@@ -78,22 +87,18 @@ public final class TableSet extends ReferenceCounted {
     }
     FrozenTables snapshot = new FrozenTables(this, policy);
     snapshots.add(snapshot);
+    isShared = true;
     return snapshot;
   }
 
   public void beginStep() {
-    for (int i = observers.size() - 1; i >= 0; i--) {
-      if (!observers.get(i).observeWrites()) {
-        observers.remove(i);
-      }
-    }
     addReference();
-    for (int i = snapshots.size() - 1; i >= 0; i--) {
-      if (!snapshots.get(i).tryAddReference()) {
-        snapshots.remove(i);
-      }
+    if (isShared) {
+      beginSharedStep();
     }
-    copyRecordCounts(recordCountsBeforeStep);
+    if (recordCountsBeforeStep != null) {
+      copyRecordCounts(recordCountsBeforeStep);
+    }
     undoLog.clear();
     stepCount++;
   }
@@ -101,7 +106,7 @@ public final class TableSet extends ReferenceCounted {
   /** The write barrier: must precede every write of a step. */
   public void prepareWrite(int tableIndex, long wordIndex, long wordCount) {
     undoLog.append(tableIndex, tables[tableIndex].getWords(), wordIndex, wordCount);
-    for (int i = 0; i < snapshots.size(); i++) {
+    for (int i = 0; isShared && i < snapshots.size(); i++) {
       snapshots.get(i).getTable(tableIndex).preserve(wordIndex, wordCount);
     }
   }
@@ -109,23 +114,22 @@ public final class TableSet extends ReferenceCounted {
   public void endStep(boolean isCommitted) {
     if (!isCommitted) {
       undoLog.undo(tables);
-      for (int i = 0; i < tables.length; i++) {
+      for (int i = 0; recordCountsBeforeStep != null && i < tables.length; i++) {
         tables[i].setRecordCount(recordCountsBeforeStep[i]);
       }
     }
-    for (int i = 0; i < snapshots.size(); i++) {
+    for (int i = 0; isShared && i < snapshots.size(); i++) {
       snapshots.get(i).dropReference();
     }
     dropReference();
   }
 
-  @Override
+  /** Adds the objects that a step uses to {@code objects}. */
   public void collectWorkingSet(List<Object> objects) {
-    super.collectWorkingSet(objects);
-    Collections.addAll(objects, tables, recordCountsBeforeStep, snapshots, observers);
+    Collections.addAll(objects, this, tables);
     undoLog.collectWorkingSet(objects);
     for (StoredTable table : tables) {
-      Collections.addAll(objects, table, table.getWords(), table.getNativeWords().getSegment());
+      Collections.addAll(objects, table, table.getWords());
     }
   }
 
@@ -136,6 +140,20 @@ public final class TableSet extends ReferenceCounted {
       sum += table.getRecordCount() == 0 ? 0 : (int) table.getWords().get(0);
     }
     return sum;
+  }
+
+  private void beginSharedStep() {
+    for (int i = observers.size() - 1; i >= 0; i--) {
+      if (!observers.get(i).observeWrites()) {
+        observers.remove(i);
+      }
+    }
+    for (int i = snapshots.size() - 1; i >= 0; i--) {
+      if (!snapshots.get(i).tryAddReference()) {
+        snapshots.remove(i);
+      }
+    }
+    isShared = !observers.isEmpty() || !snapshots.isEmpty();
   }
 
   private void copyRecordCounts(long[] target) {

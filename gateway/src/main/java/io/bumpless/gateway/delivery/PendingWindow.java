@@ -2,6 +2,7 @@ package io.bumpless.gateway.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.gateway.delivery.session.Recipients;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.SubstationRequest;
@@ -32,6 +33,8 @@ final class PendingWindow implements CommandFeeds.Receiver {
   private final BatchBuffer results = new BatchBuffer();
   private final CycleRecord record = new CycleRecord();
   private final Entry entry = new Entry();
+  private @Nullable Recipients recipients;
+  private long recipientsEpoch;
   private long firstTick;
   private long endTick;
 
@@ -196,9 +199,16 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   private void sendRecord(PendingTick pending, int index) {
-    String substation = pending.revision.substations().get(index).name();
-    long deadlineUs = pending.revision.timing().deadlineUs();
-    context.sessions().sendResult(groupId, substation, pending.tick, deadlineUs, record);
+    getRecipients(pending.revision)
+        .sendResult(index, pending.tick, pending.revision.timing().deadlineUs(), record);
+  }
+
+  private Recipients getRecipients(GroupRevision revision) {
+    if (recipients == null || recipientsEpoch != revision.epoch().number()) {
+      recipients = new Recipients(context.sessions(), groupId, revision);
+      recipientsEpoch = revision.epoch().number();
+    }
+    return recipients;
   }
 
   private PendingTick getTick(long tick) {

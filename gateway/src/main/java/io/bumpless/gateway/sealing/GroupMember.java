@@ -48,6 +48,7 @@ final class GroupMember implements Proposer.Host {
 
   private ActivationState announcedState;
   private long clockTick;
+  private long nextPollNs;
   private boolean isPollRequested;
   private boolean hasNewTicks;
 
@@ -82,7 +83,8 @@ final class GroupMember implements Proposer.Host {
     for (GroupRevision revision : plan.revisions()) {
       for (SubstationPlan substation : revision.substations()) {
         IntArrayList streamIds =
-            streamIdsBySubstation.computeIfAbsent(substation.name(), _ -> new IntArrayList());
+            streamIdsBySubstation.computeIfAbsent(
+                substation.name().intern(), _ -> new IntArrayList());
         if (!streamIds.containsInt(substation.inputStreamId())) {
           streamIds.addInt(substation.inputStreamId());
         }
@@ -149,8 +151,13 @@ final class GroupMember implements Proposer.Host {
     activation.announceOpenAttempt();
   }
 
-  /** Does whatever is due, and returns the monotonic time at which something is due next. */
-  long poll() {
+  /** Returns the monotonic time at which something is due, if no event comes before. */
+  long getNextPollNs() {
+    return nextPollNs;
+  }
+
+  /** Does whatever is due. */
+  void poll() {
     isPollRequested = false;
     acceptor.learnDecisions();
     hasNewTicks |= streams.publishReleasedTicks();
@@ -162,17 +169,19 @@ final class GroupMember implements Proposer.Host {
     long nowNs = clock.getMonotonicNs();
     long unixUs = clock.getUnixUs();
     long expiredEndTick = timing.getTickAt(unixUs - timing.inputWaitUs()) + 1;
-    long expiryNs =
-        nowNs + 1000 * (timing.getStartUs(expiredEndTick) + timing.inputWaitUs() - unixUs);
+    // The expiry of a decided tick changes nothing.
+    long expiringTick = Math.clamp(decided.getEndTick(), expiredEndTick, expiredEndTick + 1);
+    nextPollNs = nowNs + 1000 * (timing.getStartUs(expiringTick) + timing.inputWaitUs() - unixUs);
     clockTick = timing.getTickAt(unixUs);
     collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
     if (!recovery.isVoter()) {
       recovery.finishIfComplete(this::requestPoll);
-      return expiryNs;
+      return;
     }
     collector.reportExpiredTicks();
-    return Math.min(
-        expiryNs, proposer.poll(nowNs, 1000 * timing.deadlineUs() / STAGGERS_PER_DEADLINE));
+    nextPollNs =
+        Math.min(
+            nextPollNs, proposer.poll(nowNs, 1000 * timing.deadlineUs() / STAGGERS_PER_DEADLINE));
   }
 
   /** Returns true once after ticks were released, or loaded from disk. */

@@ -110,7 +110,8 @@ public final class GroupSealer implements Sealer {
     long wakeNs = Long.MAX_VALUE;
     for (GroupMember group; (group = pollQueue.poll()) != null; ) {
       if (groups.get(group.getGroupId()) == group) {
-        wakeNs = Math.min(wakeNs, group.poll());
+        group.poll();
+        wakeNs = Math.min(wakeNs, group.getNextPollNs());
         if (group.takeNewTicks()) {
           onNewTicks.accept(group.getGroupId());
         }
@@ -197,16 +198,22 @@ public final class GroupSealer implements Sealer {
     if (wakeNs != Long.MAX_VALUE
         && (wakeTimesNs.isEmpty() || wakeNs < wakeTimesNs.first() - WAKE_TOLERANCE_NS)) {
       wakeTimesNs.add(wakeNs);
-      context
-          .environment()
-          .scheduler()
-          .schedule(
-              wakeNs - nowNs,
-              () -> {
-                wakeTimesNs.remove(wakeNs);
-                groups.values().forEach(GroupMember::requestPoll);
-              });
+      context.environment().scheduler().schedule(wakeNs - nowNs, () -> wakeGroups(wakeNs));
     }
+  }
+
+  private void wakeGroups(long wakeNs) {
+    wakeTimesNs.remove(wakeNs);
+    long nowNs = context.environment().clock().getMonotonicNs();
+    long nextWakeNs = Long.MAX_VALUE;
+    for (GroupMember group : groups.values()) {
+      if (group.getNextPollNs() <= Math.max(nowNs, wakeNs)) {
+        group.requestPoll();
+      } else {
+        nextWakeNs = Math.min(nextWakeNs, group.getNextPollNs());
+      }
+    }
+    scheduleWake(nextWakeNs, nowNs);
   }
 
   private void truncateLog() {

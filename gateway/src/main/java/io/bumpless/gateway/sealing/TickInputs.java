@@ -32,7 +32,8 @@ final class TickInputs {
       absentStreamIds.add(streamId);
       return;
     }
-    int index = -Arrays.binarySearch(streamIds, 0, count, streamId) - 1;
+    boolean isLast = count == 0 || streamIds[count - 1] < streamId;
+    int index = isLast ? count : -Arrays.binarySearch(streamIds, 0, count, streamId) - 1;
     if (index < 0) {
       return;
     }
@@ -43,8 +44,10 @@ final class TickInputs {
     if (sizeBytes + value.length() > payloads.length) {
       payloads = Arrays.copyOf(payloads, payloads.length * 2 + value.length());
     }
-    System.arraycopy(streamIds, index, streamIds, index + 1, count - index);
-    System.arraycopy(extents, index, extents, index + 1, count - index);
+    if (!isLast) {
+      System.arraycopy(streamIds, index, streamIds, index + 1, count - index);
+      System.arraycopy(extents, index, extents, index + 1, count - index);
+    }
     System.arraycopy(value.array(), value.offset(), payloads, sizeBytes, value.length());
     streamIds[index] = streamId;
     extents[index] = ((long) sizeBytes << 32) | value.length();

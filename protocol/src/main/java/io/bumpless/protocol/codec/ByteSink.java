@@ -23,8 +23,20 @@ public final class ByteSink {
     size = 0;
   }
 
+  public void writeBoolean(boolean value) {
+    writeLong(value ? 1 : 0);
+  }
+
+  public void writeInt(int value) {
+    writeLong(value);
+  }
+
+  public void writeDouble(double value) {
+    writeLong(Double.doubleToRawLongBits(value));
+  }
+
   /** Writes {@code value} in zigzag LEB128, as Protocol Buffers does for {@code sint64}. */
-  void writeVarint(long value) {
+  public void writeLong(long value) {
     reserve(MAX_VARINT_BYTES);
     long rest = (value << 1) ^ (value >> 63);
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -34,7 +46,7 @@ public final class ByteSink {
   }
 
   void writeBytes(byte[] value) {
-    writeVarint(value.length);
+    writeLong(value.length);
     reserve(value.length);
     System.arraycopy(value, 0, bytes, size, value.length);
     size += value.length;

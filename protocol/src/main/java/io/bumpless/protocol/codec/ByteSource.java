@@ -7,10 +7,10 @@ import java.util.Objects;
  * Reads what {@link ByteSink} writes. No length exceeds the remaining input, which bounds
  * allocation.
  */
-final class ByteSource {
+public final class ByteSource {
   private ByteSource() {}
 
-  static long readVarint(ByteBuffer source) {
+  public static long readLong(ByteBuffer source) {
     long zigzag = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = source.get();
@@ -22,8 +22,16 @@ final class ByteSource {
     throw new IllegalArgumentException("a varint is longer than 10 bytes");
   }
 
-  static int readInt(ByteBuffer source) {
-    return Math.toIntExact(readVarint(source));
+  public static boolean readBoolean(ByteBuffer source) {
+    return readLong(source) != 0;
+  }
+
+  public static double readDouble(ByteBuffer source) {
+    return Double.longBitsToDouble(readLong(source));
+  }
+
+  public static int readInt(ByteBuffer source) {
+    return Math.toIntExact(readLong(source));
   }
 
   static int readLength(ByteBuffer source) {

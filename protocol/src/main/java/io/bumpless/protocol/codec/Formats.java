@@ -1,10 +1,13 @@
 package io.bumpless.protocol.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +47,7 @@ public final class Formats {
     if (scalar != null) {
       return scalar;
     } else if (type.isRecord()) {
-      return new RecordFormat(type);
+      return new RecordFormatGenerator(type).generateFormat();
     } else if (type.isEnum()) {
       return new EnumFormat(type.getEnumConstants());
     } else if (type.isSealed()) {
@@ -54,10 +57,16 @@ public final class Formats {
   }
 
   /** The constant's ordinal. */
-  private record EnumFormat(Object[] constants) implements Format {
+  private static final class EnumFormat extends Format {
+    private final Object[] constants;
+
+    EnumFormat(Object[] constants) {
+      this.constants = constants;
+    }
+
     @Override
     public void write(Object value, ByteSink sink) {
-      sink.writeVarint(((Enum<?>) value).ordinal());
+      sink.writeLong(((Enum<?>) value).ordinal());
     }
 
     @Override
@@ -67,10 +76,16 @@ public final class Formats {
   }
 
   /** The size, then the elements. */
-  private record ListFormat(Format element) implements Format {
+  private static final class ListFormat extends Format {
+    private final Format element;
+
+    ListFormat(Format element) {
+      this.element = element;
+    }
+
     @Override
     public void write(Object value, ByteSink sink) {
-      sink.writeVarint(((List<?>) value).size());
+      sink.writeLong(((List<?>) value).size());
       for (Object item : (List<?>) value) {
         element.write(item, sink);
       }
@@ -87,10 +102,18 @@ public final class Formats {
   }
 
   /** The size, then each key and value. Keys are comparable, and a decoded map is sorted. */
-  private record MapFormat(Format key, Format mapped) implements Format {
+  private static final class MapFormat extends Format {
+    private final Format key;
+    private final Format mapped;
+
+    MapFormat(Format key, Format mapped) {
+      this.key = key;
+      this.mapped = mapped;
+    }
+
     @Override
     public void write(Object value, ByteSink sink) {
-      sink.writeVarint(((Map<?, ?>) value).size());
+      sink.writeLong(((Map<?, ?>) value).size());
       for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
         key.write(entry.getKey(), sink);
         mapped.write(entry.getValue(), sink);
@@ -111,23 +134,30 @@ public final class Formats {
    * A sealed interface: the index of the direct subtype in the order of their names, then that
    * subtype.
    */
-  private static final class UnionFormat implements Format {
-    private final Class<?>[] subtypes;
+  private static final class UnionFormat extends Format {
     private final Format[] formats;
 
+    /** The index of the direct subtype of each record, so that writing tests no type. */
+    private final Map<Class<?>, Integer> tagsByRecord = new HashMap<>();
+
     UnionFormat(Class<?> type) {
-      subtypes = type.getPermittedSubclasses();
+      Class<?>[] subtypes = type.getPermittedSubclasses();
       Arrays.sort(subtypes, Comparator.comparing(Class::getSimpleName));
       formats = Arrays.stream(subtypes).map(Formats::derive).toArray(Format[]::new);
+      for (int tag = 0; tag < subtypes.length; tag++) {
+        for (Class<?> subtype :
+            formats[tag] instanceof UnionFormat nested
+                ? nested.tagsByRecord.keySet()
+                : List.of(subtypes[tag])) {
+          tagsByRecord.put(subtype, tag);
+        }
+      }
     }
 
     @Override
     public void write(Object value, ByteSink sink) {
-      int tag = 0;
-      while (!subtypes[tag].isInstance(value)) {
-        tag++;
-      }
-      sink.writeVarint(tag);
+      int tag = requireNonNull(tagsByRecord.get(value.getClass()));
+      sink.writeLong(tag);
       formats[tag].write(value, sink);
     }
 

@@ -6,48 +6,59 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The formats of types without components. Numbers, lengths and booleans are varints. */
-enum ScalarFormat implements Format {
-  BOOLEAN,
-  INT,
-  LONG,
-  DOUBLE,
-  STRING,
-  BYTES,
-  INTS,
-  LONGS;
+final class ScalarFormat extends Format {
+  private enum Kind {
+    BOOLEAN,
+    INT,
+    LONG,
+    DOUBLE,
+    STRING,
+    BYTES,
+    INTS,
+    LONGS
+  }
+
+  private final Kind kind;
+
+  private ScalarFormat(Kind kind) {
+    this.kind = kind;
+  }
 
   static @Nullable ScalarFormat find(Class<?> type) {
-    return switch (type.getTypeName()) {
-      case "boolean", "java.lang.Boolean" -> BOOLEAN;
-      case "int", "java.lang.Integer" -> INT;
-      case "long", "java.lang.Long" -> LONG;
-      case "double", "java.lang.Double" -> DOUBLE;
-      case "java.lang.String" -> STRING;
-      case "byte[]" -> BYTES;
-      case "int[]" -> INTS;
-      case "long[]" -> LONGS;
-      default -> null;
-    };
+    Kind kind =
+        switch (type.getTypeName()) {
+          case "java.lang.Boolean" -> Kind.BOOLEAN;
+          case "java.lang.Integer" -> Kind.INT;
+          case "java.lang.Long" -> Kind.LONG;
+          case "java.lang.Double" -> Kind.DOUBLE;
+          case "java.lang.String" -> Kind.STRING;
+          case "byte[]" -> Kind.BYTES;
+          case "int[]" -> Kind.INTS;
+          case "long[]" -> Kind.LONGS;
+          default -> null;
+        };
+    return kind == null ? null : new ScalarFormat(kind);
   }
 
   @Override
   public void write(Object value, ByteSink sink) {
-    switch (this) {
-      case BOOLEAN -> sink.writeVarint((Boolean) value ? 1 : 0);
-      case INT, LONG -> sink.writeVarint(((Number) value).longValue());
-      case DOUBLE -> sink.writeVarint(Double.doubleToRawLongBits((Double) value));
+    switch (kind) {
+      case BOOLEAN -> sink.writeBoolean((Boolean) value);
+      case INT -> sink.writeInt((Integer) value);
+      case LONG -> sink.writeLong((Long) value);
+      case DOUBLE -> sink.writeDouble((Double) value);
       case STRING -> sink.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8));
       case BYTES -> sink.writeBytes((byte[]) value);
       case INTS -> {
-        sink.writeVarint(((int[]) value).length);
+        sink.writeInt(((int[]) value).length);
         for (int element : (int[]) value) {
-          sink.writeVarint(element);
+          sink.writeInt(element);
         }
       }
       case LONGS -> {
-        sink.writeVarint(((long[]) value).length);
+        sink.writeInt(((long[]) value).length);
         for (long element : (long[]) value) {
-          sink.writeVarint(element);
+          sink.writeLong(element);
         }
       }
     }
@@ -55,21 +66,23 @@ enum ScalarFormat implements Format {
 
   @Override
   public Object read(ByteBuffer source) {
-    return switch (this) {
-      case BOOLEAN -> ByteSource.readVarint(source) != 0;
+    return switch (kind) {
+      case BOOLEAN -> ByteSource.readBoolean(source);
       case INT -> ByteSource.readInt(source);
-      case LONG -> ByteSource.readVarint(source);
-      case DOUBLE -> Double.longBitsToDouble(ByteSource.readVarint(source));
+      case LONG -> ByteSource.readLong(source);
+      case DOUBLE -> ByteSource.readDouble(source);
       case STRING -> new String(ByteSource.readBytes(source), StandardCharsets.UTF_8);
       case BYTES -> ByteSource.readBytes(source);
       case INTS -> {
         int[] elements = new int[ByteSource.readLength(source)];
-        Arrays.setAll(elements, _ -> ByteSource.readInt(source));
+        for (int index = 0; index < elements.length; index++) {
+          elements[index] = ByteSource.readInt(source);
+        }
         yield elements;
       }
       case LONGS -> {
         long[] elements = new long[ByteSource.readLength(source)];
-        Arrays.setAll(elements, _ -> ByteSource.readVarint(source));
+        Arrays.setAll(elements, _ -> ByteSource.readLong(source));
         yield elements;
       }
     };

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
 import io.bumpless.model.ValueKind;
-import io.bumpless.model.WorkingSet;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.stream.Entry;
@@ -24,13 +23,12 @@ import org.jspecify.annotations.Nullable;
  * unfinished cycle depends on that revision. It hands the state to the next one and goes on,
  * whichever tick its neighbours are at.
  */
-final class Replica implements Steppable {
+final class Replica extends Steppable {
   /** The next tick of a replica that does not know yet where it will start. */
   static final long UNKNOWN_TICK = StreamReader.LATEST;
 
   private final ReplicaServices services;
   private final EpochTable epochs;
-  private final WorkingSet workingSet = new WorkingSet();
   private final Runnable reconcileAction = this::reconcile;
   private final List<ReplicaRevision> revisions = new ArrayList<>(2);
   private final ReplicaOutput output;
@@ -91,16 +89,12 @@ final class Replica implements Steppable {
   }
 
   @Override
-  public WorkingSet getWorkingSet() {
-    return workingSet;
-  }
-
-  @Override
-  public int prefetchData() {
+  protected int prefetchData() {
     return output.prefetchData() + (state == null ? 0 : state.prefetchData());
   }
 
-  private void collectWorkingSet(List<Object> objects) {
+  @Override
+  protected void collectWorkingSet(List<Object> objects) {
     if (state != null && current != null) {
       objects.add(checkpoints);
       current.collectStepWorkingSet(objects);
@@ -232,7 +226,7 @@ final class Replica implements Steppable {
   void sweep() {
     output.sweep();
     if (output.takeSubscriberChange()) {
-      workingSet.rebuild(this::collectWorkingSet);
+      invalidateWorkingSet();
     }
     recovery.sweep();
     enqueueIfReady();
@@ -245,7 +239,7 @@ final class Replica implements Steppable {
     discardState(UNKNOWN_TICK);
     revisions.forEach(ReplicaRevision::close);
     output.close();
-    workingSet.rebuild(this::collectWorkingSet);
+    invalidateWorkingSet();
   }
 
   /**
@@ -281,7 +275,7 @@ final class Replica implements Steppable {
             && current == revisions.getLast()
             && isNewestRevisionPrepared()
             && state.getMaxSizeBytes() < StatusBuilder.MIN_REPORTED_STATE_BYTES;
-    workingSet.rebuild(this::collectWorkingSet);
+    invalidateWorkingSet();
     enqueueIfReady();
   }
 

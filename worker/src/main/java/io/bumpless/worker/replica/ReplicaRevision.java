@@ -33,7 +33,8 @@ final class ReplicaRevision implements StreamReader {
   private long activationTick = Epoch.NOT_ACTIVATED;
   private long endTick = Epoch.NOT_ACTIVATED;
   private @Nullable RevisionInputs inputs;
-  private @Nullable Loaded loaded;
+  private @Nullable ComponentCode code;
+  private @Nullable Instance instance;
   private @Nullable String failure;
 
   ReplicaRevision(Replica replica, WorkerAssignment.Revision plan) {
@@ -69,9 +70,8 @@ final class ReplicaRevision implements StreamReader {
 
   /** Adds the objects that a step uses beyond those that made it ready. */
   void collectStepWorkingSet(List<Object> objects) {
-    if (loaded != null) {
-      objects.add(loaded);
-      loaded.instance().collectWorkingSet(objects);
+    if (instance != null) {
+      instance.collectWorkingSet(objects);
     }
   }
 
@@ -114,12 +114,12 @@ final class ReplicaRevision implements StreamReader {
   }
 
   @Nullable Instance getInstance() {
-    return loaded == null ? null : loaded.instance();
+    return instance;
   }
 
   /** Returns the code of a revision that has an instance. */
   ComponentCode getCode() {
-    return requireNonNull(loaded).code();
+    return requireNonNull(code);
   }
 
   /** Returns why this revision cannot run, or null. */
@@ -155,11 +155,15 @@ final class ReplicaRevision implements StreamReader {
         .codeCache()
         .submit(
             definition,
-            code -> new Loaded(code, new Instance(code, definition)),
+            loadedCode -> new Loaded(loadedCode, new Instance(loadedCode, definition)),
             outcome -> {
               if (inputs == opened) {
                 switch (outcome) {
-                  case Outcome.Success<Loaded>(Loaded value) -> loaded = value;
+                  case Outcome.Success<Loaded>(Loaded loaded) -> {
+                    code = loaded.code();
+                    instance = loaded.instance();
+                    instance.setStepContext(services.stepEntries().context);
+                  }
                   case Outcome.Failure<Loaded>(String reason) -> setFailure(reason);
                 }
                 replica.requestReconcile();
@@ -172,7 +176,8 @@ final class ReplicaRevision implements StreamReader {
     if (inputs != null) {
       inputs.close();
       inputs = null;
-      loaded = null;
+      code = null;
+      instance = null;
     }
   }
 }

@@ -1,11 +1,13 @@
 package io.bumpless.worker.replica;
 
+import io.bumpless.engine.binding.StepContext;
 import io.bumpless.model.Value;
 import io.bumpless.stream.Entry;
 import java.util.stream.Stream;
 
 /** The entries of the step that is running. A worker's replicas share them, so they stay cached. */
 public final class StepEntries {
+  final StepContext context = new StepContext();
   final Entry output = new Entry();
   Entry[] inputs = {};
 

@@ -3,7 +3,7 @@ package io.bumpless.worker.scheduling;
 import io.bumpless.model.Prefetcher;
 
 /** What the {@link StepScheduler} runs. */
-public interface Steppable extends Prefetcher.Target {
+public abstract class Steppable extends Prefetcher.Target {
   /** Runs the next step, if it is still ready. */
-  void step();
+  public abstract void step();
 }

@@ -2,7 +2,6 @@ package io.bumpless.gateway.delivery.session;
 
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
-import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,30 +19,16 @@ public final class SessionTable {
   /** Sweeps without a request after which a session closes. */
   private static final int MAX_IDLE_SWEEPS = 5;
 
-  private record Receiver(Session session, int groupId, int handle) {}
+  record Receiver(Session session, int groupId, int handle) {}
 
   private final Transport transport;
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
   private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
   private final List<Session> unflushedSessions = new ArrayList<>();
+  private long version;
 
   public SessionTable(Transport transport) {
     this.transport = transport;
-  }
-
-  /** Adds {@code record} to the batch of every session that has bound {@code substation}. */
-  public void sendResult(
-      int groupId, String substation, long tick, long deadlineUs, CycleRecord record) {
-    List<Receiver> receivers = receiversBySubstation.get(substation);
-    for (int index = 0; receivers != null && index < receivers.size(); index++) {
-      Receiver receiver = receivers.get(index);
-      if (receiver.groupId == groupId) {
-        if (!receiver.session.hasResults()) {
-          unflushedSessions.add(receiver.session);
-        }
-        receiver.session.addResult(receiver.handle, tick, deadlineUs, record);
-      }
-    }
   }
 
   /** Sends one batch to each client that has results. */
@@ -62,6 +47,19 @@ public final class SessionTable {
     }
     session.idleSweepCount = 0;
     return session;
+  }
+
+  /** Returns a number that changes with the bindings. */
+  long getVersion() {
+    return version;
+  }
+
+  List<Receiver> getReceivers(String substation) {
+    return receiversBySubstation.getOrDefault(substation, List.of());
+  }
+
+  void addUnflushedSession(Session session) {
+    unflushedSessions.add(session);
   }
 
   int getBindingCount(String client) {
@@ -117,8 +115,12 @@ public final class SessionTable {
           "substation=%s has reached its limit of %d bindings"
               .formatted(binding.substation(), MAX_SESSIONS_PER_SUBSTATION));
     }
+    version++;
     receivers.add(new Receiver(session, binding.groupId(), binding.handle()));
-    session.bindingsByHandle.put(binding.handle(), binding);
+    // The sealer's index has the same instance of the name, so a lookup compares no characters.
+    session.bindingsByHandle.put(
+        binding.handle(),
+        new Binding(binding.handle(), binding.groupId(), binding.substation().intern()));
   }
 
   private void closeSession(String client) {
@@ -126,6 +128,7 @@ public final class SessionTable {
     if (session == null) {
       return;
     }
+    version++;
     for (Binding binding : session.bindingsByHandle.values()) {
       receiversBySubstation.computeIfPresent(
           binding.substation(),
