@@ -181,10 +181,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             () -> {
               // Ratis can vote before its start returns, and the disk image is then out of date.
               source = null;
+              // Ratis's threads inherit the priority of this lane; any other would starve
+              // elections.
               environment
                   .scheduler()
                   .submit(
-                      Scheduler.Lane.CONTROL,
+                      Scheduler.Lane.LOG,
                       this::startServer,
                       started -> source = started.orElse(null));
             });

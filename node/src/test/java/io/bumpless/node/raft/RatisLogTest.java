@@ -60,6 +60,26 @@ class RatisLogTest {
   }
 
   @Test
+  void raftThreadsHaveThePriorityOfTheProcess() throws Exception {
+    startCluster(1);
+    commitEntries(1, 1);
+
+    List<String> raftNiceValues = new ArrayList<>();
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      for (Path thread : threads.toList()) {
+        try {
+          if (Files.readString(thread.resolve("comm")).startsWith("manager-0")) {
+            raftNiceValues.add(readNiceValue(thread));
+          }
+        } catch (IOException _) {
+          // The thread has ended.
+        }
+      }
+    }
+    assertThat(raftNiceValues).containsOnly(readNiceValue(Path.of("/proc/self")));
+  }
+
+  @Test
   void replicatesLargestEntryAndSurvivesTotalOutage() throws Exception {
     startCluster(3);
     commitEntries(1, ApiLimits.MAX_BODY_BYTES);
@@ -179,6 +199,12 @@ class RatisLogTest {
       }
     }
     return files;
+  }
+
+  /** The nice value is the 17th field after the command name; see proc_pid_stat(5). */
+  private static String readNiceValue(Path thread) throws IOException {
+    String status = Files.readString(thread.resolve("stat"));
+    return status.substring(status.lastIndexOf(')')).split(" ", -1)[17];
   }
 
   private void startCluster(int managerCount) throws IOException {

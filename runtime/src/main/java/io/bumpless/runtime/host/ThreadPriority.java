@@ -11,8 +11,11 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,20 +96,29 @@ public enum ThreadPriority {
    * Compiler threads that start later inherit it.
    */
   static void applyToJvmThreads() throws IOException {
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      for (Path thread : threads) {
-        try {
-          String name = Files.readString(thread.resolve("comm"));
-          long threadId = Long.parseLong(thread.getFileName().toString());
-          if (name.contains("Compiler")) {
-            (name.startsWith("C1") ? LOW : LOWEST).applyTo(threadId);
-          } else if (IS_REAL_TIME_ENABLED
-              && (name.startsWith("VM Thread") || name.startsWith("GC Thread"))) {
-            URGENT.applyTo(threadId);
-          }
-        } catch (IOException e) {
-          LOGGER.debug("The thread {} has ended", thread, e);
-        }
+    for (Map.Entry<Long, String> thread : readThreadNames().entrySet()) {
+      String name = thread.getValue();
+      if (name.contains("Compiler")) {
+        (name.startsWith("C1") ? LOW : LOWEST).applyTo(thread.getKey());
+      } else if (IS_REAL_TIME_ENABLED
+          && (name.startsWith("VM Thread") || name.startsWith("GC Thread"))) {
+        URGENT.applyTo(thread.getKey());
+      }
+    }
+  }
+
+  /**
+   * In a process that was started with a positive nice value, gives the selected threads the value
+   * 0, which the threads that they start inherit. It has no effect without CAP_SYS_NICE or {@code
+   * ulimit -e 20}.
+   *
+   * @param isSelected takes the first 15 characters of a thread's name
+   */
+  public static void resetNiceness(Predicate<String> isSelected) throws IOException {
+    int processNiceness = readProcessNiceness();
+    for (Map.Entry<Long, String> thread : readThreadNames().entrySet()) {
+      if (processNiceness > 0 && isSelected.test(thread.getValue())) {
+        NORMAL.setAttributes(thread.getKey(), false, -processNiceness);
       }
     }
   }
@@ -130,6 +142,22 @@ public enum ThreadPriority {
     applyTo(CALLING_THREAD);
   }
 
+  private static Map<Long, String> readThreadNames() throws IOException {
+    Map<Long, String> namesById = new TreeMap<>();
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        try {
+          namesById.put(
+              Long.parseLong(thread.getFileName().toString()),
+              Files.readString(thread.resolve("comm")).strip());
+        } catch (IOException e) {
+          LOGGER.debug("The thread {} has ended", thread, e);
+        }
+      }
+    }
+    return namesById;
+  }
+
   private static int readProcessNiceness() throws IOException {
     String status = Files.readString(Path.of("/proc/self/stat"));
     return Integer.parseInt(
@@ -145,6 +173,10 @@ public enum ThreadPriority {
   }
 
   private boolean setAttributes(long threadId, boolean isRealTime) {
+    return setAttributes(threadId, isRealTime, niceness);
+  }
+
+  private boolean setAttributes(long threadId, boolean isRealTime, int addedNiceness) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(ValueLayout.JAVA_INT, 0, ATTRIBUTES_BYTES);
@@ -153,7 +185,7 @@ public enum ThreadPriority {
       if (isRealTime) {
         attributes.set(ValueLayout.JAVA_INT, PRIORITY_OFFSET, realTimePriority);
       } else {
-        attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, readProcessNiceness() + niceness);
+        attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, readProcessNiceness() + addedNiceness);
         attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNs);
       }
       return (long) SYSCALL.invokeExact(SYS_SCHED_SETATTR, threadId, attributes, 0L) == 0;
