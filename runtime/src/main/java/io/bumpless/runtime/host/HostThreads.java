@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ record HostThreads(
     IoEventLoop cycleLoop,
     IoEventLoop bulkLoop,
     ScheduledExecutorService connector,
+    Executor resolver,
     CompletableFuture<Void> termination,
     AtomicBoolean isRealTimeStarted) {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostThreads.class);
@@ -32,6 +34,7 @@ record HostThreads(
             new LockFreeEventLoop(ThreadPriority.LOW.createFactory("bulk-loop")),
             Executors.newSingleThreadScheduledExecutor(
                 ThreadPriority.MEDIUM.createFactory("connector")),
+            Executors.newCachedThreadPool(ThreadPriority.MEDIUM.createFactory("resolver")),
             new CompletableFuture<>(),
             new AtomicBoolean());
     threads.scheduleFileReload(credential::reloadFiles);
@@ -50,6 +53,7 @@ record HostThreads(
       loop.shutdownGracefully(0, timeout.toMillis(), TimeUnit.MILLISECONDS)
           .await(timeout.toMillis());
     }
+    // Idle resolver threads end by themselves.
     connector.shutdown();
   }
 

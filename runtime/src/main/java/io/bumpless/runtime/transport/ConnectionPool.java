@@ -167,8 +167,20 @@ final class ConnectionPool {
                       "Closed the {} connection with {}: {}",
                       trafficClass,
                       peer,
-                      cause.toString()));
+                      describeFailure(cause)));
     }
+  }
+
+  /** Includes the root cause, because TLS wraps a refused certificate in a generic exception. */
+  static String describeFailure(Throwable failure) {
+    Throwable root = failure;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    String description = failure.toString();
+    return description.contains(String.valueOf(root.getMessage()))
+        ? description
+        : description + ": " + root;
   }
 
   private @Nullable Dialer findDialer(String peer) {

@@ -16,6 +16,7 @@ final class Dialer {
   private volatile @Nullable Connection connection;
   private volatile boolean hasFailed;
   private int failedAttemptCount;
+  private boolean isResolving;
   private volatile long nextAttemptNs = System.nanoTime();
 
   Dialer(ConnectionPool pool, Endpoint endpoint, Member member) {
@@ -37,7 +38,7 @@ final class Dialer {
             failedAttemptCount = opening.getPeerName() == null ? failedAttemptCount + 1 : 0;
             connection = null;
           });
-      endpoint.threads.connector().execute(() -> resolveAddress(opening));
+      startLookup();
     }
     return connection;
   }
@@ -58,10 +59,33 @@ final class Dialer {
     return connection == null && System.nanoTime() - nextAttemptNs >= 0;
   }
 
+  /**
+   * A lookup that outlasts its attempt serves the next one, so each dialer blocks at most one
+   * thread.
+   */
+  private void startLookup() {
+    if (!isResolving) {
+      isResolving = true;
+      // The resolver may have to start a thread, for which the event loop must not wait.
+      endpoint
+          .threads
+          .connector()
+          .execute(() -> endpoint.threads.resolver().execute(this::resolveAddress));
+    }
+  }
+
   /** Blocks, so it runs off the event loop. A replacement machine may have another address. */
-  private void resolveAddress(Connection opening) {
+  private void resolveAddress() {
     Member current = requireNonNull(endpoint.findMember(member.name()));
     InetSocketAddress address = new InetSocketAddress(current.host(), current.port());
-    pool.eventLoop.execute(() -> opening.connect(address));
+    pool.eventLoop.execute(() -> finishLookup(address));
+  }
+
+  private void finishLookup(InetSocketAddress address) {
+    isResolving = false;
+    Connection opening = connection;
+    if (opening != null) {
+      opening.connect(address);
+    }
   }
 }
