@@ -65,12 +65,12 @@ public final class ApplyCommand extends OperatorCommand {
     }
     PlanReport plan = client.planChange(network);
     if (!plan.refusals().isEmpty()) {
-      output.printResult(plan, () -> PlanCommand.describePlan(plan));
+      output.printResult(plan, () -> PlanCommand.describePlan(plan, Set.of()));
       return ExitCode.FAILURE;
     }
-    output.printProgress(PlanCommand.describePlan(plan));
     Set<String> deletedNames = new TreeSet<>(importedStates.keySet());
     plan.addedComponents().forEach(deletedNames::remove);
+    output.printProgress(PlanCommand.describePlan(plan, deletedNames));
     deletedNames.addAll(plan.deletedState().keySet());
     if (!deletedNames.isEmpty() && !isDeletionConfirmed) {
       confirmDeletion(deletedNames);

@@ -8,8 +8,10 @@ import io.bumpless.model.file.NetworkFile;
 import io.bumpless.protocol.api.PlanReport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -23,7 +25,7 @@ public final class PlanCommand extends OperatorCommand {
   @Override
   protected int runCommand(OperatorClient client) throws IOException {
     PlanReport plan = client.planChange(uploadNetwork(client, networkPath));
-    output.printResult(plan, () -> describePlan(plan));
+    output.printResult(plan, () -> describePlan(plan, Set.of()));
     return plan.refusals().isEmpty() ? ExitCode.SUCCESS : ExitCode.FAILURE;
   }
 
@@ -36,11 +38,21 @@ public final class PlanCommand extends OperatorCommand {
     return file.network();
   }
 
-  static String describePlan(PlanReport plan) {
+  /**
+   * {@code replacedNames} are the components whose state an import replaces; the plan omits them.
+   */
+  static String describePlan(PlanReport plan, Set<String> replacedNames) {
     if (!plan.refusals().isEmpty()) {
       return formatLines("refused: ", plan.refusals());
     }
     long deletedBytes = plan.deletedState().values().stream().mapToLong(Long::longValue).sum();
+    List<String> deletions = new ArrayList<>();
+    if (deletedBytes > 0 || replacedNames.isEmpty()) {
+      deletions.add(Text.formatBytes(deletedBytes));
+    }
+    if (!replacedNames.isEmpty()) {
+      deletions.add("all state of " + Text.formatNames(replacedNames));
+    }
     String margins =
         "%s before, %s during, %s after"
             .formatted(
@@ -57,7 +69,7 @@ public final class PlanCommand extends OperatorCommand {
                 List.of("affected substations", Text.formatNames(plan.affectedSubstations())),
                 List.of("state to move", Text.formatBytes(plan.movedStateBytes())),
                 List.of("state to migrate", Text.formatBytes(plan.migratedStateBytes())),
-                List.of("state to delete", Text.formatBytes(deletedBytes)),
+                List.of("state to delete", String.join(" and ", deletions)),
                 List.of("deadline margin", margins),
                 List.of("expected duration", Text.formatDuration(plan.expectedDurationUs()))))
         + formatLines("warning: ", plan.warnings());

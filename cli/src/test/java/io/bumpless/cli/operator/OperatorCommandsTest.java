@@ -142,7 +142,7 @@ class OperatorCommandsTest {
     String network = writeNetwork("relay", "1", "none");
 
     assertThat(runCommand(ExitCode.FAILURE, "apply", network, "--state=relay=" + id))
-        .contains("1 (relay); confirm with --yes");
+        .contains("all state of 1 (relay)", "1 (relay); confirm with --yes");
     runCommand(ExitCode.SUCCESS, "apply", network, "--state=relay=" + id, "--yes", "--id=load");
     runCommand(ExitCode.SUCCESS, "revert", "load", "--restore-state");
     assertThat(runCommand(ExitCode.SUCCESS, "state", "list")).contains(id);
