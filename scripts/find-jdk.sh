@@ -2,7 +2,7 @@
 # Sourced by the other scripts. Exports JAVA_HOME as a JDK of version 25 or later, or exits.
 
 is_supported_jdk() {
-  [ -x "$1/bin/javac" ] && grep -Eqs '^JAVA_VERSION="(2[5-9]|[3-9][0-9])' "$1/release"
+  [[ -x $1/bin/javac && -r $1/release && $(<"$1/release") =~ JAVA_VERSION=\"(2[5-9]|[3-9][0-9]) ]]
 }
 
 find_jdk() {

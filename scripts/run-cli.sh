@@ -3,8 +3,9 @@
 
 options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-UsePerfData)
 # A cache that is missing or from another JDK is ignored. It requires the class path in this order.
+# No cache holds picocli, so it comes first: the JVM opens every JAR before it.
 options+=(-Dbumpless.aotCache="$library_directory/bumpless.aot" -Xlog:aot=off)
-class_path="$(printf '%s\n' "$library_directory"/*.jar | LC_ALL=C sort | paste -sd:)"
+class_path="$(LC_ALL=C; printf '%s\n' "$library_directory"/{picocli-,}*.jar | awk '!seen[$0]++' | paste -sd:)"
 case "${1:-}" in
   # A pause in the load generator counts against the cycles. So it loads no class during a run, and
   # collects rarely, in memory that is mapped already.

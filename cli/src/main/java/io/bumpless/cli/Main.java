@@ -22,6 +22,7 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The root of the {@code bumpless} command. */
@@ -58,6 +59,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("validate")) {
+      ValidateCommand.startWarmUp();
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 
@@ -76,11 +80,24 @@ public final class Main {
                         && !type.getAnnotation(Command.class).helpCommand())
             .toList();
     CommandLine commandLine = new CommandLine(new Main());
-    (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
+    if (arguments.length == 1
+        && commandLine.getCommandSpec().optionsMap().containsKey(arguments[0])) {
+      SUBCOMMANDS.forEach(type -> commandLine.addSubcommand(createSummary(type)));
+    } else {
+      (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
+    }
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(new FailureHandler());
+  }
+
+  /** Returns a subcommand without its options, which is all that the root's help shows. */
+  private static CommandSpec createSummary(Class<?> type) {
+    Command command = type.getAnnotation(Command.class);
+    CommandSpec summary = CommandSpec.create().name(command.name());
+    summary.usageMessage().header(command.header()).description(command.description());
+    return summary;
   }
 
   static final class VersionProvider implements IVersionProvider {

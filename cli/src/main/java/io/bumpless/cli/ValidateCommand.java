@@ -1,5 +1,6 @@
 package io.bumpless.cli;
 
+import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.file.InvalidFileException;
 import io.bumpless.model.file.NetworkFile;
 import io.bumpless.rig.scenario.ComponentTypeChecker;
@@ -19,6 +20,14 @@ final class ValidateCommand implements Callable<Integer> {
   private Path file;
 
   @Mixin private OutputOptions output;
+
+  /**
+   * Loads a built-in type on another thread, because the first one takes as long as parsing the
+   * arguments.
+   */
+  static void startWarmUp() {
+    Thread.ofPlatform().daemon().start(() -> ComponentCode.getBuiltIn().getType("probe"));
+  }
 
   @Override
   public Integer call() throws IOException {
