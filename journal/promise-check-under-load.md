@@ -45,9 +45,33 @@ Clusters had 3 managers, 3 gateways and 3 or 4 workers on 2 cores. *Shared* mean
 3. **Reconnection under starvation works; elections do not.** At a load average of 49, inputs sent from 0.6 and 1.5 s after the partitions
    ended were accepted; the first check saw 30 s of refusals. Most cycles were on time again after 14 and 7 s, and at once without
    starvation. But the managers, which run at nice 12, had no leader for the whole 50 s, so a change took 46 s.
-4. **A total outage with an empty gateway disk seems to wait for the managers; open.** Gateways listened 9.5 s after the outage began, but
+4. **A total outage with an empty gateway disk seems to wait for the managers; fixed below.** Gateways listened 9.5 s after the outage began, but
    inputs were refused for 18.5 s. Allowing for the 64 buffered ticks, sealing resumed about 1 s after a manager led. Probably the empty
    gateway needs its assignment before its restarted peers can recover from it.
+
+## Work on findings 2 to 4
+
+**Finding 4 had two causes.** The guess was right: a gateway without an assignment ignored `Recover`, so neither peer became a voter. Copying
+the assignment from a peer was rejected, because each gateway has only its own part. Instead the gateway answers with a batch whose highest known
+group is lower, which recovery already counted as "no votes here". Groups in its seal log, and ended ones, count as known. With that
+fix alone, three of the four cases of `GatewayRecoveryTest` still failed: a restarted worker refused to rewind until a manager had named the cut.
+Rewinding is safe without it. Recreating an initial state still waits for a manager. A wiped node stays down until it gets its assignment.
+
+**Finding 3 was worse than nice 12.** Ratis was started on the control lane, so its threads inherited that lane's 12 on top: nice 19 in a local
+cluster, and 12 on a manager's own machine. It now starts on the log lane, and its threads then get nice 0 where that is permitted. Starting the
+JVM and the server, and planning, stay low. Time from pausing the leader until another was reported, on 2 cores:
+
+| nice value of Raft's threads | 8 busy processes | 32 busy processes |
+| --- | --- | --- |
+| 19 (before) | None in 14 s | Not run |
+| 12 (now, without the permission) | 7.6 s | None in 14 s |
+| 0 (now) | Not run | 4.2 s when set from outside; then 5.4, 3.3 and 8.3 s |
+
+**Finding 2.** In the shared run, every region slowed together, including those with little traffic, which points at CPU and not at ballots.
+Reading the catch-up paths found an amplifier. A lagging gateway repeats its request for decided records every 100 ms, and that for results as well.
+Each repetition queued another full reply of up to 64 or 256 KiB per group behind the slow link. A repeated request now gets one record or block,
+after which the gateway asks for the rest. Backing off instead would have delayed recovery from a lost reply. `GatewayRecoveryTest` bounds those replies by the
+live traffic, and failed before.
 
 ## Not covered
 

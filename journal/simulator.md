@@ -65,5 +65,19 @@ a turn. It now compares first transmissions to one peer. A catch counts only if 
 ## 100,000 seeds
 
 Seeds 0 to 99,999 took 24 minutes on up to 32 cores. One failed: in seed 97707, a component had no caught-up and prepared replica long after
-overlapping faults, the last of them an old disk during a change. It replays, and is not diagnosed. The run counted 637,891 ballot takeovers,
+overlapping faults, the last of them an old disk during a change. The run counted 637,891 ballot takeovers,
 67,127 no-gos, 950,940 ticks in doubt and 49,999 old disks.
+
+### Seed 97707
+
+The fear was lost state. None was lost: the cut's snapshot had an archive, and with the fix the same faults end in a verified history. But the
+bug could give wrong commands.
+
+A dump of every replica showed that the stalled component was healthy, and waited for a producer with one replica. The old disk held the
+assignment in which that producer was only prepared, so the worker began to build its initial state. The current assignment arrived first,
+and retired the creation revision. The finished state had no tick yet, which is `Long.MAX_VALUE`, so it passed the check against
+outdated snapshots and became the state of a later revision. The replica then waited for ever. Its next plan would have started it from that
+initial state: `WorkerTest.discardsInitialStateWhoseRevisionIsRetiredWhileItIsBuilt` gets a wrong output without the fix.
+
+Each load is now checked against the revisions at its completion. The first version of the test passed without the fix, because the worker
+learned the old activation tick from a publisher's backlog. Later commits changed what this seed does.

@@ -56,3 +56,7 @@ copied. `scripts/microbenchmark DenseSnapshot` rewrites 20% of 16 MiB; memory is
 Not built: a bitmap that logs each word once, which adds a cache miss to every scattered write and saves nothing when few words
 repeat; and lifting the checkpoint's rate cap when the log grows, which trades fsync latency for memory. A step that rewrites more
 than a quarter of its state still exceeds 25%, as it must with any exact snapshot that does not stall it.
+
+The bound of `FrozenTableTest` for this case was raised from 8.80 to 9.58 MB after the test was written, and was reviewed independently.
+The first bound was wrong: 121 chunks at 15 per slab need nine slabs, 9.44 MB. The new one admits exactly nine, and the plain log needs half as much
+again. It would hide less than a slab of waste, so the test now also requires that the second and third pass allocate nothing.
