@@ -14,7 +14,7 @@ case "${1:-}" in
     options+=(-XX:+UseParallelGC -XX:-UseAdaptiveSizePolicy -Xmn${young_mib}m -Xms$((young_mib + 128))m)
     options+=(-XX:MaxRAMPercentage=50 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:MetaspaceSize=192m)
     options+=(-XX:ReservedCodeCacheSize=240m -XX:SweeperThreshold=50 -XX:AOTCache="$library_directory/bumpless.aot")
-    options+=(-Dbumpless.realTime=true -XX:-UseDynamicNumberOfGCThreads -XX:CompileThresholdScaling=0.2)
+    options+=(-Dbumpless.realTime=true -XX:-UseDynamicNumberOfGCThreads -XX:CompileThresholdScaling=0.2 -XX:+UseCompactObjectHeaders)
     ;;
   *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:SharedArchiveFile="$library_directory/commands.jsa" -Xlog:cds=off) ;;
 esac

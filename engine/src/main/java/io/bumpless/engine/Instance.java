@@ -164,6 +164,11 @@ public final class Instance {
     component.collectWorkingSet(objects);
   }
 
+  /** See {@link Prefetcher.Target#prefetchFields}. */
+  public int prefetchFields() {
+    return (lastSteppedState == null ? 0 : 1) + (component.isLogEnabled() ? 1 : 0);
+  }
+
   /** Returns why a step of this instance last failed by itself, or null if none has. */
   public @Nullable String getLastFailure() {
     if (refusedLayout != null) {

@@ -25,6 +25,12 @@ public final class Prefetcher {
     protected abstract void collectWorkingSet(List<Object> objects);
 
     /**
+     * Reads the last fields of the objects that can span two cache lines. The JVM puts references
+     * last. The result has no meaning.
+     */
+    protected abstract int prefetchFields();
+
+    /**
      * Starts to load the array elements and off-heap words that the next operation will use. The
      * result only keeps the reads from being optimized away.
      */
@@ -45,28 +51,37 @@ public final class Prefetcher {
   /** Enough to saturate the memory system, and few enough to stay in the cache. */
   public static final int MAX_TARGET_COUNT = 32;
 
+  private static final Object[] NO_OBJECTS = {};
+
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
   private int checksum;
 
   /** Loads the memory of the first {@code count} of {@code targets}. */
-  public void prefetch(Target[] targets, int count) {
+  public void prefetch(@Nullable Target[] targets, int count) {
     int sum = 0;
     for (int index = 0; index < count; index++) {
-      sum += targets[index].getWorkingSet().length;
+      Object[] objects = getWorkingSet(targets[index]);
+      // The array's end is often in another cache line.
+      sum += objects.length > 0 && objects[objects.length - 1] == null ? 1 : 0;
     }
     for (int index = 0; index < count; index++) {
-      Object[] objects = targets[index].getWorkingSet();
-      sum += objects.length > 0 && objects[objects.length - 1] == this ? 1 : 0;
-    }
-    for (int index = 0; index < count; index++) {
-      for (Object object : targets[index].getWorkingSet()) {
+      for (Object object : getWorkingSet(targets[index])) {
         // Unlike a type check, nothing depends on this read, so more of them are in flight.
         var _ = object.getClass();
       }
     }
     for (int index = 0; index < count; index++) {
-      sum += targets[index].prefetchData();
+      Target target = targets[index];
+      sum += target == null ? 0 : target.prefetchFields();
+    }
+    for (int index = 0; index < count; index++) {
+      Target target = targets[index];
+      sum += target == null ? 0 : target.prefetchData();
     }
     checksum = sum;
+  }
+
+  private static Object[] getWorkingSet(@Nullable Target target) {
+    return target == null ? NO_OBJECTS : target.getWorkingSet();
   }
 }

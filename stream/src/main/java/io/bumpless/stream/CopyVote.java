@@ -201,6 +201,10 @@ final class CopyVote {
     isSuspended = false;
   }
 
+  int prefetchFields() {
+    return proposer == null ? 0 : 1;
+  }
+
   private void requestRecomputation() {
     if (dispute == null) {
       return;

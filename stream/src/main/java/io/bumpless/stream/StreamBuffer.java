@@ -159,6 +159,11 @@ public final class StreamBuffer implements StreamSource {
     }
   }
 
+  /** See {@link Prefetcher.Target#prefetchFields}. */
+  public int prefetchFields() {
+    return largePayloads == null ? 0 : 1;
+  }
+
   /** Starts to load the slot of {@code tick}. The result has no meaning. */
   public int prefetchSlot(long tick) {
     int slot = getSlot(tick);

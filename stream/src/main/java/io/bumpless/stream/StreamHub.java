@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,8 @@ public final class StreamHub {
   private final SlotPool slotPool = new SlotPool();
   private final Prefetcher prefetcher = new Prefetcher();
   private final int[] endOffsets = new int[Prefetcher.MAX_TARGET_COUNT];
-  private final Subscription[] prefetchedSubscriptions = new Subscription[endOffsets.length];
+  private final int[] streamIds = new int[endOffsets.length];
+  private final @Nullable Subscription[] receivers = new Subscription[endOffsets.length];
   private long newestTick;
   private long divergenceCount;
 
@@ -178,7 +180,11 @@ public final class StreamHub {
   }
 
   void deliverEntry(PeerOutbox peer, int streamId, Entry entry) {
-    Subscription subscription = subscriptions.get(streamId);
+    deliverEntry(peer, streamId, entry, subscriptions.get(streamId));
+  }
+
+  private static void deliverEntry(
+      PeerOutbox peer, int streamId, Entry entry, @Nullable Subscription subscription) {
     if (subscription == null || !subscription.handleEntry(peer, entry)) {
       peer.addUnsubscribe(streamId);
     }
@@ -232,25 +238,27 @@ public final class StreamHub {
           epoch = receivedEntry.epoch();
           listener.handleEpoch(epoch, receivedEntry.activationTick());
         }
-        deliverEntry(peer, EntryBatch.readStreamId(batch, offset), receivedEntry);
+        deliverEntry(peer, streamIds[index], receivedEntry, receivers[index]);
       }
     }
   }
 
-  /** Finds the next entries of {@code batch} and their subscriptions. Returns their count. */
+  /**
+   * Finds the next entries of {@code batch} and their subscriptions. Returns their count. Each loop
+   * is short, so that the cache misses of several iterations overlap.
+   */
   private int prefetchEntries(byte[] batch, int firstOffset) {
     int entryCount = 0;
-    int subscribedCount = 0;
     for (int offset = firstOffset; offset < batch.length && entryCount < endOffsets.length; ) {
-      Subscription subscription = subscriptions.get(EntryBatch.readStreamId(batch, offset));
-      if (subscription != null) {
-        prefetchedSubscriptions[subscribedCount++] = subscription;
-      }
+      streamIds[entryCount] = EntryBatch.readStreamId(batch, offset);
       offset = EntryBatch.skipEntry(batch, offset);
       endOffsets[entryCount++] = offset;
     }
+    for (int index = 0; index < entryCount; index++) {
+      receivers[index] = subscriptions.get(streamIds[index]);
+    }
     EntryBatch.readEntry(batch, firstOffset, endOffsets[0], receivedEntry);
-    prefetcher.prefetch(prefetchedSubscriptions, subscribedCount);
+    prefetcher.prefetch(receivers, entryCount);
     return entryCount;
   }
 

@@ -24,4 +24,9 @@ public interface StreamReader {
   default void collectWorkingSet(List<Object> objects) {
     objects.add(this);
   }
+
+  /** See {@link Prefetcher.Target#prefetchFields}. */
+  default int prefetchFields() {
+    return 0;
+  }
 }

@@ -205,6 +205,18 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   }
 
   @Override
+  protected int prefetchFields() {
+    int sum = buffer.prefetchFields() + vote.prefetchFields();
+    for (Upstream upstream : upstreams) {
+      sum += upstream.peer.isLocal() ? 1 : 0;
+    }
+    for (StreamReader reader : readers) {
+      sum += reader.prefetchFields();
+    }
+    return sum;
+  }
+
+  @Override
   protected int prefetchData() {
     return buffer.prefetchSlot(hub.getPrefetchTick());
   }

@@ -41,6 +41,7 @@ public final class DoctorCommand implements Callable<Integer> {
     Set<String> runningNames = new LocalCluster(directory.path()).findProcesses().keySet();
     List<Finding> findings = new ArrayList<>();
     findings.add(MachineChecks.checkClock());
+    findings.add(MachineChecks.checkScheduling());
     findings.add(MachineChecks.checkMemory(localNodes));
     findings.add(
         MachineChecks.checkSync(Objects.requireNonNullElse(dataDirectory, directory.path())));

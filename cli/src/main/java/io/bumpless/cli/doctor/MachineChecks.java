@@ -5,6 +5,7 @@ import io.bumpless.cli.doctor.Finding.Level;
 import io.bumpless.model.NodeRole;
 import io.bumpless.rig.process.NodeJvm;
 import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.host.ThreadPriority;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -54,6 +55,15 @@ final class MachineChecks {
         default -> new Finding(Level.OK, "clock", "synchronized");
       };
     }
+  }
+
+  static Finding checkScheduling() {
+    return ThreadPriority.isRealTimePermitted()
+        ? new Finding(Level.OK, "scheduling", "real-time priority is permitted")
+        : new Finding(
+            Level.WARNING,
+            "scheduling",
+            "real-time priority is not permitted; outside the systemd units, set `ulimit -r 2`");
   }
 
   static Finding checkMemory(List<Member> nodes) {

@@ -1,5 +1,6 @@
 package io.bumpless.rig.feed;
 
+import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 
 /** Supplies the sensor payloads of a feed. */
@@ -11,9 +12,15 @@ public interface PayloadSource {
   record RandomBytes(int sizeBytes) implements PayloadSource {
     @Override
     public byte[] getPayload(long elapsedNs, RandomGenerator random) {
-      byte[] payload = new byte[sizeBytes];
-      random.nextBytes(payload);
-      return payload;
+      // RandomGenerator.nextBytes stores single bytes, which takes several times as long.
+      ByteBuffer payload = ByteBuffer.allocate(sizeBytes);
+      while (payload.remaining() >= Long.BYTES) {
+        payload.putLong(random.nextLong());
+      }
+      while (payload.hasRemaining()) {
+        payload.put((byte) random.nextInt());
+      }
+      return payload.array();
     }
   }
 }

@@ -41,6 +41,7 @@ public final class NodeJvm {
           "-XX:InitialTenuringThreshold=2",
           "-XX:MaxTenuringThreshold=2",
           "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
           "-Xmn42m",
           "-XX:SurvivorRatio=4",
           // Growing the old generation, code cache or metaspace would each take a full collection.
@@ -56,6 +57,8 @@ public final class NodeJvm {
     if (role != NodeRole.MANAGER) {
       // Code that runs once per tick or per change would otherwise stay interpreted for long.
       options.add("-XX:CompileThresholdScaling=0.2");
+      options.addAll(List.of("-XX:C1MaxInlineSize=70", "-XX:C1InlineStackLimit=20"));
+
       // The first touch of a page would otherwise happen during a collection.
       options.add("-XX:+AlwaysPreTouch");
       options.add("-D" + ThreadPriority.REAL_TIME_PROPERTY + "=true");

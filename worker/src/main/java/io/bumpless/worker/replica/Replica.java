@@ -2,6 +2,7 @@ package io.bumpless.worker.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.Epoch;
@@ -86,6 +87,14 @@ final class Replica extends Steppable {
       handoff.catchUp();
     }
     enqueueIfReady();
+  }
+
+  @Override
+  protected int prefetchFields() {
+    Instance instance = current == null ? null : current.getInstance();
+    return output.prefetchFields()
+        + (checkpoints.isDue(nextTick) ? 1 : 0)
+        + (handoff == null && instance != null ? instance.prefetchFields() : 0);
   }
 
   @Override

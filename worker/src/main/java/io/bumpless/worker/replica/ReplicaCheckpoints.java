@@ -50,8 +50,12 @@ final class ReplicaCheckpoints {
     return cutTick;
   }
 
+  boolean isDue(long tick) {
+    return intervalTicks > 0 && tick % intervalTicks == phaseTicks && tick > cutTick;
+  }
+
   void writeIfDue(long tick, State state) {
-    if (intervalTicks > 0 && tick % intervalTicks == phaseTicks && tick > cutTick) {
+    if (isDue(tick)) {
       write(tick, state);
     }
   }
@@ -80,11 +84,11 @@ final class ReplicaCheckpoints {
   private void write(long tick, State state) {
     NavigableSet<Long> storedTicks = snapshots.getStore().getTicks(streamId);
     int excessCount = Math.max(0, storedTicks.size() - MAX_REGULAR_SNAPSHOTS);
-    boolean isDue =
+    boolean isNeeded =
         storedTicks.contains(tick)
             ? tick < rewriteEndTick
             : Long.numberOfTrailingZeros(tick / intervalTicks) >= excessCount;
-    if (isDue && !snapshots.getWriter().isBacklogged(streamId)) {
+    if (isNeeded && !snapshots.getWriter().isBacklogged(streamId)) {
       snapshots.getWriter().write(new LiveImage(streamId, tick, state.openSnapshot()));
     }
   }

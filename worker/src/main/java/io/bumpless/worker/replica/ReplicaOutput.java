@@ -76,6 +76,10 @@ final class ReplicaOutput {
     publication.collectWorkingSet(objects);
   }
 
+  int prefetchFields() {
+    return buffer.prefetchFields();
+  }
+
   int prefetchData() {
     return buffer.prefetchSlot(buffer.getEndTick());
   }

@@ -68,6 +68,11 @@ final class ReplicaRevision implements StreamReader {
     }
   }
 
+  @Override
+  public int prefetchFields() {
+    return replica.getCurrentRevision() == this && instance != null ? 1 : 0;
+  }
+
   /** Adds the objects that a step uses beyond those that made it ready. */
   void collectStepWorkingSet(List<Object> objects) {
     if (instance != null) {

@@ -31,6 +31,11 @@ final class TransferWindow {
   private long intervalStartNs;
   private long intervalBytes;
 
+  /**
+   * The rate of the interval's fastest chunk. It shows the link's rate if CPU time is the limit.
+   */
+  private double peakBytesPerNs;
+
   /** Returns the length for the next request, or 0 if the window is full. */
   int getChunkBytes() {
     // Rounding down to whole chunks would cancel the growth on a link with a long round trip.
@@ -48,6 +53,7 @@ final class TransferWindow {
   void recordDelivery(int bytes, long requestedNs, long nowNs) {
     minRoundTripNs = Math.min(minRoundTripNs, nowNs - requestedNs);
     intervalBytes += bytes;
+    peakBytesPerNs = Math.max(peakBytesPerNs, (double) bytes / Math.max(1, nowNs - requestedNs));
     long elapsedNs = nowNs - intervalStartNs;
     if (elapsedNs >= Math.max(MEASUREMENT_INTERVAL_NS, 4 * minRoundTripNs)) {
       recentBytesPerNs[intervalIndex] = (double) intervalBytes / elapsedNs;
@@ -63,11 +69,12 @@ final class TransferWindow {
               MAX_WINDOW_BYTES);
       chunkBytes =
           Math.clamp(
-              Long.highestOneBit((long) (bytesPerNs * CHUNK_DURATION_NS)),
+              Long.highestOneBit((long) (Math.max(bytesPerNs, peakBytesPerNs) * CHUNK_DURATION_NS)),
               SnapshotImage.BLOCK_BYTES,
               ChunkArrays.MAX_LENGTH);
       intervalStartNs = nowNs;
       intervalBytes = 0;
+      peakBytesPerNs = 0;
     }
   }
 }
