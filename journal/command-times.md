@@ -17,6 +17,17 @@ An ahead-of-time cache loads all its classes at start-up: about 5,000 where `val
 signed JAR, whose check took about 150 ms. Without linking, the cache loses its lambdas and gained little.
 No cache holds picocli, whose class files are for Java 5. `Main` now builds only the selected subcommand; that was not measured by itself.
 
+A second round followed the class loading log. Opening the JARs before picocli took 40 ms, so it now comes first. `--help` builds only each
+subcommand's name and description, and `validate` loads a built-in type on a second thread. They were measured together, seven runs each, on a machine
+whose speed varied: the earlier figures are from a busy period.
+
+| minimum, median, maximum | `--help` | `validate`, 1 component |
+| --- | --- | --- |
+| Before | 571, 653, 753 ms | 653, 774, 922 ms |
+| After | 302, 388, 430 ms | 435, 544, 580 ms |
+
+`validate` still misses half a second. Before this round, picocli took about 190 ms of it, and checking the first component's bytecode 170 ms.
+
 ## Phases of a change
 
 `scripts/benchmark change-time --substations 100 --largest-state-mib 256`, best of three, in a run so disturbed that 38% of cycles were late:

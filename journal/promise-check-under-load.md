@@ -71,7 +71,8 @@ JVM and the server, and planning, stay low. Time from pausing the leader until a
 Reading the catch-up paths found an amplifier. A lagging gateway repeats its request for decided records every 100 ms, and that for results as well.
 Each repetition queued another full reply of up to 64 or 256 KiB per group behind the slow link. A repeated request now gets one record or block,
 after which the gateway asks for the rest. Backing off instead would have delayed recovery from a lost reply. `GatewayRecoveryTest` bounds those replies by the
-live traffic, and failed before.
+live traffic, and failed before. One more run of the slow link alone, on 1c8edcc, missed 0 of 33,174 cycles, and the slowest took 54 ms.
+That build also had real-time scheduling, so the gain of this fix by itself is unknown.
 
 ## Not covered
 
