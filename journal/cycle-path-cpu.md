@@ -61,7 +61,7 @@ An overloaded cluster did not recover. Each gateway sent the payloads of all its
 or expired, and the gateways' collectors took 30% of a core. A tick that is complete at a member needs no report, because that member
 can propose it. Reporting only incomplete ticks cut the collectors to 3%, and the median latency of the same overloaded run from 11 s to 1.7 s.
 
-## Where it stands
+### After the second round
 
 Alone on two cores of the 32-core machine, three runs with four changes each missed no cycle, at 6,119, 7,290 and 7,532 cycles/s per
 core. Five such clusters side by side reached 4,400 to 6,200, so the shared cache and memory are the limit.
@@ -70,5 +70,19 @@ A worker now spends 20% in the kernel, 5% in TLS, 25% waiting for prefetches, an
 load costs three quarters of the CPU time: much of it is per process and tick, because each JVM has its own copy of the compiled code.
 With 60 pinned workers, a tick is 28,000 TCP segments, and the cluster needs 15 cores.
 
-Not tried: one object per replica instead of about 40; a generated codec; one connection per pair of nodes, where delayed
+Not tried: one object per replica instead of about 40; one connection per pair of nodes, where delayed
 acknowledgements would probably trigger tail loss probes; proposals that carry digests.
+
+## Third round
+
+With real-time scheduling, the 2-core machine missed no cycle, but left too little CPU time for the 2 GiB move. The figures are
+percent of a core on the event loops, from single runs of `larkmoor` at a similar memory latency.
+
+| change | workers | gateways |
+| --- | --- | --- |
+| Start | 90 to 103 | 37 to 43 |
+| One step context per worker, no list reads in a step without a snapshot, a prefetch that nothing depends on, a generated codec, results routed by index, and timers that poll only due groups. Not measured apart | 71 to 83 | 27 to 31 |
+| Prefetching the second cache line of large objects, shorter lookup loops, compact object headers, and C1 inlining up to 70 bytes | 61 to 72 | 23 to 30 |
+
+From the first row, compact headers with inlining up to 100 bytes gave 84 to 88 and 34 to 36. Aligning objects to 64 bytes, so that
+none spans two lines, gave 89 to 94 and 42 to 44, and was dropped.
