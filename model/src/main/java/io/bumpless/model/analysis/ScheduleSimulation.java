@@ -71,6 +71,8 @@ final class ScheduleSimulation {
     final WorkerDemand worker;
     final List<Input> inbox = new ArrayList<>();
     final Queue<Step> readySteps = new PriorityQueue<>();
+    List<Input> newestBatch = List.of();
+    long newestArrivalUs;
     boolean isTurnScheduled;
 
     Processor(WorkerDemand worker) {
@@ -181,16 +183,24 @@ final class ScheduleSimulation {
     }
   }
 
+  /** Copies that arrive together share an event, as they share a message. */
   private void sendCopy(Input input, long arrivalUs) {
     Processor processor = input.step.processor;
-    Runnable arrival =
-        () -> {
-          processor.inbox.add(input);
-          if (!processor.isTurnScheduled) {
-            scheduleTurn(processor, nowUs);
-          }
-        };
-    events.add(new Event(arrivalUs, nextSequence++, arrival));
+    if (processor.newestBatch.isEmpty() || processor.newestArrivalUs != arrivalUs) {
+      List<Input> batch = new ArrayList<>();
+      processor.newestBatch = batch;
+      processor.newestArrivalUs = arrivalUs;
+      events.add(new Event(arrivalUs, nextSequence++, () -> receiveBatch(processor, batch)));
+    }
+    processor.newestBatch.add(input);
+  }
+
+  private void receiveBatch(Processor processor, List<Input> batch) {
+    processor.inbox.addAll(batch);
+    batch.clear();
+    if (!processor.isTurnScheduled) {
+      scheduleTurn(processor, nowUs);
+    }
   }
 
   private void scheduleTurn(Processor processor, long timeUs) {

@@ -1,14 +1,12 @@
 package io.bumpless.node.raft;
 
 import io.bumpless.protocol.ManagerPeerMessage.Position;
-import io.bumpless.runtime.host.ThreadPriority;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -47,11 +45,6 @@ final class RunningServer implements RaftSource, Closeable {
     server = builder.setStateMachine(adapter).build();
     server.start();
     division = server.getDivision(RatisSettings.GROUP_ID);
-    // A local cluster starts managers at a low priority, at which busy cores prevent elections.
-    String serverName = server.getId().toString();
-    ThreadPriority.resetNiceness(
-        name ->
-            Stream.of(serverName, "grpc-", "timer", "JvmPauseMonitor").anyMatch(name::startsWith));
   }
 
   /** Names this node only once Ratis has applied every entry of earlier terms. */

@@ -70,7 +70,7 @@ public final class NodeJvm {
   public static List<String> createCommand(
       ClusterDirectory directory, Member node, List<String> extraOptions) {
     List<String> command = new ArrayList<>();
-    if (node.role() == NodeRole.MANAGER) {
+    if (node.role() == NodeRole.MANAGER && !ThreadPriority.isRealTimePermitted()) {
       // A manager that plans or restarts must not take a shared machine's cores from cycles.
       command.addAll(List.of("nice", "-n", "12"));
     }

@@ -70,7 +70,7 @@ record HostThreads(
     RealTimeGuard guard = new RealTimeGuard(ThreadPriority::applyToCurrentThread);
     var _ =
         cycleLoop.scheduleWithFixedDelay(
-            () -> guard.checkLoad(System.nanoTime(), RealTimeGuard.readRunnableNs()),
+            () -> guard.checkLoad(System.nanoTime(), LinuxScheduler.readRunnableNs()),
             RealTimeGuard.CHECK_INTERVAL_NS,
             RealTimeGuard.CHECK_INTERVAL_NS,
             TimeUnit.NANOSECONDS);

@@ -1,8 +1,5 @@
 package io.bumpless.runtime.host;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /**
@@ -23,17 +20,6 @@ final class RealTimeGuard {
   /** The loop starts at the normal priority, and gets the real-time one at the first check. */
   RealTimeGuard(Consumer<ThreadPriority> prioritySetter) {
     this.prioritySetter = prioritySetter;
-  }
-
-  /** Returns how long the calling thread has run or waited for a core; see sched-stats in Linux. */
-  static long readRunnableNs() {
-    try {
-      String[] fields = Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1);
-      return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
-    } catch (IOException _) {
-      // Without these statistics, only the kernel's own limit on real-time threads applies.
-      return 0;
-    }
   }
 
   /** Sets the priority from the load since the last call. */
