@@ -67,10 +67,15 @@ record HostThreads(
           "Real-time scheduling is not permitted, so busy cores can delay cycles. Set `ulimit -r 2`");
       return;
     }
-    RealTimeGuard guard = new RealTimeGuard(ThreadPriority::applyToCurrentThread);
+    RealTimeGuard guard =
+        new RealTimeGuard(
+            priority -> {
+              priority.applyToCurrentThread();
+              LOGGER.debug("The event loop has priority={}", priority);
+            });
     var _ =
         cycleLoop.scheduleWithFixedDelay(
-            () -> guard.checkLoad(System.nanoTime(), LinuxScheduler.readRunnableNs()),
+            () -> guard.checkLoad(System.nanoTime(), LinuxScheduler.readUsage()),
             RealTimeGuard.CHECK_INTERVAL_NS,
             RealTimeGuard.CHECK_INTERVAL_NS,
             TimeUnit.NANOSECONDS);

@@ -50,6 +50,11 @@ final class LinuxScheduler {
                   ValueLayout.JAVA_LONG),
               Linker.Option.firstVariadicArg(1));
 
+  /** How long a thread has run, and how long it has waited for a core. */
+  record Usage(long runningNs, long waitingNs) {
+    static final Usage NONE = new Usage(0, 0);
+  }
+
   private LinuxScheduler() {}
 
   /** Tries a real-time priority on a new thread. */
@@ -83,14 +88,14 @@ final class LinuxScheduler {
     }
   }
 
-  /** Returns how long the calling thread has run or waited for a core; see sched-stats in Linux. */
-  static long readRunnableNs() {
+  /** Returns the usage of the calling thread; see sched-stats in the Linux documentation. */
+  static Usage readUsage() {
     try {
       String[] fields = Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1);
-      return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+      return new Usage(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     } catch (IOException _) {
       // Without these statistics, only the kernel's own limit on real-time threads applies.
-      return 0;
+      return Usage.NONE;
     }
   }
 

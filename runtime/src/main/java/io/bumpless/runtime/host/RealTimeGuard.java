@@ -5,34 +5,56 @@ import java.util.function.Consumer;
 /**
  * Keeps a real-time event loop from starving other threads. A loop that never sleeps is cold,
  * overloaded or catching up. Its cycles are late already, and it depends on the compiler and on
- * background lanes, so it gives up its priority for a while. It is confined to that loop.
+ * background lanes, so it has the normal priority until it keeps up. It is confined to that loop.
  */
 final class RealTimeGuard {
-  static final long CHECK_INTERVAL_NS = 250_000_000;
-  private static final double MAX_RUNNABLE_FRACTION = 0.95;
-  private static final int DEMOTED_CHECK_COUNT = 3;
+  static final long CHECK_INTERVAL_NS = 100_000_000;
+  private static final double SATURATED_RUNNABLE_FRACTION = 0.95;
+
+  /** A saturated loop that runs less than this may only be delayed by another one. */
+  private static final double DOMINANT_RUNNING_FRACTION = 0.5;
+
+  private static final int MAX_SATURATED_CHECK_COUNT = 10;
+  private static final int MIN_UNSATURATED_CHECK_COUNT = 5;
+
+  /** Other programs can keep a loop saturated for as long as it has the normal priority. */
+  private static final int MAX_DEMOTED_CHECK_COUNT = 50;
 
   private final Consumer<ThreadPriority> prioritySetter;
   private long lastCheckNs;
-  private long lastRunnableNs;
-  private int remainingDemotedCheckCount = 1;
+  private LinuxScheduler.Usage lastUsage = LinuxScheduler.Usage.NONE;
+  private boolean isRealTime;
+  private int saturatedCheckCount;
+  private int unsaturatedCheckCount;
+  private int demotedCheckCount;
 
-  /** The loop starts at the normal priority, and gets the real-time one at the first check. */
+  /** The loop starts at the normal priority. */
   RealTimeGuard(Consumer<ThreadPriority> prioritySetter) {
     this.prioritySetter = prioritySetter;
   }
 
   /** Sets the priority from the load since the last call. */
-  void checkLoad(long nowNs, long runnableNs) {
-    if (remainingDemotedCheckCount > 0) {
-      if (--remainingDemotedCheckCount == 0) {
-        prioritySetter.accept(ThreadPriority.CYCLE);
-      }
-    } else if (runnableNs - lastRunnableNs > MAX_RUNNABLE_FRACTION * (nowNs - lastCheckNs)) {
-      remainingDemotedCheckCount = DEMOTED_CHECK_COUNT;
-      prioritySetter.accept(ThreadPriority.NORMAL);
-    }
+  void checkLoad(long nowNs, LinuxScheduler.Usage usage) {
+    double elapsedNs = (double) (nowNs - lastCheckNs);
+    double runningFraction = (usage.runningNs() - lastUsage.runningNs()) / elapsedNs;
+    double waitingFraction = (usage.waitingNs() - lastUsage.waitingNs()) / elapsedNs;
     lastCheckNs = nowNs;
-    lastRunnableNs = runnableNs;
+    lastUsage = usage;
+
+    boolean isSaturated = runningFraction + waitingFraction > SATURATED_RUNNABLE_FRACTION;
+    saturatedCheckCount = isSaturated ? saturatedCheckCount + 1 : 0;
+    unsaturatedCheckCount = isSaturated ? 0 : unsaturatedCheckCount + 1;
+    demotedCheckCount = isRealTime ? 0 : demotedCheckCount + 1;
+    boolean isDominant = isSaturated && runningFraction > DOMINANT_RUNNING_FRACTION;
+    boolean isChangeDue =
+        isRealTime
+            ? isDominant || saturatedCheckCount >= MAX_SATURATED_CHECK_COUNT
+            : unsaturatedCheckCount >= MIN_UNSATURATED_CHECK_COUNT
+                || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && !isDominant);
+    if (isChangeDue) {
+      isRealTime = !isRealTime;
+      saturatedCheckCount = 0;
+      prioritySetter.accept(isRealTime ? ThreadPriority.CYCLE : ThreadPriority.NORMAL);
+    }
   }
 }

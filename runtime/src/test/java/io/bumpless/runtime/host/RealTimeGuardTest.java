@@ -1,40 +1,58 @@
 package io.bumpless.runtime.host;
 
+import static io.bumpless.runtime.host.ThreadPriority.CYCLE;
+import static io.bumpless.runtime.host.ThreadPriority.NORMAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RealTimeGuardTest {
-  private ThreadPriority priority = ThreadPriority.NORMAL;
+  private ThreadPriority priority = NORMAL;
   private final RealTimeGuard guard = new RealTimeGuard(newPriority -> priority = newPriority);
   private long nowNs;
-  private long runnableNs;
+  private long runningNs;
+  private long waitingNs;
+
+  @BeforeEach
+  void startIdleLoop() {
+    assertThat(runChecks(5, 0, 0)).startsWith(NORMAL).endsWith(CYCLE);
+  }
 
   @Test
   void keepsTheRealTimePriorityOfALoopThatSleepsInEveryPeriod() {
-    assertThat(runChecks(8, 0.8)).containsOnly(ThreadPriority.CYCLE);
+    assertThat(runChecks(100, 0.7, 0.1)).containsOnly(CYCLE);
   }
 
   @Test
-  void limitsASaturatedLoopToAQuarterOfTheTime() {
-    assertThat(runChecks(40, 1)).filteredOn(ThreadPriority.CYCLE::equals).hasSize(10);
+  void demotesALoopThatTakesACoreUntilItKeepsUp() {
+    assertThat(runChecks(100, 0.9, 0.1)).containsOnly(NORMAL);
+
+    assertThat(runChecks(5, 0.2, 0.3)).containsExactly(NORMAL, NORMAL, NORMAL, NORMAL, CYCLE);
   }
 
   @Test
-  void restoresThePriorityAfterAnOverload() {
-    assertThat(runChecks(2, 1)).endsWith(ThreadPriority.NORMAL);
+  void letsADelayedLoopRecoverBeforeItDemotesIt() {
+    assertThat(runChecks(9, 0.2, 0.8)).containsOnly(CYCLE);
 
-    assertThat(runChecks(8, 0.5).subList(2, 8)).containsOnly(ThreadPriority.CYCLE);
+    assertThat(runChecks(1, 0.2, 0.8)).containsOnly(NORMAL);
   }
 
-  private List<ThreadPriority> runChecks(int count, double runnableFraction) {
+  @Test
+  void triesTheRealTimePriorityAgainWhileOtherProgramsTakeTheCores() {
+    assertThat(runChecks(600, 0.1, 0.9)).filteredOn(CYCLE::equals).hasSize(100);
+  }
+
+  private List<ThreadPriority> runChecks(
+      int count, double runningFraction, double waitingFraction) {
     List<ThreadPriority> priorities = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       nowNs += RealTimeGuard.CHECK_INTERVAL_NS;
-      runnableNs += (long) (runnableFraction * RealTimeGuard.CHECK_INTERVAL_NS);
-      guard.checkLoad(nowNs, runnableNs);
+      runningNs += (long) (runningFraction * RealTimeGuard.CHECK_INTERVAL_NS);
+      waitingNs += (long) (waitingFraction * RealTimeGuard.CHECK_INTERVAL_NS);
+      guard.checkLoad(nowNs, new LinuxScheduler.Usage(runningNs, waitingNs));
       priorities.add(priority);
     }
     return priorities;
