@@ -50,7 +50,7 @@ final class RealTimeGuard {
         isRealTime
             ? isDominant || saturatedCheckCount >= MAX_SATURATED_CHECK_COUNT
             : unsaturatedCheckCount >= MIN_UNSATURATED_CHECK_COUNT
-                || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && !isDominant);
+                || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && isSaturated && !isDominant);
     if (isChangeDue) {
       isRealTime = !isRealTime;
       saturatedCheckCount = 0;
