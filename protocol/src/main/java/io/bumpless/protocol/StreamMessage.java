@@ -16,6 +16,13 @@ public sealed interface StreamMessage extends Message {
   /** Asks for each stream's entries from its position on, replacing any earlier request. */
   record Subscribe(List<Position> positions) implements StreamMessage {}
 
+  /**
+   * Like {@link Subscribe}, from a subscriber that has received nothing for a while. A publisher
+   * that has sent those ticks repeats only the last one, which shows the subscriber if any were
+   * lost.
+   */
+  record Renew(List<Position> positions) implements StreamMessage {}
+
   /** Stops the entries of each stream. */
   record Unsubscribe(int[] streamIds) implements StreamMessage {}
 

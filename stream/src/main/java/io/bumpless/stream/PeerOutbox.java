@@ -27,6 +27,7 @@ final class PeerOutbox {
   private final EntryBatch batch = new EntryBatch();
   private final Deque<Publication.Cursor> backlog = new ArrayDeque<>();
   private final List<StreamMessage.Position> subscribePositions = new ArrayList<>();
+  private final List<StreamMessage.Position> renewPositions = new ArrayList<>();
   private final List<StreamMessage.Position> expiredPositions = new ArrayList<>();
   private final List<StreamMessage.Position> pendingPositions = new ArrayList<>();
   private final IntHashSet unsubscribeIds = new IntHashSet();
@@ -69,6 +70,12 @@ final class PeerOutbox {
     subscribePositions.add(new StreamMessage.Position(streamId, tick));
   }
 
+  void addRenew(int streamId, long tick) {
+    requestFlush();
+    unsubscribeIds.remove(streamId);
+    renewPositions.add(new StreamMessage.Position(streamId, tick));
+  }
+
   void addUnsubscribe(int streamId) {
     requestFlush();
     unsubscribeIds.add(streamId);
@@ -99,6 +106,10 @@ final class PeerOutbox {
     }
     for (int count = backlog.size(); count > 0 && hasRoomForBacklog(); count--) {
       backlog.remove().sendBacklog();
+    }
+    if (!renewPositions.isEmpty()) {
+      send(new StreamMessage.Renew(List.copyOf(renewPositions)));
+      renewPositions.clear();
     }
     if (!subscribePositions.isEmpty()) {
       send(new StreamMessage.Subscribe(List.copyOf(subscribePositions)));

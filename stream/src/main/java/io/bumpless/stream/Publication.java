@@ -76,6 +76,20 @@ public final class Publication {
     }
   }
 
+  /** Entries that are only delayed must not be sent again, or an overload would feed itself. */
+  void renewSubscriber(PeerOutbox peer, long tick) {
+    Cursor cursor = findCursor(peer);
+    if (cursor == null || source == null) {
+      addSubscriber(peer, tick);
+      return;
+    }
+    long lastSentTick = Math.min(cursor.nextTick, source.getEndTick()) - 1;
+    if (tick < source.getFirstTick() && lastSentTick >= source.getFirstTick()) {
+      peer.addExpired(streamId, source.getFirstTick());
+    }
+    addSubscriber(peer, Math.max(tick, lastSentTick));
+  }
+
   void removeSubscriber(PeerOutbox peer) {
     cursors = Arrays.stream(cursors).filter(cursor -> cursor.peer != peer).toArray(Cursor[]::new);
   }

@@ -115,6 +115,11 @@ public final class StreamHub {
           getPublication(position.streamId()).addSubscriber(peer, position.tick());
         }
       }
+      case StreamMessage.Renew(var positions) -> {
+        for (StreamMessage.Position position : positions) {
+          getPublication(position.streamId()).renewSubscriber(peer, position.tick());
+        }
+      }
       case StreamMessage.Unsubscribe(int[] streamIds) -> {
         for (int streamId : streamIds) {
           getPublication(streamId).removeSubscriber(peer);

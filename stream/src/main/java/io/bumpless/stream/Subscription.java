@@ -28,9 +28,13 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private static final long MAX_BUFFER_BYTES = 256L << 20;
 
   private static final long GAP_REPAIR_INTERVAL_NS = 20_000_000;
+  private static final int MAX_GAP_REPAIR_DOUBLINGS = 4;
 
   /** Sweeps after which a publisher that no longer reports expiry counts as unreachable. */
   private static final int MAX_RETAINED_TICK_AGE = 3;
+
+  /** Sweeps between the renewals of a stream that has not begun, as in a change being prepared. */
+  private static final int IDLE_RENEWAL_SWEEPS = 5;
 
   private final int streamId;
   private final StreamHub hub;
@@ -40,6 +44,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private Upstream[] upstreams = {};
   private final CopyVote vote;
   private List<String> publishers = List.of();
+  private int idleSweepCount;
 
   Subscription(int streamId, StreamHub hub) {
     this.streamId = streamId;
@@ -193,12 +198,16 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     vote.sweep();
     notifyReadersIfAdvanced(previousEndTick);
     buffer.trimCapacity();
+    boolean isRenewalDue =
+        buffer.getEndTick() != 0
+            || getRequiredTick() != StreamReader.LATEST
+            || ++idleSweepCount % IDLE_RENEWAL_SWEEPS == 0;
     for (Upstream upstream : upstreams) {
       if (upstream.retainedTick != 0 && ++upstream.retainedTickAge > MAX_RETAINED_TICK_AGE) {
         upstream.retainedTick = 0;
       }
-      if (!upstream.isDelivering || vote.isCopyOverdue(upstream)) {
-        requestFrom(upstream);
+      if (isRenewalDue && (!upstream.isDelivering || vote.isCopyOverdue(upstream))) {
+        upstream.peer.addRenew(streamId, getRequestTick());
       }
       upstream.isDelivering = false;
     }
@@ -272,7 +281,12 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private void repairGap(Upstream upstream) {
     long nowNs = hub.getMonotonicNs();
     if (nowNs >= upstream.nextGapRepairNs && upstream.retainedTick <= getRequestTick()) {
-      upstream.nextGapRepairNs = nowNs + GAP_REPAIR_INTERVAL_NS;
+      if (upstream.gapTick != getRequestTick()) {
+        upstream.gapTick = getRequestTick();
+        upstream.gapRepairCount = 0;
+      }
+      upstream.nextGapRepairNs = nowNs + (GAP_REPAIR_INTERVAL_NS << upstream.gapRepairCount);
+      upstream.gapRepairCount = Math.min(upstream.gapRepairCount + 1, MAX_GAP_REPAIR_DOUBLINGS);
       requestFrom(upstream);
     }
   }

@@ -20,6 +20,11 @@ final class Upstream {
 
   long nextGapRepairNs;
 
+  /** The first missing tick of the last gap, and how often it has been requested. */
+  long gapTick;
+
+  int gapRepairCount;
+
   Upstream(PeerOutbox peer) {
     this.peer = peer;
   }

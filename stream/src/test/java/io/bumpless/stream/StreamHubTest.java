@@ -48,6 +48,32 @@ class StreamHubTest {
   }
 
   @Test
+  void doesNotResendEntriesThatAreOnlyDelayed() {
+    startNodes(false);
+    publishTicks(5, "");
+    long[] sentBytes = {0};
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              sentBytes[0] +=
+                  message instanceof StreamMessage.Entries(byte[] batch) ? batch.length : 0;
+              return true;
+            });
+    publishTicks(100, "");
+    long undelayedBytes = sentBytes[0];
+
+    simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(3_000_000_000L, 3_000_000_001L, 0, 0));
+    publishTicks(100, "");
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertAllTicksReceived();
+    assertThat(sentBytes[0] - undelayedBytes).isLessThan(3 * undelayedBytes / 2);
+  }
+
+  @Test
   void takesFirstCopyWithoutWaitingForDeadPublishers() {
     startNodes(false);
     publishTicks(5, "");
