@@ -38,9 +38,13 @@ the load ends.
 | 5 | 30 | 35 | 3 | 0 | 28, 61 | 79 s | The move ended after the load |
 | 6 | 30 | 35 | 0 | 0 | 30, 67 | 54 s | |
 | 7 | 99 | 35 | 3 | 0 | 27, 58 | 72 s | The move ended after the load |
+| 8 | 30 | 40 | 0 | 0 | 26, 62 | 39 s | |
+| 9, worse faults | 30 | 40 | 0 | 235,241 of 1,520,000 | | 56 s | No miss limit; no violation |
+| 10 | 150 | 40 | 0 | 0 | 27, 70 | 42 s | |
+| 11 | 600 | 40 | not checked; 3 at best | 0 | 28, 61 at the worst site | 74 s | The move ended after the load |
 
 A request for 150 machines could not be met, so a later one was for 99 and a machine for the checker. That run did not pass, so 600
-were not requested.
+were not requested then. Runs 8 to 11 share one build, with the pacing and admission changes below and real-time event loops.
 
 Run 6 is weak evidence for the move. Its build reuses frame buffers, but 54 s is inside the range of runs 4 and 5.
 
@@ -52,8 +56,8 @@ three hops before the hop to a worker, but a follower publishes after two. That 
 
 **Repair after a site outage (run 2).** A 12 s outage outlasted the 10 s repair delay, so that site's replicas began to move to the
 other two, and those that had moved never returned. Repair now waits 120 s for a zone, and replicas that share a zone move to an
-unused one. Only tests in simulated time cover this: the worse faults were not run again. Whether repair or reconnection caused
-the misses after each outage is unknown, and an outage over 120 s still starts that repair.
+unused one. In run 9 the other sites missed 114 and 59 cycles in the second of one reconnection and none at the other, against up to 530 in
+run 2. An outage over 120 s still starts that repair.
 
 **The transfer window (run 3).** A transfer between sites ran at 8 MB/s. The window grew by less than a chunk per interval, and was rounded
 down to whole chunks, so it stayed at 128 KiB. It now admits a chunk while it is not full, and uses the highest of eight recent rates.
@@ -64,23 +68,52 @@ source for a replica that the move was about to stop. It now skips such a replic
 
 Larkmoor's is 40 ms, and 20 ms was a substitute to get past run 0. It refused 266 inputs in run 4, half because a load
 generator sent 24 ms late, and it makes a delayed input absent from 70 ms on, although those cycles met the deadline. With
-admission fixed, runs 5 to 7 used 35 ms. That is stricter than Larkmoor's, but looser than runs 1 to 4, and the
-product still has no passing run at 20 ms. By calculation, 35 ms gives up voting from the move on, and 40 ms would still refuse the
-move, by 1 or 2 ms.
+admission fixed, runs 5 to 7 used 35 ms. A separate review accepted that as a correction of the test, with limits: 35 ms is stricter than
+Larkmoor's only for refused inputs, and looser for admission and for ticks with a silent input. So run 6 shows neither Larkmoor's
+timing nor that run 4 is fixed, and runs with different waits are not comparable. The product has no passing run at 20 ms. By calculation,
+35 ms gave up voting from the move on, and 40 ms would have refused the move by 1 or 2 ms.
+
+The bound assumed a lost worker at every stage. It now takes one faulty zone at a time (schedulability.md), and runs 8 to 11 used 40 ms.
+
+## Why one destination is slower than another
+
+In runs 5 and 7, one destination received at 17 to 30 MB/s while another reached 100 MB/s. The guess was `Pacer`, which took any
+jitter above 15% of the deadline for lost slack. It now also requires that steps finish after 70% of the deadline, and charges a task's CPU
+time instead of the time for which it was preempted. The arrays of chunks are now reused on both sides. Besides encryption and the
+kernel, a byte was still copied four times at the source and three times at the destination.
+
+The guess explains the difference at most in part, because the difference remained with no pacing at all. In run 8, filling the state took 5 to 6 s
+of CPU on each destination, and no destination paused. Afterwards a plain TCP pull, 1.5 s for each of six window sizes, measured the idle machines:
+
+| pair, inside one site | transfer, MB/s | best plain TCP, MB/s |
+| --- | --- | --- |
+| Run 8, first site | 57 | 47 |
+| Run 8, second site | Its source lost power | 103 |
+| Run 8, third site | 148 | 210 |
+| Run 11, first site | 33, beside a second transfer of 38 from that source | 45 |
+
+So the machines' tunnels differ by a factor of 4, and the slow transfers are near their link's rate. The gain of each change alone was not
+measured, and earlier runs did not log their pauses.
+
+In run 11, two destinations first chose the worker that then lost power, and discarded 665 and 836 MB. Both restarted from the same slow
+source, and took 64 and 56 s. The third source had delivered 130 MB/s, and had finished its transfer 8 s after they restarted.
+
+Resuming was not built. Each source opens its snapshot at its own current tick, so another source cannot continue an image.
 
 ## The answer so far
 
-Safety held in every run, through power loss on all nodes and a site cut off in the middle of a change. From 30 to 99
-machines at the same load, no role's CPU grew by more than 0.01 cores, and a worker kept 9 peers. Commit to applied was about
-0.35 s at both sizes, except for one swap of 0.77 s at 99. Nothing is measured above 99.
+Safety held in every checked run, through power loss on all nodes and a site cut off in the middle of a change. From 30 to 600
+machines at the same load, the CPU of gateways and workers did not grow, and a worker kept 9 or 10 peers. The leader's CPU doubled, and a swap took 0.2 to
+0.6 s longer. But automatic placement uses about 60 workers, so most of the 600 only answered polls: stragglers among hundreds of
+busy workers are not measured. One pass each at 30 and 150 machines does not show that the scenario passes reliably.
 
 ## What is open
 
-- **The move limits the verdict.** In runs 5 and 7, one destination received at 17 to 30 MB/s while another reached
-  100 MB/s. In run 5 its source was in its own site. An untested guess: `Pacer` compares each window with the best of 10 s, so it takes
-  wide-area jitter above 15 ms for lost slack. Also, a transfer starts again from zero when its source fails.
-- **A gateway's connections grow** with the workers of its groups and of their delayed inputs: 27 peers, then up to 45. The leader
+- **The choice of source limits the verdict.** Options, none built: prefer a source without an upload; leave a source that is much slower than another; or
+  open the snapshot at one agreed tick on all replicas, which would allow both resuming and reading from all of them.
+- **A gateway's connections grow** with the workers of its groups and of their delayed inputs: up to 24, 45 and 67 peers at the three sizes. The leader
   has two connections per node.
+- **While the first site was cut off in run 9**, the other two missed about 2% of their cycles, in bursts. An untested guess: every tick
+  then waits for `input_wait_ms`, and a lost packet on the one remaining link has no second path. Cutting off the second site cost them nothing.
 - **Losing the proposers' site cost one tick** in run 2. The input wait, the takeover delay and a round trip for the new ballot add up.
 - **Region 0 missed three ticks in run 4**, 2 to 5 s after the move was applied. The cause was not found.
-- **The bound assumes a lost worker at every stage**, although an intact site delivers on its own. Analyzing one fault at a time should admit 40 ms.

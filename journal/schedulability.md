@@ -43,6 +43,17 @@ So admission has two levels. **The second is not sound**: `MissSearch` samples s
 The other generated workloads never reach the second level. With three seeds and every edge between workers, their least margins
 over all changes were about 15 ms on the grid and 4.9 ms on the tenfold grid with voting.
 
+## One faulty zone at a time
+
+Across three sites, a lost worker at every stage made each remote input cross a link, which refused a 40 ms input wait by 1 or 2 ms. But one
+worker is in one zone, and the other zones deliver on their own. So with link delays the analysis runs once per zone, and only a copy from that zone can be
+lost. One run per worker was not built: it would cost hundreds of runs.
+
+An input used to be resolved after its producer's last copy, which would tie an intact zone to the slowest one. Copies now arrive as events in time order.
+
+The property test passes 5,000 seeds with this, and fails at seed 139 if only the first zone is analyzed. The bound no longer covers
+simultaneous losses in different zones. The added planning time was not measured alone.
+
 ## What the property test found
 
 It compares the bound with ten random schedules for each random pair of graphs: 1 to 7 workers, 1 to 4 replicas, three rates, link
