@@ -19,6 +19,8 @@ import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.code.Inspector;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaSet;
+import io.bumpless.worker.scheduling.FlushPolicy;
+import io.bumpless.worker.scheduling.StepScheduler;
 import io.bumpless.worker.snapshot.SnapshotService;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -39,6 +41,8 @@ public final class Worker implements Role {
   private final ReplicaServices services;
   private final AssignmentStore<AssignmentUpdate> assignments;
   private final StatusReporter reporter;
+  private final FlushPolicy flushPolicy;
+  private boolean hasBacklog;
 
   public Worker(Environment environment, Topology topology) {
     artifacts = new ArtifactStore(environment, topology.getNames(NodeRole.MANAGER));
@@ -51,6 +55,7 @@ public final class Worker implements Role {
             environment,
             new AssignmentDecoder(environment.nodeName(), artifacts)::decode,
             this::applyAssignment);
+    flushPolicy = new FlushPolicy(environment.scheduler());
     reporter = new StatusReporter(environment, replicas, assignments::getAppliedVersion);
   }
 
@@ -79,16 +84,20 @@ public final class Worker implements Role {
 
   @Override
   public boolean finishTurn() {
-    services.stepScheduler().runSlice();
+    StepScheduler steps = services.stepScheduler();
+    boolean hasLiveSteps = steps.hasLiveSteps();
+    boolean hasBackgroundWork =
+        !hasLiveSteps && (steps.hasReadySteps() || !services.deferredWork().isEmpty());
+    steps.runSlice();
     if (!services.deferredWork().isEmpty()) {
       services.deferredWork().runSlice();
       reporter.scheduleReport();
     }
     services.snapshots().flush();
-    boolean hasBacklog = services.hub().flush();
-    return hasBacklog
-        || services.stepScheduler().hasReadySteps()
-        || !services.deferredWork().isEmpty();
+    if (flushPolicy.finishTurn(hasLiveSteps || hasBacklog, hasBackgroundWork)) {
+      hasBacklog = services.hub().flush();
+    }
+    return hasBacklog || steps.hasReadySteps() || !services.deferredWork().isEmpty();
   }
 
   private void handleCommand(String manager, WorkerCommand command) {

@@ -67,6 +67,10 @@ public final class StepScheduler {
     }
   }
 
+  public boolean hasLiveSteps() {
+    return !liveQueues.isEmpty();
+  }
+
   public boolean hasReadySteps() {
     return !liveQueues.isEmpty() || !overdueQueue.isEmpty() || isLongStepReady();
   }
