@@ -60,7 +60,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && arguments[0].equals("validate")) {
-      ValidateCommand.startWarmUp();
+      ValidateCommand.startWarmUp(arguments);
     }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
