@@ -203,7 +203,9 @@ class SubstationClient:
             cycle.entry = entry
             cycle.deadline_us = entry.deadline_us or cycle.deadline_us
             command = cycle.get_command()
-            cycle.is_command_on_time = bool(command) and elapsed_us <= cycle.deadline_us
+            is_accepted = cycle.sent_digest is not None and cycle.get_answer() == "accepted"
+            is_early = elapsed_us < -cycle.deadline_us and not is_accepted
+            cycle.is_command_on_time = bool(command) and not is_early and elapsed_us <= cycle.deadline_us
             if cycle.is_command_on_time and entry.tick > self._executed_tick:
                 self._executed_tick = entry.tick
                 self._listener.execute_command(command)

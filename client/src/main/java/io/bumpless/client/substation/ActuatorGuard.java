@@ -17,10 +17,15 @@ final class ActuatorGuard {
     this.failSafeMissCount = failSafeMissCount;
   }
 
-  /** Hands over the first copy of a command, or reports why not. */
-  void offerCommand(Command command, long deadlineUs) {
+  /**
+   * Hands over the first copy of a command, or reports why not. Gateways whose clocks are fast seal
+   * future ticks, so an early command needs the application's own input for its tick.
+   */
+  void offerCommand(Command command, long deadlineUs, boolean isInputAccepted) {
     if (command.receivedUs() > deadlineUs) {
       listener.handleWithheldCommand(command, WithholdReason.LATE);
+    } else if (command.receivedUs() < -deadlineUs && !isInputAccepted) {
+      listener.handleWithheldCommand(command, WithholdReason.EARLY);
     } else if (command.tick() < executedTick) {
       listener.handleWithheldCommand(command, WithholdReason.OUT_OF_ORDER);
     } else if (command.tick() == executedTick) {

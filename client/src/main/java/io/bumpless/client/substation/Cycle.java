@@ -99,7 +99,7 @@ final class Cycle {
       commandKind = record.command().kind();
       if (commandKind == ValueKind.PRESENT) {
         command = copyCommand(record, elapsedUs);
-        substation.guard.offerCommand(command, deadlineUs);
+        substation.guard.offerCommand(command, deadlineUs, isAccepted());
       }
     }
     updateStatus(elapsedUs, deadlineUs);

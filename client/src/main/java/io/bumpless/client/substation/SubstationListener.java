@@ -9,6 +9,8 @@ public interface SubstationListener {
   enum WithholdReason {
     /** It arrived after its deadline. */
     LATE,
+    /** It arrived more than one deadline before its tick, which has no accepted input. */
+    EARLY,
     /** The command of a later tick was already handed over. */
     OUT_OF_ORDER,
     /** A command for its tick was already handed over, or it differs from the first copy. */

@@ -50,6 +50,16 @@ class CycleTest {
   }
 
   @Test
+  void withholdsTheCommandOfAFutureTickUnlessItsInputWasAccepted() {
+    receiveCommand(new Cycle(substation, 9), CycleRecord.NO_INPUT, 7, -DEADLINE_US - 1);
+    receiveCommand(new Cycle(substation, 1), CycleRecord.NO_INPUT, 7, -DEADLINE_US);
+    receiveCommand(sendInput(2), DIGEST, 7, -DEADLINE_US - 1);
+
+    assertThat(events)
+        .containsExactly("withhold 9 EARLY", "execute 1", "execute 2", "status 2 ON_TIME");
+  }
+
+  @Test
   void refusesInputIfAnotherPayloadWasSealed() {
     Cycle cycle = sendInput(1);
 
