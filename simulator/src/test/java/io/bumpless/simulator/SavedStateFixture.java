@@ -113,7 +113,12 @@ final class SavedStateFixture {
   }
 
   ChangeStatus restoreState(ChangeStatus reverted, Network expectedNetwork) {
-    RevertRequest request = new RevertRequest("change-" + nextId++, reverted.id(), false, true, "");
+    return revertChange(reverted, expectedNetwork, true);
+  }
+
+  ChangeStatus revertChange(ChangeStatus reverted, Network expectedNetwork, boolean restoreState) {
+    RevertRequest request =
+        new RevertRequest("change-" + nextId++, reverted.id(), false, restoreState, "");
     return awaitChange(expectedNetwork, service -> service.revertChange("operator", request));
   }
 

@@ -225,6 +225,17 @@ class SavedStateTest {
   }
 
   @Test
+  void savesALargeStateThatARevertDeletes() {
+    Network extended = createNetwork("added", 1, 0, 65 << 20, 1);
+    startNetwork(NETWORK);
+    ChangeStatus revert = fixture.revertChange(fixture.applyNetwork(extended), NETWORK, false);
+
+    ChangeStatus restoration = fixture.restoreState(revert, extended);
+
+    assertThat(restoration.state()).as(restoration.reason()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  @Test
   void freesTheDiskSpaceOfExpiredImages() {
     long importId = fixture.importImage(startAndExport(NETWORK));
     fixture.applyNetwork(NETWORK, Map.of(COMPONENT, importId), false);

@@ -30,8 +30,7 @@ final class RestorePoints {
       Change change, Transition transition, Deployment deployment, HolderSelector holders) {
     Observation observation = holders.observation();
     List<DeployedComponent> components = findAffectedComponents(transition, deployment);
-    boolean isRequested = change.request() != null && change.request().saveState();
-    if (!isRequested
+    if (!isRequired(change, transition)
         && (components.size() > MAX_AUTOMATIC_COMPONENT_COUNT
             || components.stream().mapToLong(observation::getStateBytes).sum()
                 > MAX_AUTOMATIC_BYTES)) {
@@ -57,6 +56,15 @@ final class RestorePoints {
             SavedStates.MAX_RESTORE_POINT_COUNT,
             MAX_AUTOMATIC_COMPONENT_COUNT,
             MAX_AUTOMATIC_BYTES >> 20);
+  }
+
+  /** A revert asks for no confirmation, so the state that it deletes must remain restorable. */
+  private static boolean isRequired(Change change, Transition transition) {
+    if (change.request() != null) {
+      return change.request().saveState();
+    }
+    return change.submission().stateMode() == Change.StateMode.KEEP
+        && transition.edits().stream().anyMatch(Transition.Edit::isRemoval);
   }
 
   private static List<DeployedComponent> findAffectedComponents(
