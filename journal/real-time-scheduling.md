@@ -35,11 +35,23 @@ Strict priority has three hazards. Each was handled before it was observed, so n
 
 - **Spinning on a preempted thread.** Netty's task queue spins until a producer has finished its insertion. On one core, a real-time
   consumer would spin until the kernel throttles it. The loops use `ConcurrentLinkedQueue`, and the lanes a queue without a lock.
-- **Starving the compiler.** A cold loop never sleeps, and needs the compiler to get out of that state. `RealTimeGuard` drops a loop that
-  was runnable for 95% of 250 ms to the normal priority for 750 ms.
+- **Starving the compiler.** A cold loop never sleeps, and needs the compiler to get out of that state. `RealTimeGuard` drops such a
+  loop to the normal priority.
 - **A replica that catches up** would hold its core for the 100 ms quantum. The loop yields after every four consecutive slices.
 
-A collection still waits for background threads to reach a safepoint, and they run only when a core is free of event loops.
+## What the other scenarios then showed
+
+`larkmoor` passed, but `hot-state` missed 180,675 cycles and `single-faults` was overloaded from its first second. There were four causes.
+Each row has the fixes above it, and is one run.
+
+| cause | evidence | fix | result |
+| --- | --- | --- | --- |
+| A collection stops the loop until every thread reaches a safepoint, and threads at nice 19 were starved | Up to 2.5 s to reach a safepoint | Nice 1 to 5 and 2 ms slices where loops are real-time. Managers then need no nice value either | `single-faults`, shortened to six faults: 17,195 missed, all while a wiped worker caught up |
+| The guess: the guard demoted a catching-up loop and its victims alike, and promoted it again after 750 ms | None direct | The dominant loop goes first, and returns only when it keeps up | None missed in that catch-up, but 112,308 after a cold start that took 30 s to recover |
+| A subscriber that is behind looks as if its publishers were silent, and each renewal resent its whole backlog | With 3 s of delay, a simulated stream sent 13 times its bytes | A renewal repeats only the last entry | One clean cold start; then `single-faults` was overloaded for its whole run again |
+| A demoted worker flushed after each 1 ms slice. Each small batch woke a real-time peer, which sent small batches of its own | 74,000 TCP segments a second instead of 14,000 | `FlushPolicy` collects such output for 20 ms | With three of six workers paused for 4 s, cycles were on time 15 s later. Before, that scenario stayed 10 to 25 s late |
+
+The last two were congestion collapses that spare cores had hidden.
 
 ## Tried without gain
 

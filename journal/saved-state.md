@@ -25,3 +25,10 @@ migration in memory for the 32 s of that write. So large changes save one only o
 The first test that replaced a state without changing the definition stopped the manager. The admission check removed the old
 component by value, and the new one was equal to it whenever it got the same hosts and size. `--reset-state` never met this, because it
 applies to changed definitions only.
+
+## A restore that timed out
+
+`OperatorCommandsTest` failed once in CI: a restore waited 60 s for its second copy. A component with one replica gets its archive
+from the next maintenance round, and a restore point taken before that had one holder for good. A simulated test with the two
+changes back to back reproduced it. `HolderSelector` now completes the holders of every import, restore point and origin to two workers that are up, which
+also covers a holder that has died since.
