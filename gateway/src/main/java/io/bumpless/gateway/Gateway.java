@@ -91,6 +91,11 @@ public final class Gateway implements Role {
     return hasDeliveries || hasBacklog || sealer.hasPendingWork();
   }
 
+  @Override
+  public boolean isWarm() {
+    return hub.isWarm();
+  }
+
   public SealingCounters getCounters() {
     return sealer.getCounters();
   }

@@ -23,4 +23,9 @@ public interface Role {
    * @return true if work remains, so that the loop polls for events and calls this again at once
    */
   boolean finishTurn();
+
+  /** Returns false until the role has run enough cycles for the JVM to compile their code. */
+  default boolean isWarm() {
+    return true;
+  }
 }

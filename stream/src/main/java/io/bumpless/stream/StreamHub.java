@@ -22,6 +22,7 @@ public final class StreamHub {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamHub.class);
   private static final long SWEEP_INTERVAL_NS = 200_000_000;
   private static final long PUBLICATION_SWEEP_INTERVAL_NS = 1_600_000_000;
+  private static final int WARM_UP_SWEEPS = 10;
 
   /** An older request is from a node with a bad link, which wrongly takes its peers for dead. */
   private static final long MAX_REPLAY_REQUEST_AGE_TICKS = 6;
@@ -42,6 +43,7 @@ public final class StreamHub {
   private final int[] streamIds = new int[endOffsets.length];
   private final @Nullable Subscription[] receivers = new Subscription[endOffsets.length];
   private long newestTick;
+  private long activeSweepCount;
   private long divergenceCount;
 
   public StreamHub(Environment environment, StreamListener listener) {
@@ -173,6 +175,11 @@ public final class StreamHub {
     return newestTick;
   }
 
+  /** Returns true once entries have arrived for two seconds. */
+  public boolean isWarm() {
+    return activeSweepCount >= WARM_UP_SWEEPS;
+  }
+
   /** Returns the count of copies that differed from the first copy. */
   public long getDivergenceCount() {
     return divergenceCount;
@@ -277,6 +284,7 @@ public final class StreamHub {
   }
 
   private void sweep() {
+    activeSweepCount += newestTick == 0 ? 0 : 1;
     subscriptions.values().forEach(Subscription::sweep);
   }
 }

@@ -100,6 +100,11 @@ public final class Worker implements Role {
     return hasBacklog || steps.hasReadySteps() || !services.deferredWork().isEmpty();
   }
 
+  @Override
+  public boolean isWarm() {
+    return services.hub().isWarm();
+  }
+
   private void handleCommand(String manager, WorkerCommand command) {
     switch (command) {
       case WorkerCommand.Assign(long version, byte[] assignment) ->

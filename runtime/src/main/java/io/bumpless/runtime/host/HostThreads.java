@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,7 @@ record HostThreads(
   }
 
   /** Does nothing after the first call, or unless real-time scheduling is turned on. */
-  void startRealTimeScheduling() {
+  void startRealTimeScheduling(BooleanSupplier isWarm) {
     if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
       return;
     }
@@ -69,6 +70,7 @@ record HostThreads(
     }
     RealTimeGuard guard =
         new RealTimeGuard(
+            isWarm,
             priority -> {
               priority.applyToCurrentThread();
               LOGGER.debug("The event loop has priority={}", priority);

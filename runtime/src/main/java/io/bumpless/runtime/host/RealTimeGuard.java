@@ -1,5 +1,6 @@
 package io.bumpless.runtime.host;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,7 @@ final class RealTimeGuard {
   /** Other programs can keep a loop saturated for as long as it has the normal priority. */
   private static final int MAX_DEMOTED_CHECK_COUNT = 50;
 
+  private final BooleanSupplier isWarm;
   private final Consumer<ThreadPriority> prioritySetter;
   private long lastCheckNs;
   private LinuxScheduler.Usage lastUsage = LinuxScheduler.Usage.NONE;
@@ -28,8 +30,12 @@ final class RealTimeGuard {
   private int unsaturatedCheckCount;
   private int demotedCheckCount;
 
-  /** The loop starts at the normal priority. */
-  RealTimeGuard(Consumer<ThreadPriority> prioritySetter) {
+  /**
+   * Until {@code isWarm}, the loop has the normal priority: interpreted loops would take every
+   * core.
+   */
+  RealTimeGuard(BooleanSupplier isWarm, Consumer<ThreadPriority> prioritySetter) {
+    this.isWarm = isWarm;
     this.prioritySetter = prioritySetter;
   }
 
@@ -51,7 +57,7 @@ final class RealTimeGuard {
             ? isDominant || saturatedCheckCount >= MAX_SATURATED_CHECK_COUNT
             : unsaturatedCheckCount >= MIN_UNSATURATED_CHECK_COUNT
                 || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && isSaturated && !isDominant);
-    if (isChangeDue) {
+    if (isChangeDue && isWarm.getAsBoolean()) {
       isRealTime = !isRealTime;
       saturatedCheckCount = 0;
       prioritySetter.accept(isRealTime ? ThreadPriority.CYCLE : ThreadPriority.NORMAL);

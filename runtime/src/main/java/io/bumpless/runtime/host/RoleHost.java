@@ -125,7 +125,7 @@ public final class RoleHost implements Executor, AutoCloseable {
           startup.cause());
     }
     transport.start();
-    threads.startRealTimeScheduling();
+    threads.startRealTimeScheduling(role::isWarm);
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */

@@ -65,7 +65,7 @@ public enum ThreadPriority {
     for (Map.Entry<Long, String> thread : LinuxScheduler.readThreadNames().entrySet()) {
       String name = thread.getValue();
       if (name.contains("Compiler")) {
-        (name.startsWith("C1") ? LOW : LOWEST).applyTo(thread.getKey());
+        (name.startsWith("C1") ? MEDIUM : LOWEST).applyTo(thread.getKey());
       } else if (IS_REAL_TIME_ENABLED
           && (name.startsWith("VM Thread") || name.startsWith("GC Thread"))) {
         URGENT.applyTo(thread.getKey());

@@ -11,14 +11,18 @@ import org.junit.jupiter.api.Test;
 
 class RealTimeGuardTest {
   private ThreadPriority priority = NORMAL;
-  private final RealTimeGuard guard = new RealTimeGuard(newPriority -> priority = newPriority);
+  private final RealTimeGuard guard =
+      new RealTimeGuard(() -> this.isWarm, newPriority -> priority = newPriority);
+  private boolean isWarm;
   private long nowNs;
   private long runningNs;
   private long waitingNs;
 
   @BeforeEach
   void startIdleLoop() {
-    assertThat(runChecks(5, 0, 0)).startsWith(NORMAL).endsWith(CYCLE);
+    assertThat(runChecks(100, 0, 0)).containsOnly(NORMAL);
+    isWarm = true;
+    assertThat(runChecks(1, 0, 0)).containsOnly(CYCLE);
   }
 
   @Test
