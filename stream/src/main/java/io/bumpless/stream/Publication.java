@@ -70,6 +70,7 @@ public final class Publication {
       cursors[cursors.length - 1] = cursor;
     }
     cursor.nextTick = tick;
+    cursor.hasSkippedTicks = false;
     cursor.enqueueBacklog();
     if (source != null && source.getEndTick() == tick) {
       peer.addPending(streamId, tick);
@@ -79,15 +80,14 @@ public final class Publication {
   /** Entries that are only delayed must not be sent again, or an overload would feed itself. */
   void renewSubscriber(PeerOutbox peer, long tick) {
     Cursor cursor = findCursor(peer);
-    if (cursor == null || source == null) {
+    if (cursor == null
+        || cursor.hasSkippedTicks
+        || source == null
+        || tick < source.getFirstTick()) {
       addSubscriber(peer, tick);
-      return;
+    } else {
+      addSubscriber(peer, Math.max(tick, Math.min(cursor.nextTick, source.getEndTick()) - 1));
     }
-    long lastSentTick = Math.min(cursor.nextTick, source.getEndTick()) - 1;
-    if (tick < source.getFirstTick() && lastSentTick >= source.getFirstTick()) {
-      peer.addExpired(streamId, source.getFirstTick());
-    }
-    addSubscriber(peer, Math.max(tick, lastSentTick));
   }
 
   void removeSubscriber(PeerOutbox peer) {
@@ -127,6 +127,9 @@ public final class Publication {
     private long nextTick;
     private boolean isEnqueued;
 
+    /** Whether ticks had expired since the last request. A replay can bring them back. */
+    private boolean hasSkippedTicks;
+
     private Cursor(PeerOutbox peer) {
       this.peer = peer;
     }
@@ -138,6 +141,7 @@ public final class Publication {
       }
       boolean isExpired = nextTick < source.getFirstTick();
       if (isExpired) {
+        hasSkippedTicks = true;
         peer.addExpired(streamId, source.getFirstTick());
       }
       if (isExpired || nextTick == StreamReader.LATEST) {
