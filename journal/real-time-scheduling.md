@@ -59,3 +59,17 @@ The last two were congestion collapses that spare cores had hidden.
 | --- | --- |
 | Yielding after every turn, for larger batches | 410 to 320 data segments per tick, and the same CPU time. Switched every 3 s in one run |
 | The optimizing compiler, now that it cannot delay a loop | Overloaded for the whole run: the profiling tier is slow, and the compiler gets no CPU time to replace it |
+
+A fifth showed in `degraded-nodes`, which missed 104,348 cycles after a cold start. Two workers were demoted at the first activation and were
+silent for seconds. Probably the other loops, still interpreted, left no time for them or for the compilers. A loop now becomes real-time only after 2 s of
+cycles. Later starts took 2 to 10 s to be on time.
+
+## What is open
+
+docs/performance.md has the runs of the final code.
+
+- **The 2 GiB move** took 41.6 s against 31.9 s at the baseline, with another seed. First touch took 14% longer in that run; whether the rest is the
+  machine or the code is unknown.
+- **`hot-state`** needs a migration and a move within 87 s. After the third fix, they took 40 and 64 s beside other work, and 7,186 cycles were missed.
+- **`multiple-faults`** passes on 8 cores with four seeds, but on two cores it did not recover from the loss of two workers. Workers rewound 1,939 times, one
+  of them to the same tick five times. The guess: a replay's outputs are kept for 6 s, which a slow consumer outlasts.

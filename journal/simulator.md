@@ -81,3 +81,5 @@ initial state: `WorkerTest.discardsInitialStateWhoseRevisionIsRetiredWhileItIsBu
 
 Each load is now checked against the revisions at its completion. The first version of the test passed without the fix, because the worker
 learned the old activation tick from a publisher's backlog. Later commits changed what this seed does.
+
+With that fix, seeds 0 to 99,999 passed at commit `5b1d998`, and again at `44e7528`.
