@@ -7,7 +7,7 @@ One run of `scripts/soak-test` at commit `5b1d998`; docs/performance.md has its 
 The first is in second 1,209 of the load, which is also the first second with a late cycle. Every command before it is confirmed.
 
 The likely cause is in the rig. It reads the absent delayed inputs from the result log after the load, and the small disk had limited that log
-to about 25 minutes. The history lists no absent input at all, although 122,325 cycles were late, by up to 250 ms. One missing entry changes
+to about 25 minutes. The history lists no absent input at all, although 122,325 cycles were late, and the tick before the first mismatch took 162 ms. One missing entry changes
 the expected state of a component for good, and delayed inputs spread that to other regions. This is an inference: the entries are gone, so the
 last 40 minutes cannot be verified. The rig should collect them during the run, and fail clearly if a range has expired.
 
