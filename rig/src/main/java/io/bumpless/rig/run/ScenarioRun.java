@@ -37,6 +37,8 @@ final class ScenarioRun {
   /** Load generators that share a run all start this long after the initial activation. */
   private static final long SHARED_START_DELAY_US = 15_000_000;
 
+  private static final long LINK_READ_INTERVAL_US = 120_000_000;
+
   private final Scenario scenario;
   private final RunOptions options;
   private final NodeMonitor nodes;
@@ -83,19 +85,34 @@ final class ScenarioRun {
     }
     substations.awaitLocations(roster.getSubstations());
     LoadPeriod period = LoadPeriod.startAt(chooseFirstTick(activationTick), scenario);
+    AbsentLinkCollector absentLinks =
+        new AbsentLinkCollector(substations::readAbsentLinks, activationTick);
+    scheduleLinkReads(absentLinks, period);
     sendLoad(period);
 
     progress.accept("load ended; waiting for the last results");
     List<FaultRecord> faultRecords = faults.endAllFaults();
     int changeCount = scenario.getChanges().size();
     waitUntil(() -> !recorder.hasOpenTicks() && changes.countFinishedChanges() == changeCount);
-    List<AbsentLinkRow> absentLinks = List.of();
-    try {
-      absentLinks = substations.readAbsentLinks(activationTick, period.lastTick() + 1);
-    } catch (IOException e) {
-      tasks.reportError(String.valueOf(e.getMessage()));
+    absentLinks.requestTicksBefore(period.lastTick() + 1);
+    waitUntil(() -> absentLinks.describeMissingRange().isEmpty());
+    absentLinks.describeMissingRange().ifPresent(tasks::reportError);
+    return createHistory(period, faultRecords, absentLinks.getRows());
+  }
+
+  /** Reads lag by one interval, so that the clients know every input group of their range. */
+  private void scheduleLinkReads(AbsentLinkCollector absentLinks, LoadPeriod period) {
+    Timing timing = scenario.getTiming();
+    long intervalTicks = timing.countTicks(LINK_READ_INTERVAL_US);
+    for (long tick = period.firstTick() + 2 * intervalTicks;
+        tick < period.lastTick();
+        tick += intervalTicks) {
+      long endTick = tick - intervalTicks;
+      tasks.runAt(
+          timing.getStartUs(tick),
+          "reading the absent delayed inputs",
+          () -> absentLinks.requestTicksBefore(endTick));
     }
-    return createHistory(period, faultRecords, absentLinks);
   }
 
   private ChangeRecord applyInitialNetwork() throws InterruptedException {

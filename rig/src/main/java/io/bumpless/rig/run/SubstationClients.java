@@ -9,8 +9,8 @@ import io.bumpless.client.substation.SubstationListener;
 import io.bumpless.client.substation.SubstationOptions;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.SubstationReply;
 import io.bumpless.rig.cluster.ClusterAccess;
-import io.bumpless.rig.history.AbsentLinkRow;
 import io.bumpless.rig.history.CycleRecorder;
 import io.bumpless.rig.scenario.Scenario;
 import java.io.IOException;
@@ -86,22 +86,21 @@ final class SubstationClients implements AutoCloseable {
     List<CompletableFuture<Void>> requests = new ArrayList<>();
     groupByClient(substations, Function.identity())
         .forEach((client, names) -> requests.add(client.waitUntilLocated(names)));
-    awaitAll(requests, "locating the substations");
+    try {
+      CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+          .get(ScenarioRun.RESULT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("locating the substations failed: " + e, e);
+    }
   }
 
   void sendInputs(List<SensorInput> inputs) {
     groupByClient(inputs, SensorInput::substation).forEach(SubstationClient::sendInputs);
   }
 
-  List<AbsentLinkRow> readAbsentLinks(long firstTick, long endTick)
-      throws IOException, InterruptedException {
-    var requests =
-        clients.stream().map(client -> client.readAbsentLinks(firstTick, endTick)).toList();
-    awaitAll(requests, "reading the absent delayed inputs");
-    return AbsentLinkRow.mergeRows(
-        requests.stream()
-            .flatMap(request -> request.join().stream())
-            .map(link -> new AbsentLinkRow(link.tick(), link.producer(), link.consumer())));
+  List<CompletableFuture<List<SubstationReply.AbsentLink>>> readAbsentLinks(
+      long firstTick, long endTick) {
+    return clients.stream().map(client -> client.readAbsentLinks(firstTick, endTick)).toList();
   }
 
   @Override
@@ -115,15 +114,5 @@ final class SubstationClients implements AutoCloseable {
         .collect(
             Collectors.groupingBy(
                 item -> requireNonNull(clientsBySubstation.get(getSubstation.apply(item)))));
-  }
-
-  private static void awaitAll(List<? extends CompletableFuture<?>> requests, String description)
-      throws IOException, InterruptedException {
-    try {
-      CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
-          .get(ScenarioRun.RESULT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IOException(description + " failed: " + e, e);
-    }
   }
 }
