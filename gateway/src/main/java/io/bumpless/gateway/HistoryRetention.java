@@ -8,6 +8,8 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Shares the free disk space between the result log and the input archive. */
 final class HistoryRetention {
@@ -20,6 +22,7 @@ final class HistoryRetention {
   private static final double RESERVED_FRACTION = 0.2;
 
   private static final long INTERVAL_NS = 10_000_000_000L;
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRetention.class);
 
   /** Each may use half of the available space, and whatever the other leaves unused. */
   record Limits(long resultBytes, long inputBytes) {
@@ -36,6 +39,7 @@ final class HistoryRetention {
   private final Environment environment;
   private final ResultLog results;
   private final InputArchive inputs;
+  private boolean hasInputSpace = true;
 
   HistoryRetention(Environment environment, ResultLog results, InputArchive inputs) {
     this.environment = environment;
@@ -61,6 +65,14 @@ final class HistoryRetention {
 
   private void applyLimits(Storage.Space space) {
     Limits limits = Limits.compute(space, results.getSizeBytes(), inputs.getSizeBytes());
+    if (hasInputSpace && limits.inputBytes() == 0) {
+      LOGGER.warn(
+          "The disk has usableBytes={} of totalBytes={}, less than reservedFraction={}; deleting the input history, which explain and replay need",
+          space.usableBytes(),
+          space.totalBytes(),
+          RESERVED_FRACTION);
+    }
+    hasInputSpace = limits.inputBytes() > 0;
     results.setDiskLimit(limits.resultBytes());
     inputs.deleteExpiredSegments(results.getFirstTick(), limits.inputBytes());
   }
