@@ -4,7 +4,6 @@ import io.bumpless.gateway.Gateway;
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.manager.Manager;
 import io.bumpless.manager.ManagerSettings;
-import io.bumpless.model.NodeRole;
 import io.bumpless.node.http.ApiServer;
 import io.bumpless.node.raft.RaftRole;
 import io.bumpless.node.raft.RatisLog;
@@ -25,24 +24,26 @@ import org.jspecify.annotations.Nullable;
 /** One running manager, gateway or worker. */
 public final class Node implements Closeable {
   private final RoleHost host;
+  private final int index;
   private @Nullable RatisLog log;
   private @Nullable Manager manager;
   private @Nullable ApiServer apiServer;
 
-  private Node(RoleHost host) {
+  private Node(RoleHost host, int index) {
     this.host = host;
+    this.index = index;
   }
 
   /** Starts the node {@code name} of a cluster. It has not caught up yet when this returns. */
   public static Node start(ClusterDirectory directory, String name, Path dataDirectory)
       throws IOException {
     Cluster cluster = directory.readCluster();
-    NodeRole role = cluster.getMember(name).role();
+    Member self = cluster.getMember(name);
     Credential credential = directory.readCredential(name);
     RoleHost host = RoleHost.createNode(cluster, credential, dataDirectory);
-    Node node = new Node(host);
+    Node node = new Node(host, cluster.members().indexOf(self));
     try {
-      switch (role) {
+      switch (self.role()) {
         case GATEWAY -> host.start(new Gateway(host.getEnvironment(), GatewaySettings.DEFAULT));
         case WORKER -> host.start(new Worker(host.getEnvironment(), cluster.getTopology()));
         case MANAGER -> node.startManager(cluster, credential, dataDirectory);
@@ -53,6 +54,11 @@ public final class Node implements Closeable {
       throw e;
     }
     return node;
+  }
+
+  /** Returns this node's index in the cluster file that it started with. */
+  int getIndex() {
+    return index;
   }
 
   /** Completes on {@link #close}, or with the failure that stopped the node. */

@@ -1,5 +1,6 @@
 package io.bumpless.node;
 
+import io.bumpless.node.memory.FullCollector;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class NodeMain {
       // A node recovers from a kill at any instant, so it has no shutdown sequence.
       Node node = Node.start(directory, name, dataDirectory);
       System.out.println("ready");
+      new FullCollector(node.getIndex()).startThread();
       node.getTermination().join();
     } catch (CompletionException e) {
       LOG.error("{} stopped", name, e.getCause());

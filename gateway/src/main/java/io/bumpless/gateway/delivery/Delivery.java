@@ -162,6 +162,8 @@ public final class Delivery {
     if (isSyncDue) {
       startSync();
     }
+    // A whole second of repaired results would overflow the heap's survivor space.
+    isSyncDue = context.log().hasUnwrittenPeerBlocks();
     if (++sweepCount % SWEEPS_PER_SECOND == 0) {
       isSyncDue = true;
       server.startNextSecond();

@@ -82,6 +82,11 @@ public final class ResultLog {
     return unsyncedBytes < MAX_UNSYNCED_BYTES;
   }
 
+  /** Returns true if blocks from peers wait for a sync. */
+  public boolean hasUnwrittenPeerBlocks() {
+    return !peerBlocks.isEmpty();
+  }
+
   /** Returns the group's first tick from {@code tick} on that has not been added. */
   public long findMissingTick(int groupId, long tick) {
     return getGroup(groupId).loggedTicks.findMissingTick(tick);

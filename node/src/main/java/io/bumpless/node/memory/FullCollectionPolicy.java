@@ -1,0 +1,55 @@
+package io.bumpless.node.memory;
+
+/**
+ * Decides when a node collects its old generation. A fault's backlog becomes garbage there, and the
+ * JVM would grow the heap to a quarter of the machine's memory before collecting it. A fixed heap
+ * limit would instead limit the network's size. See journal/one-hour-run.md.
+ *
+ * <p>A collection pauses the node for about as long as a cycle may take. So each node has its own
+ * slot in every minute, in which the other replicas mask the pause.
+ */
+final class FullCollectionPolicy {
+  private static final long PERIOD_MS = 60_000;
+  private static final long SLOT_MS = 500;
+
+  /**
+   * Coprime to the slot count, so that 120 nodes have distinct slots and neighbours distant ones.
+   */
+  private static final int SLOT_STRIDE = 11;
+
+  /** Leaves room for one more backlog in the initial heap. */
+  private static final long MIN_THRESHOLD_BYTES = 80L << 20;
+
+  /** More promotion than this suggests a fault in progress, beside which no pause is masked. */
+  private static final long MAX_STEADY_PROMOTION_BYTES = 2L << 20;
+
+  private final long slotOffsetMs;
+  private long thresholdBytes = MIN_THRESHOLD_BYTES;
+  private boolean isDeferred;
+
+  /** Creates the policy of the node at {@code nodeIndex} in the cluster file. */
+  FullCollectionPolicy(int nodeIndex) {
+    this.slotOffsetMs = SLOT_MS * SLOT_STRIDE * nodeIndex;
+  }
+
+  /** Returns the time from {@code unixMs} to the start of this node's next slot. */
+  long getSlotDelayMs(long unixMs) {
+    return Math.floorMod(slotOffsetMs - unixMs, PERIOD_MS);
+  }
+
+  /**
+   * Returns true if the node should collect in this slot. It defers a collection by one slot at
+   * most.
+   *
+   * @param promotedBytes the growth of {@code usedBytes} in the last seconds
+   */
+  boolean decideCollection(long usedBytes, long promotedBytes) {
+    boolean isDue = usedBytes > thresholdBytes;
+    isDeferred = isDue && !isDeferred && promotedBytes > MAX_STEADY_PROMOTION_BYTES;
+    return isDue && !isDeferred;
+  }
+
+  void recordCollection(long liveBytes) {
+    thresholdBytes = Math.max(MIN_THRESHOLD_BYTES, 2 * liveBytes);
+  }
+}

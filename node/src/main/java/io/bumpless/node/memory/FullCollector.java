@@ -1,0 +1,67 @@
+package io.bumpless.node.memory;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that runs a node's full garbage collections, as {@link FullCollectionPolicy} decides.
+ */
+public final class FullCollector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FullCollector.class);
+
+  /** A starting node compiles and catches up, and its backlog is not garbage yet. */
+  private static final Duration START_DELAY = Duration.ofMinutes(2);
+
+  private static final long PROMOTION_WINDOW_MS = 5_000;
+
+  private final FullCollectionPolicy policy;
+
+  public FullCollector(int nodeIndex) {
+    this.policy = new FullCollectionPolicy(nodeIndex);
+  }
+
+  public void startThread() {
+    Thread.ofPlatform().name("full-collector").daemon().start(this::runSlots);
+  }
+
+  private void runSlots() {
+    try {
+      Thread.sleep(START_DELAY);
+      while (true) {
+        runNextSlot();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runNextSlot() throws InterruptedException {
+    Thread.sleep(policy.getSlotDelayMs(System.currentTimeMillis() + PROMOTION_WINDOW_MS));
+    long earlierBytes = measureOldGenerationBytes();
+    Thread.sleep(PROMOTION_WINDOW_MS);
+    long usedBytes = measureOldGenerationBytes();
+    if (policy.decideCollection(usedBytes, usedBytes - earlierBytes)) {
+      long startNs = System.nanoTime();
+      System.gc();
+      long pauseMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
+      long liveBytes = measureOldGenerationBytes();
+      policy.recordCollection(liveBytes);
+      LOGGER.info(
+          "Collected the old generation from usedMib={} to liveMib={} in pauseMs={}",
+          usedBytes >> 20,
+          liveBytes >> 20,
+          pauseMs);
+    }
+  }
+
+  /** The pools of the young generation support no usage threshold. */
+  private static long measureOldGenerationBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+        .mapToLong(pool -> pool.getUsage().getUsed())
+        .sum();
+  }
+}
