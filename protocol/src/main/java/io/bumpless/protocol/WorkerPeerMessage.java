@@ -31,6 +31,8 @@ public sealed interface WorkerPeerMessage extends Message {
    * Asks for a {@link SnapshotChunk}. The first request of a transfer opens the snapshot.
    *
    * @param tick the snapshot's tick, or {@link #CURRENT_TICK} until the first chunk has named it
+   * @param length the maximum size of the chunk; 0 asks for the checksums alone, which a running
+   *     replica before {@code tick} sends once it has stepped it
    * @param receivedBytes the receiver has everything before this offset
    */
   record ReadSnapshot(
@@ -40,11 +42,20 @@ public sealed interface WorkerPeerMessage extends Message {
   }
 
   /**
-   * Part of a snapshot, with the CRC-32C of {@code bytes}. Sending it transfers the ownership of
-   * {@code bytes}, which is reused afterwards.
+   * Part of a snapshot. Sending it transfers the ownership of {@code bytes}, which is reused
+   * afterwards.
+   *
+   * @param startChecksum the CRC-32C of the sender's image before {@code offset}
+   * @param endChecksum the CRC-32C of the sender's image up to the end of {@code bytes}
    */
   record SnapshotChunk(
-      long transferId, long tick, long sizeBytes, long offset, byte[] bytes, int checksum)
+      long transferId,
+      long tick,
+      long sizeBytes,
+      long offset,
+      byte[] bytes,
+      int startChecksum,
+      int endChecksum)
       implements WorkerPeerMessage {}
 
   /** The sender cannot supply the snapshot any more. */

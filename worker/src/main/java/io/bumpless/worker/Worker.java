@@ -131,9 +131,10 @@ public final class Worker implements Role {
           snapshots.getFinder().handleAnswers(sender, answers);
       case WorkerPeerMessage.ReadSnapshot request ->
           snapshots.getServer().handleRead(sender, request);
-      case WorkerPeerMessage.SnapshotChunk chunk -> snapshots.getDownloader().handleChunk(chunk);
+      case WorkerPeerMessage.SnapshotChunk chunk ->
+          snapshots.getDownloader().handleChunk(sender, chunk);
       case WorkerPeerMessage.SnapshotUnavailable(long transferId) ->
-          snapshots.getDownloader().handleUnavailable(transferId);
+          snapshots.getDownloader().handleUnavailable(sender, transferId);
       case WorkerPeerMessage.CloseSnapshot(long transferId) ->
           snapshots.getServer().closeUpload(transferId);
       case WorkerPeerMessage.FetchRehearsal request ->

@@ -103,6 +103,43 @@ class WorkerTest {
   }
 
   @Test
+  void resumesLargeMoveFromAnotherReplicaWhenTheSourceDies() {
+    upstreamStateBytes = 32 << 20;
+    fixture.upstreamHosts.add("b");
+    prepareProbes(1, 0);
+    fixture.runTicks(20);
+    List<String> sources = new ArrayList<>();
+    List<Long> offsets = new ArrayList<>();
+    List.of("a", "b")
+        .forEach(source -> fixture.simulation.getNetwork().setSendRate(source, 20_000_000));
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) -> {
+              if (message instanceof WorkerPeerMessage.SnapshotChunk chunk
+                  && chunk.bytes().length > 0) {
+                sources.add(sender);
+                offsets.add(chunk.offset());
+              }
+              return true;
+            });
+
+    fixture.upstreamHosts.add("c");
+    fixture.sendAssignments();
+    fixture.runTicks(25);
+    fixture.simulation.getNode(sources.getFirst()).crash();
+    fixture.runTicks(200);
+    fixture.upstreamHosts.retainAll(List.of("c"));
+    fixture.sendAssignments();
+    fixture.runTicks(10);
+
+    assertThat(sources).containsOnly("a", "b");
+    assertThat(offsets).containsOnlyOnce(0L);
+    fixture.assertSequentialOutputs();
+  }
+
+  @Test
   void rewindsProducerForConsumerThatWasDownLongerThanOutputsAreRetained() {
     prepareProbes(1, 0);
     fixture.runTicks(100);

@@ -33,6 +33,8 @@ public final class SimulatedNetwork {
   private final List<Filter> filters = new ArrayList<>();
   private final Map<String, Conditions> nodeConditions = new HashMap<>();
   private final Map<String, Map<String, Long>> lastArrivalsNs = new HashMap<>();
+  private final Map<String, Long> sendBytesPerSecond = new HashMap<>();
+  private final Map<String, Long> sendEndsNs = new HashMap<>();
   private final CRC32C trafficChecksum = new CRC32C();
   private Conditions conditions = Conditions.HEALTHY;
 
@@ -49,6 +51,11 @@ public final class SimulatedNetwork {
   /** Overrides the conditions of the links of {@code node}; null removes the override. */
   public void setNodeConditions(String node, @Nullable Conditions override) {
     nodeConditions.compute(node, (_, _) -> override);
+  }
+
+  /** Limits what {@code node} sends to other nodes. Its messages wait in one queue. */
+  public void setSendRate(String node, long bytesPerSecond) {
+    sendBytesPerSecond.put(node, bytesPerSecond);
   }
 
   /** Adds {@code filter}, and returns the action that removes it. */
@@ -94,9 +101,23 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Returns the time at which the last byte of a message has left {@code sender}. */
+  private long reserveSendTimeNs(String sender, String receiver, int sizeBytes) {
+    Long bytesPerSecond = sendBytesPerSecond.get(sender);
+    long nowNs = simulation.getNowNs();
+    if (bytesPerSecond == null || sender.equals(receiver)) {
+      return nowNs;
+    }
+    long startNs = Math.max(nowNs, sendEndsNs.getOrDefault(sender, nowNs));
+    long endNs = startNs + sizeBytes * 1_000_000_000L / bytesPerSecond;
+    sendEndsNs.put(sender, endNs);
+    return endNs;
+  }
+
   private void scheduleArrival(String sender, String receiver, byte[] bytes, Conditions link) {
     long arrivalNs =
-        simulation.getNowNs() + random.nextLong(link.minDelayNs(), link.maxDelayNs() + 1);
+        reserveSendTimeNs(sender, receiver, bytes.length)
+            + random.nextLong(link.minDelayNs(), link.maxDelayNs() + 1);
     if (link.equals(Conditions.HEALTHY)) {
       arrivalNs =
           lastArrivalsNs

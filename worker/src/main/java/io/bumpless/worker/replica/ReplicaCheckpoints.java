@@ -6,6 +6,7 @@ import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.worker.snapshot.LiveImage;
 import io.bumpless.worker.snapshot.SnapshotService;
 import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ final class ReplicaCheckpoints {
 
   private final int streamId;
   private final SnapshotService snapshots;
+
+  /** The ticks whose snapshots peers wait for. Each step reads only {@link #nextRequestedTick}. */
+  private final NavigableSet<Long> requestedTicks = new TreeSet<>();
+
+  private long nextRequestedTick = Long.MAX_VALUE;
   private long cutTick;
   private long intervalTicks;
   private long phaseTicks;
@@ -58,6 +64,15 @@ final class ReplicaCheckpoints {
     if (isDue(tick)) {
       write(tick, state);
     }
+    if (tick >= nextRequestedTick) {
+      serveRequestedImage(tick, state);
+    }
+  }
+
+  /** Opens a snapshot for the snapshot server after the step of {@code futureTick}. */
+  void requestImage(long futureTick) {
+    requestedTicks.add(futureTick);
+    nextRequestedTick = requestedTicks.first();
   }
 
   /** Saves {@code state}, which is about to pass to {@code epoch}, if that has a restore point. */
@@ -79,6 +94,16 @@ final class ReplicaCheckpoints {
   /** Replaces each snapshot before {@code endTick} when its tick is computed again. */
   void rewriteBefore(long endTick) {
     rewriteEndTick = Math.max(rewriteEndTick, endTick);
+  }
+
+  private void serveRequestedImage(long tick, State state) {
+    if (requestedTicks.contains(tick)) {
+      snapshots
+          .getServer()
+          .serveRequestedImage(new LiveImage(streamId, tick, state.openSnapshot()));
+    }
+    requestedTicks.headSet(tick, true).clear();
+    nextRequestedTick = requestedTicks.isEmpty() ? Long.MAX_VALUE : requestedTicks.first();
   }
 
   private void write(long tick, State state) {

@@ -77,6 +77,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     epochs.applyAssignment(assignment);
     services.stepScheduler().setTiming(assignment.timing());
     services.snapshots().getSavedStates().setPlan(assignment.savedStates());
+    services.snapshots().getDownloader().setTiming(assignment.timing());
     services.hub().setRoutes(assignment.routes());
     for (int streamId : update.droppedStreamIds()) {
       requireNonNull(replicas.remove(streamId)).close();
@@ -190,6 +191,11 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     Replica replica = requireNonNull(replicas.get(streamId));
     return new LiveImage(
         streamId, replica.getNextTick() - 1, requireNonNull(replica.getState()).openSnapshot());
+  }
+
+  @Override
+  public void requestImage(int streamId, long futureTick) {
+    requireNonNull(replicas.get(streamId)).getCheckpoints().requestImage(futureTick);
   }
 
   private void updateActivations() {

@@ -15,6 +15,7 @@ import io.bumpless.worker.snapshot.SnapshotDownload;
 import io.bumpless.worker.snapshot.SnapshotFinder;
 import io.bumpless.worker.snapshot.SnapshotSink;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,8 +46,11 @@ final class StateLoad {
     this.listener = listener;
   }
 
-  void download(SnapshotFinder.Source source) {
-    download = services.snapshots().getDownloader().start(source, new StateSink());
+  /**
+   * Loads the snapshot of {@code source}. The other {@code hosts} may supply parts of a live one.
+   */
+  void download(SnapshotFinder.Source source, List<String> hosts) {
+    download = services.snapshots().getDownloader().start(source, hosts, new StateSink());
   }
 
   /**

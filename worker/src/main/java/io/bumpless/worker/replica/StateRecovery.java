@@ -179,7 +179,7 @@ final class StateRecovery {
 
   private void download(Source source) {
     startLoad(source.offer().tick() + 1, nextTick -> nextTick > getOldestSteppableTick())
-        .download(source);
+        .download(source, replica.getPlan().hosts());
   }
 
   /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */

@@ -14,4 +14,10 @@ public interface LiveStates {
 
   /** Opens a snapshot of the state that {@link #getOffer} has just described. */
   SnapshotImage openImage(int streamId);
+
+  /**
+   * Makes that replica pass its snapshot to {@link SnapshotServer#serveRequestedImage} when it has
+   * stepped {@code futureTick}.
+   */
+  void requestImage(int streamId, long futureTick);
 }

@@ -3,192 +3,307 @@ package io.bumpless.worker.snapshot;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
-import io.bumpless.protocol.codec.ChunkArrays;
-import java.io.IOException;
+import io.bumpless.worker.scheduling.Pacer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One snapshot transfer. The destination pulls chunks, so the source keeps no queue for it. */
+/**
+ * One snapshot transfer, from one or several workers with the image of the same tick. The
+ * destination pulls chunks, so a source keeps no queue for it.
+ *
+ * <p>A chunk is accepted only if its source has the same checksum for all bytes before it. So the
+ * result is the whole image of one replica, never a mixture of different ones.
+ */
 public final class SnapshotDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final long MIN_LOGGED_BYTES = 64 << 20;
-  private static final long MAX_UNWRITTEN_BYTES = 8 << 20;
-  private static final long RETRY_INTERVAL_NS = 600_000_000;
+  private static final long MAX_SINK_BACKLOG_BYTES = 4 << 20;
 
-  /** After this many retries without any chunk, the source counts as dead. */
-  private static final int MAX_RETRY_COUNT = 3;
+  /** Includes the chunks in flight, and those that wait for a slower source's. */
+  private static final long MAX_UNWRITTEN_BYTES = 12 << 20;
 
-  private record Request(int length, long windowBytes, long sentNs) {}
+  private record EarlyChunk(DownloadSource source, int requestedLength, SnapshotChunk chunk) {}
 
   private final long transferId;
-  private final SnapshotFinder.Source source;
+  private final SnapshotFinder.Source offered;
   private final SnapshotSink sink;
+  private final ChunkWriter writer;
   private final SnapshotDownloader downloader;
-  private final TransferWindow window;
-  private final NavigableMap<Long, Request> requests = new TreeMap<>();
-  private final Map<Long, SnapshotChunk> earlyChunks = new HashMap<>();
+  private final SourceSet sources = new SourceSet();
+  private final Map<Long, EarlyChunk> earlyChunks = new HashMap<>();
+  private final Map<String, Long> bytesByWorker = new TreeMap<>();
+
+  /** The ranges that a removed source did not deliver. */
+  private final NavigableMap<Long, Integer> missingLengthsByOffset = new TreeMap<>();
+
   private long tick;
   private long sizeBytes;
   private long requestedBytes;
   private long receivedBytes;
+  private int receivedChecksum;
   private long writtenBytes;
   private long startNs;
   private long pauseAtStartNs;
   private long writeNs;
-  private long lastActivityNs;
-  private int retryCount;
+  private int mismatchCount;
+  private boolean hasFallback;
   private boolean isClosed;
-
-  /** Confined to the sink's lane. */
-  private boolean isCorrupt;
 
   SnapshotDownload(
       long transferId,
-      SnapshotFinder.Source source,
+      SnapshotFinder.Source offered,
       SnapshotSink sink,
-      SnapshotDownloader downloader,
-      TransferWindow window) {
+      SnapshotDownloader downloader) {
     this.transferId = transferId;
-    this.source = source;
+    this.offered = offered;
     this.sink = sink;
     this.downloader = downloader;
-    this.window = window;
-    this.tick = source.offer().isLive() ? ReadSnapshot.CURRENT_TICK : source.offer().tick();
-    this.sizeBytes = source.offer().sizeBytes();
+    writer = new ChunkWriter(sink);
+    sizeBytes = offered.offer().sizeBytes();
   }
 
-  /** Ends the transfer and frees the source's snapshot. The sink gets no further callback. */
+  /** Ends the transfer and frees the sources' snapshots. The sink gets no further callback. */
   public void close() {
-    if (!isClosed && sizeBytes >= MIN_LOGGED_BYTES) {
+    if (!isClosed && requestedBytes > 0 && sizeBytes >= MIN_LOGGED_BYTES) {
       LOGGER.info(
           "A transfer from {} ended: streamId={} writtenBytes={} sizeBytes={} durationMs={} writeMs={} pacedMs={}",
-          source.worker(),
-          source.streamId(),
+          bytesByWorker,
+          offered.streamId(),
           writtenBytes,
           sizeBytes,
-          (lastActivityNs - startNs) / 1_000_000,
+          (downloader.getNowNs() - startNs) / 1_000_000,
           writeNs / 1_000_000,
           (downloader.getTotalPauseNs() - pauseAtStartNs) / 1_000_000);
     }
     isClosed = true;
-    requests.values().forEach(request -> window.release(request.windowBytes()));
-    requests.clear();
+    sources.copySources().forEach(this::closeSource);
     downloader.removeDownload(transferId);
-    downloader.send(source.worker(), new WorkerPeerMessage.CloseSnapshot(transferId));
   }
 
-  /** Fills the window. Only the first chunk is requested until it has told the snapshot's size. */
+  /** Reads from the worker that made the offer alone. */
+  void openOfferedSource() {
+    tick = offered.offer().isLive() ? ReadSnapshot.CURRENT_TICK : offered.offer().tick();
+    DownloadSource source = downloader.createSource(offered.worker());
+    sources.addSource(source);
+    sources.markReady(source, downloader.getNowNs());
+  }
+
+  /** Asks {@code workers} for the image of {@code futureTick}. If none has it, takes the offer. */
+  void openSources(List<String> workers, long futureTick) {
+    tick = futureTick;
+    hasFallback = true;
+    workers.forEach(worker -> sources.addSource(downloader.createSource(worker)));
+    probeStandbys(downloader.getNowNs());
+  }
+
+  /** Fills the window of each active source. */
   void requestChunks(long nowNs) {
-    while (requestedBytes == 0
+    for (DownloadSource source : sources.getActiveSources()) {
+      while (source.getChunkBytes() > 0 && !missingLengthsByOffset.isEmpty()) {
+        Map.Entry<Long, Integer> missing = missingLengthsByOffset.pollFirstEntry();
+        requestChunk(source, missing.getKey(), missing.getValue(), nowNs);
+      }
+      for (int length; (length = source.getChunkBytes()) > 0 && canRequestMore(); ) {
+        requestChunk(source, requestedBytes, length, nowNs);
+        requestedBytes += length;
+      }
+    }
+  }
+
+  void handleChunk(String worker, SnapshotChunk chunk, long nowNs) {
+    DownloadSource source = sources.findSource(worker);
+    if (source == null) {
+      return;
+    }
+    if (chunk.bytes().length == 0) {
+      handleProbeReply(source, chunk, nowNs);
+      return;
+    }
+    DownloadSource.Request request = source.completeRequest(chunk, nowNs);
+    if (request != null) {
+      sources.recordDelivery(chunk.bytes().length);
+      earlyChunks.put(chunk.offset(), new EarlyChunk(source, request.length(), chunk));
+      for (EarlyChunk next; !isClosed && (next = earlyChunks.remove(receivedBytes)) != null; ) {
+        if (matchesImage(next.chunk(), receivedChecksum)) {
+          appendChunk(next.source(), next.chunk());
+        } else {
+          missingLengthsByOffset.put(receivedBytes, next.requestedLength());
+          removeMismatchedSource(next.source());
+        }
+      }
+    }
+  }
+
+  /** Repeats lost requests, removes silent sources, and keeps the standbys up to date. */
+  void retry(long nowNs) {
+    for (DownloadSource source : sources.copySources()) {
+      if (!source.startRetryIfDue(nowNs)) {
+        continue;
+      }
+      // This worker can only be slow, and starting all its loads again would make it slower.
+      if (!source.hasExhaustedRetries() || downloader.isLocal(source.getWorker())) {
+        repeatRequests(source);
+      } else if (sources.isReady(source)) {
+        downloader.removeSilentSource(source.getWorker());
+      } else {
+        removeSource(source.getWorker());
+      }
+    }
+    sources.activateStandbyIfSlow(nowNs);
+    probeStandbys(nowNs);
+  }
+
+  /** Continues without {@code worker}, or fails if it was the last source. */
+  void removeSource(String worker) {
+    DownloadSource source = sources.findSource(worker);
+    if (source == null) {
+      return;
+    }
+    source
+        .getRequestsByOffset()
+        .forEach((offset, request) -> missingLengthsByOffset.put(offset, request.length()));
+    closeSource(source);
+    if (sources.getSourceCount() > 0) {
+      return;
+    }
+    if (hasFallback && requestedBytes == 0) {
+      hasFallback = false;
+      openOfferedSource();
+    } else {
+      fail();
+    }
+  }
+
+  /** Only the first chunk is requested until it has told the snapshot's size. */
+  private boolean canRequestMore() {
+    return requestedBytes == 0
         || (receivedBytes > 0
             && requestedBytes < sizeBytes
-            && requestedBytes - writtenBytes < MAX_UNWRITTEN_BYTES)) {
-      int length = window.getChunkBytes();
-      if (length == 0) {
-        return;
+            && !hasSinkBacklog()
+            && requestedBytes - writtenBytes < MAX_UNWRITTEN_BYTES);
+  }
+
+  private boolean hasSinkBacklog() {
+    return receivedBytes - writtenBytes >= MAX_SINK_BACKLOG_BYTES;
+  }
+
+  private void requestChunk(DownloadSource source, long offset, int length, long nowNs) {
+    if (offset == 0) {
+      startNs = nowNs;
+      pauseAtStartNs = downloader.getTotalPauseNs();
+    }
+    source.addRequest(
+        offset, new DownloadSource.Request(length, Math.min(length, sizeBytes - offset), nowNs));
+    sendRequest(source, offset, length);
+  }
+
+  private void probeStandbys(long nowNs) {
+    for (DownloadSource source : sources.copySources()) {
+      if (source.getProbe() == null && !sources.getActiveSources().contains(source)) {
+        source.setProbe(new DownloadSource.Probe(receivedBytes, receivedChecksum), nowNs);
+        sendRequest(source, receivedBytes, 0);
       }
-      if (requests.isEmpty()) {
-        lastActivityNs = nowNs;
-      }
-      if (requestedBytes == 0) {
-        startNs = nowNs;
-        pauseAtStartNs = downloader.getTotalPauseNs();
-      }
-      Request request = new Request(length, Math.min(length, sizeBytes - requestedBytes), nowNs);
-      window.acquire(request.windowBytes());
-      requests.put(requestedBytes, request);
-      sendRequest(requestedBytes, request);
-      requestedBytes += length;
     }
   }
 
-  void handleChunk(SnapshotChunk chunk, long nowNs) {
-    Request request = requests.remove(chunk.offset());
-    if (request == null) {
-      return;
+  private void repeatRequests(DownloadSource source) {
+    DownloadSource.Probe probe = source.getProbe();
+    if (probe != null) {
+      sendRequest(source, probe.offset(), 0);
     }
-    window.release(request.windowBytes());
-    window.recordDelivery(chunk.bytes().length, request.sentNs(), nowNs);
-    if (chunk.offset() == 0) {
-      tick = chunk.tick();
-      sizeBytes = chunk.sizeBytes();
-    } else if (chunk.tick() != tick) {
-      // A delayed copy of the first request has opened another snapshot.
-      fail();
-      return;
-    }
-    earlyChunks.put(chunk.offset(), chunk);
-    for (SnapshotChunk next; (next = earlyChunks.remove(receivedBytes)) != null; ) {
-      lastActivityNs = nowNs;
-      retryCount = 0;
-      receivedBytes += next.bytes().length;
-      submitWrite(next);
-    }
+    source
+        .getRequestsByOffset()
+        .forEach((offset, request) -> sendRequest(source, offset, request.length()));
   }
 
-  void retry(long nowNs) {
-    if (requests.isEmpty() || nowNs - lastActivityNs < RETRY_INTERVAL_NS) {
+  private void sendRequest(DownloadSource source, long offset, int length) {
+    downloader.send(
+        source.getWorker(),
+        new ReadSnapshot(
+            transferId, offered.streamId(), tick, offset, length, Math.min(offset, receivedBytes)));
+  }
+
+  private void handleProbeReply(DownloadSource source, SnapshotChunk reply, long nowNs) {
+    DownloadSource.Probe probe = source.getProbe();
+    if (probe == null || probe.offset() != reply.offset()) {
       return;
     }
-    lastActivityNs = nowNs;
-    // This worker can only be slow, and starting all its loads again would make it slower.
-    if (++retryCount > MAX_RETRY_COUNT && !downloader.isLocal(source.worker())) {
-      downloader.failDownloadsFrom(source.worker());
+    source.setProbe(null, nowNs);
+    if (matchesImage(reply, probe.expectedChecksum())) {
+      sources.markReady(source, nowNs);
     } else {
-      requests.forEach(this::sendRequest);
+      removeMismatchedSource(source);
     }
   }
 
-  String getSourceWorker() {
-    return source.worker();
+  private void appendChunk(DownloadSource source, SnapshotChunk chunk) {
+    int length = chunk.bytes().length;
+    tick = chunk.tick();
+    sizeBytes = chunk.sizeBytes();
+    receivedBytes += length;
+    receivedChecksum = chunk.endChecksum();
+    bytesByWorker.merge(source.getWorker(), (long) length, Long::sum);
+    if (hasSinkBacklog()) {
+      sources.recordSinkBacklog();
+    }
+    downloader.submitWrite(
+        sink.getLane(), () -> writer.writeChunk(chunk), write -> finishWrite(length, write));
   }
 
-  void fail() {
+  /** The tick differs if a delayed copy of the first request has opened another snapshot. */
+  private boolean matchesImage(SnapshotChunk chunk, int expectedChecksum) {
+    return receivedBytes == 0
+        || (chunk.tick() == tick
+            && chunk.sizeBytes() == sizeBytes
+            && chunk.startChecksum() == expectedChecksum);
+  }
+
+  private void removeMismatchedSource(DownloadSource source) {
+    if (sources.findSource(source.getWorker()) == null) {
+      return;
+    }
+    LOGGER.warn(
+        "The snapshot of {} differs from the bytes received from {}: streamId={} tick={}",
+        source.getWorker(),
+        bytesByWorker.keySet(),
+        offered.streamId(),
+        tick);
+    removeSource(source.getWorker());
+    if (++mismatchCount > sources.getSourceCount() && !isClosed) {
+      downloader.excludeFromNextDownload(
+          offered.streamId(),
+          sources.copySources().stream().map(DownloadSource::getWorker).toList());
+      fail();
+    }
+  }
+
+  private void finishWrite(int length, Pacer.Timed<Boolean> write) {
+    if (isClosed) {
+      return;
+    }
+    writtenBytes += length;
+    writeNs += write.durationNs();
+    if (!write.result()) {
+      fail();
+    } else if (writtenBytes == sizeBytes) {
+      close();
+      sink.handleCompletion(tick);
+    }
+  }
+
+  private void closeSource(DownloadSource source) {
+    source.cancelRequests();
+    sources.removeSource(source, downloader.getNowNs());
+    downloader.send(source.getWorker(), new WorkerPeerMessage.CloseSnapshot(transferId));
+  }
+
+  private void fail() {
     close();
     sink.handleFailure();
-  }
-
-  private void sendRequest(long offset, Request request) {
-    downloader.send(
-        source.worker(),
-        new ReadSnapshot(
-            transferId, source.streamId(), tick, offset, request.length(), receivedBytes));
-  }
-
-  private void submitWrite(SnapshotChunk chunk) {
-    int length = chunk.bytes().length;
-    downloader.submitWrite(
-        sink.getLane(),
-        () -> writeChunk(chunk),
-        write -> {
-          if (isClosed) {
-            return;
-          }
-          writtenBytes += length;
-          writeNs += write.durationNs();
-          if (!write.result()) {
-            fail();
-          } else if (writtenBytes == sizeBytes) {
-            close();
-            sink.handleCompletion(tick);
-          }
-        });
-  }
-
-  private boolean writeChunk(SnapshotChunk chunk) throws IOException {
-    isCorrupt |= Checksums.computeCrc32c(chunk.bytes()) != chunk.checksum();
-    if (isCorrupt) {
-      return false;
-    }
-    if (chunk.offset() == 0) {
-      sink.open(chunk.tick(), chunk.sizeBytes());
-    }
-    isCorrupt = !sink.write(chunk.bytes());
-    ChunkArrays.releaseArray(chunk.bytes());
-    return !isCorrupt;
   }
 }

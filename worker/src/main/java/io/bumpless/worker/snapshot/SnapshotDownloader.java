@@ -1,10 +1,12 @@
 package io.bumpless.worker.snapshot;
 
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,10 +22,24 @@ public final class SnapshotDownloader {
    */
   private static final int MAX_ACTIVE_DOWNLOADS = 32;
 
+  /** Starting a smaller transfer again costs less than waiting for a common tick. */
+  static final int MIN_MULTI_SOURCE_BYTES = 32 << 20;
+
+  /** The time for a request to reach every host before that steps the common tick. */
+  private static final long LEAD_US = 200_000;
+
+  /**
+   * Destinations that start together pick the same tick, so a source opens one snapshot for all.
+   */
+  private static final long ALIGNMENT_US = 500_000;
+
   private final Environment environment;
   private final Pacer pacer;
   private final Map<Long, SnapshotDownload> downloads = new LinkedHashMap<>();
   private final Map<String, TransferWindow> windowsBySource = new HashMap<>();
+  private final Map<Integer, List<String>> excludedWorkersByStream = new HashMap<>();
+  private long leadTicks;
+  private long alignmentTicks = 1;
   private boolean hasNewCapacity;
 
   public SnapshotDownloader(Environment environment, Pacer pacer) {
@@ -31,35 +47,57 @@ public final class SnapshotDownloader {
     this.pacer = pacer;
   }
 
+  public void setTiming(Timing timing) {
+    leadTicks = timing.countTicks(LEAD_US);
+    alignmentTicks = Math.max(1, timing.countTicks(ALIGNMENT_US));
+  }
+
+  /** Reads the snapshot that {@code source} has offered. */
   public SnapshotDownload start(SnapshotFinder.Source source, SnapshotSink sink) {
+    return start(source, List.of(), sink);
+  }
+
+  /**
+   * Like {@link #start(SnapshotFinder.Source, SnapshotSink)}, but a large running state is opened
+   * on all {@code hosts} at one later tick, so that any of them can supply any part.
+   */
+  public SnapshotDownload start(
+      SnapshotFinder.Source source, List<String> hosts, SnapshotSink sink) {
     long transferId = environment.random().nextLong();
-    TransferWindow window =
-        windowsBySource.computeIfAbsent(source.worker(), _ -> new TransferWindow());
-    SnapshotDownload download = new SnapshotDownload(transferId, source, sink, this, window);
+    SnapshotDownload download = new SnapshotDownload(transferId, source, sink, this);
     downloads.put(transferId, download);
     hasNewCapacity = true;
+    List<String> peers = selectPeers(source, hosts);
+    if (peers.size() > 1) {
+      long futureTick = ((source.offer().tick() + leadTicks) / alignmentTicks + 1) * alignmentTicks;
+      download.openSources(peers, futureTick);
+    } else {
+      download.openOfferedSource();
+    }
     return download;
   }
 
-  public void handleChunk(WorkerPeerMessage.SnapshotChunk chunk) {
+  public void handleChunk(String sender, WorkerPeerMessage.SnapshotChunk chunk) {
     SnapshotDownload download = downloads.get(chunk.transferId());
     if (download != null) {
-      download.handleChunk(chunk, environment.clock().getMonotonicNs());
+      download.handleChunk(sender, chunk, getNowNs());
       hasNewCapacity = true;
     }
   }
 
-  public void handleUnavailable(long transferId) {
+  public void handleUnavailable(String sender, long transferId) {
     SnapshotDownload download = downloads.get(transferId);
     if (download != null) {
-      download.fail();
+      download.removeSource(sender);
+      hasNewCapacity = true;
     }
   }
 
-  /** Repeats lost requests, and fails the transfers whose source is silent. */
+  /** Repeats lost requests, and fails the transfers whose sources are all silent. */
   public void retry(long nowNs) {
     for (SnapshotDownload download : List.copyOf(downloads.values())) {
       download.retry(nowNs);
+      hasNewCapacity = true;
     }
   }
 
@@ -67,7 +105,7 @@ public final class SnapshotDownloader {
   public void flush() {
     if (hasNewCapacity) {
       hasNewCapacity = false;
-      long nowNs = environment.clock().getMonotonicNs();
+      long nowNs = getNowNs();
       Iterator<SnapshotDownload> oldestFirst = downloads.values().iterator();
       for (int count = 0; count < MAX_ACTIVE_DOWNLOADS && oldestFirst.hasNext(); count++) {
         oldestFirst.next().requestChunks(nowNs);
@@ -76,12 +114,24 @@ public final class SnapshotDownloader {
   }
 
   /** Includes the queued transfers, which would otherwise time out one after another. */
-  void failDownloadsFrom(String worker) {
+  void removeSilentSource(String worker) {
     for (SnapshotDownload download : List.copyOf(downloads.values())) {
-      if (download.getSourceWorker().equals(worker)) {
-        download.fail();
-      }
+      download.removeSource(worker);
     }
+  }
+
+  /** Records that the image of {@code workers} differed from that of more replicas. */
+  void excludeFromNextDownload(int streamId, List<String> workers) {
+    excludedWorkersByStream.put(streamId, workers);
+  }
+
+  DownloadSource createSource(String worker) {
+    return new DownloadSource(
+        worker, windowsBySource.computeIfAbsent(worker, _ -> new TransferWindow()));
+  }
+
+  long getNowNs() {
+    return environment.clock().getMonotonicNs();
   }
 
   long getTotalPauseNs() {
@@ -110,5 +160,16 @@ public final class SnapshotDownloader {
           hasNewCapacity = true;
           onCompletion.accept(timed);
         });
+  }
+
+  private List<String> selectPeers(SnapshotFinder.Source source, List<String> hosts) {
+    if (!source.offer().isLive() || source.offer().sizeBytes() < MIN_MULTI_SOURCE_BYTES) {
+      return List.of();
+    }
+    List<String> peers = new ArrayList<>(hosts);
+    peers.remove(environment.nodeName());
+    peers.removeAll(excludedWorkersByStream.getOrDefault(source.streamId(), List.of()));
+    excludedWorkersByStream.remove(source.streamId());
+    return peers;
   }
 }

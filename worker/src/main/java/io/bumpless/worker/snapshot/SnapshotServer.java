@@ -5,17 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotAnswer;
-import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotOffer;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotQuery;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotUnavailable;
-import io.bumpless.protocol.codec.ChunkArrays;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +27,21 @@ public final class SnapshotServer {
   private static final long IDLE_TIMEOUT_NS = 5_000_000_000L;
 
   private static final class Upload {
-    final SnapshotImage image;
+    final String destination;
+    final ReadSnapshot firstRequest;
+
+    /** Null until the replica has stepped the requested tick. */
+    @Nullable ServedImage served;
+
+    /** The open uploads that share {@link #served}, this one included. */
+    List<Upload> readers = new ArrayList<>();
+
     long lastRequestNs;
     long releasedBytes;
 
-    Upload(SnapshotImage image) {
-      this.image = image;
+    Upload(String destination, ReadSnapshot firstRequest) {
+      this.destination = destination;
+      this.firstRequest = firstRequest;
     }
   }
 
@@ -43,7 +49,7 @@ public final class SnapshotServer {
   private final LiveStates liveStates;
   private final CheckpointStore store;
   private final Pacer pacer;
-  private final Map<Long, Upload> uploads = new HashMap<>();
+  private final Map<Long, Upload> uploads = new LinkedHashMap<>();
 
   public SnapshotServer(
       Environment environment, LiveStates liveStates, CheckpointStore store, Pacer pacer) {
@@ -68,40 +74,46 @@ public final class SnapshotServer {
   public void handleRead(String sender, ReadSnapshot request) {
     Upload upload = uploads.get(request.transferId());
     if (upload == null) {
-      SnapshotImage image =
-          request.offset() == 0 ? openImage(request.streamId(), request.tick()) : null;
-      if (image == null) {
+      upload = request.offset() == 0 ? openUpload(sender, request) : null;
+      if (upload == null) {
         sendReply(sender, new SnapshotUnavailable(request.transferId()));
         return;
       }
-      upload = new Upload(image);
       uploads.put(request.transferId(), upload);
     }
     upload.lastRequestNs = environment.clock().getMonotonicNs();
     upload.releasedBytes = Math.max(upload.releasedBytes, request.receivedBytes());
-    if (request.offset() < upload.releasedBytes) {
-      return;
+    if (upload.served != null && request.offset() >= upload.releasedBytes) {
+      submitRead(upload, upload.served, request);
     }
-    SnapshotImage image = upload.image;
-    pacer.submit(
-        image.getLane(),
-        () -> readChunk(image, request),
-        reply -> {
-          if (reply instanceof SnapshotUnavailable) {
-            LOGGER.warn(
-                "Deleting an unreadable snapshot: streamId={} tick={}",
-                image.getStreamId(),
-                image.getTick());
-            store.deleteRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
-          }
-          sendReply(sender, reply);
-        });
+  }
+
+  /** Takes over {@code image}, and shares it among the uploads that wait for its tick. */
+  public void serveRequestedImage(SnapshotImage image) {
+    ServedImage served = new ServedImage(image);
+    List<Upload> readers = new ArrayList<>();
+    for (Upload upload : uploads.values()) {
+      if (upload.served == null
+          && upload.firstRequest.streamId() == image.getStreamId()
+          && upload.firstRequest.tick() == image.getTick()) {
+        upload.served = served;
+        upload.readers = readers;
+        readers.add(upload);
+        submitRead(upload, served, upload.firstRequest);
+      }
+    }
+    if (readers.isEmpty()) {
+      closeImage(image);
+    }
   }
 
   public void closeUpload(long transferId) {
     Upload upload = uploads.remove(transferId);
-    if (upload != null) {
-      environment.scheduler().execute(upload.image.getLane(), upload.image::close, () -> {});
+    if (upload != null && upload.served != null) {
+      upload.readers.remove(upload);
+      if (upload.readers.isEmpty()) {
+        closeImage(upload.served.getImage());
+      }
     }
   }
 
@@ -136,22 +148,59 @@ public final class SnapshotServer {
     return stored != null && stored.getTick() == tick ? stored : null;
   }
 
-  private static WorkerPeerMessage readChunk(SnapshotImage image, ReadSnapshot request)
-      throws IOException {
-    image.release(request.receivedBytes());
-    byte[] bytes =
-        ChunkArrays.acquireArray(
-            (int) Math.min(request.length(), image.getSizeBytes() - request.offset()));
-    if (!image.read(request.offset(), bytes, bytes.length)) {
-      return new SnapshotUnavailable(request.transferId());
+  private @Nullable Upload openUpload(String destination, ReadSnapshot request) {
+    Upload upload = new Upload(destination, request);
+    SnapshotImage image = openImage(request.streamId(), request.tick());
+    if (image != null) {
+      upload.served = new ServedImage(image);
+      upload.readers.add(upload);
+      return upload;
     }
-    return new SnapshotChunk(
-        request.transferId(),
-        image.getTick(),
-        image.getSizeBytes(),
-        request.offset(),
-        bytes,
-        Checksums.computeCrc32c(bytes));
+    SnapshotOffer offer = liveStates.getOffer(request.streamId());
+    if (request.length() > 0
+        || offer == null
+        || offer.tick() >= request.tick()
+        || liveStates.isDisputed()) {
+      return null;
+    }
+    liveStates.requestImage(request.streamId(), request.tick());
+    return upload;
+  }
+
+  private void submitRead(Upload upload, ServedImage served, ReadSnapshot request) {
+    SnapshotImage image = served.getImage();
+    if (request.offset() > image.getSizeBytes()) {
+      // The destination has the size of another replica's image.
+      closeUpload(request.transferId());
+      sendReply(upload.destination, new SnapshotUnavailable(request.transferId()));
+      return;
+    }
+    long releasedBytes = getCommonReleasedBytes(upload.readers);
+    pacer.submit(
+        image.getLane(),
+        () -> served.readChunk(request, releasedBytes),
+        reply -> {
+          if (reply instanceof SnapshotUnavailable) {
+            LOGGER.warn(
+                "Deleting an unreadable snapshot: streamId={} tick={}",
+                image.getStreamId(),
+                image.getTick());
+            store.deleteRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
+          }
+          sendReply(upload.destination, reply);
+        });
+  }
+
+  private static long getCommonReleasedBytes(List<Upload> readers) {
+    long releasedBytes = Long.MAX_VALUE;
+    for (Upload reader : readers) {
+      releasedBytes = Math.min(releasedBytes, reader.releasedBytes);
+    }
+    return releasedBytes;
+  }
+
+  private void closeImage(SnapshotImage image) {
+    environment.scheduler().execute(image.getLane(), image::close, () -> {});
   }
 
   private void sendReply(String peer, WorkerPeerMessage reply) {

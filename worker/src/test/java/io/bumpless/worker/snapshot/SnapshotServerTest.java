@@ -79,6 +79,11 @@ class SnapshotServerTest {
       openImageCount++;
       return new CountedImage();
     }
+
+    @Override
+    public void requestImage(int streamId, long futureTick) {
+      throw new AssertionError("unexpected request for futureTick=" + futureTick);
+    }
   }
 
   private final class CountedImage implements SnapshotImage {
