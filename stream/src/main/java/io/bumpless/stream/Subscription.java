@@ -36,6 +36,9 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   /** Sweeps between the renewals of a stream that has not begun, as in a change being prepared. */
   private static final int IDLE_RENEWAL_SWEEPS = 5;
 
+  /** Sweeps for which a replay may deliver nothing before another publisher is asked too. */
+  private static final int REPLAY_TIMEOUT_SWEEPS = 25;
+
   private final int streamId;
   private final StreamHub hub;
   private final StreamBuffer buffer;
@@ -45,6 +48,11 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private final CopyVote vote;
   private List<String> publishers = List.of();
   private int idleSweepCount;
+
+  /** The publisher that was last asked for a replay. */
+  private @Nullable Upstream replayer;
+
+  private int replaySweepCount;
 
   Subscription(int streamId, StreamHub hub) {
     this.streamId = streamId;
@@ -104,7 +112,9 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   public void requestReplay() {
     long tick = getRequestTick();
     for (Upstream upstream : upstreams) {
-      if (upstream.retainedTick > tick) {
+      if (upstream.retainedTick > tick && (replayer == null || replayer == upstream)) {
+        replayer = upstream;
+        replaySweepCount = 0;
         upstream.peer.send(
             new StreamMessage.Replay(
                 new StreamMessage.Position(streamId, tick), hub.getNewestTick()));
@@ -198,6 +208,9 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     vote.sweep();
     notifyReadersIfAdvanced(previousEndTick);
     buffer.trimCapacity();
+    if (replayer != null && ++replaySweepCount > REPLAY_TIMEOUT_SWEEPS) {
+      replayer = null;
+    }
     boolean isRenewalDue =
         buffer.getEndTick() != 0
             || getRequiredTick() != StreamReader.LATEST

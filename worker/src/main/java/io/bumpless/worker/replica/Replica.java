@@ -55,7 +55,7 @@ final class Replica extends Steppable {
     this.plan = plan;
     this.services = services;
     this.epochs = epochs;
-    output = new ReplicaOutput(services.hub(), plan.streamId());
+    output = new ReplicaOutput(services.hub(), plan.streamId(), services.pinnedOutputBudget());
     checkpoints = new ReplicaCheckpoints(plan.streamId(), services.snapshots());
     recovery = new StateRecovery(this, services);
   }
@@ -233,7 +233,7 @@ final class Replica extends Steppable {
   }
 
   void sweep() {
-    output.sweep();
+    output.sweep(checkpoints.getCutTick());
     if (output.takeSubscriberChange()) {
       invalidateWorkingSet();
     }

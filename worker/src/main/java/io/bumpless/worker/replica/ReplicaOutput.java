@@ -10,7 +10,10 @@ import java.util.List;
 
 /**
  * A replica's published outputs. They are retained for some seconds after they were computed, which
- * covers a consumer's pause or partition, and a replay that runs ahead of its consumer.
+ * covers a consumer's pause or partition.
+ *
+ * <p>Replayed outputs are pinned until a cut has passed them, which proves that every consumer has
+ * too. With any timeout instead, a slower consumer would request the same replay again.
  */
 final class ReplicaOutput {
   private static final int RETENTION_SWEEPS = 30;
@@ -19,13 +22,20 @@ final class ReplicaOutput {
 
   private final StreamBuffer buffer;
   private final Publication publication;
+  private final PinnedOutputBudget budget;
 
   /** The end tick at each of the last sweeps at which it had advanced. */
   private final long[] endTicks = new long[RETENTION_SWEEPS];
 
   private int sweepIndex;
 
-  ReplicaOutput(StreamHub hub, int streamId) {
+  /** The outputs after the cut are pinned until the cut reaches this tick. */
+  private long pinEndTick;
+
+  private long pinnedBytes;
+
+  ReplicaOutput(StreamHub hub, int streamId, PinnedOutputBudget budget) {
+    this.budget = budget;
     buffer = hub.createBuffer(USUAL_RETAINED_TICKS);
     publication = hub.publish(streamId, buffer);
   }
@@ -53,16 +63,28 @@ final class ReplicaOutput {
     }
   }
 
-  void sweep() {
+  /** Retains every output after the cut, until the cut has reached {@code tick}. */
+  void pinUntilCut(long tick) {
+    pinEndTick = Math.max(pinEndTick, tick);
+  }
+
+  void sweep(long cutTick) {
+    if (cutTick < pinEndTick || pinnedBytes > 0) {
+      long requestedBytes = cutTick < pinEndTick ? buffer.getSizeBytes() : 0;
+      pinnedBytes = budget.reserveBytes(pinnedBytes, requestedBytes);
+      pinEndTick = pinnedBytes < requestedBytes ? 0 : pinEndTick;
+    }
     if (buffer.getEndTick() != endTicks[sweepIndex] || isFull()) {
       sweepIndex = (sweepIndex + 1) % RETENTION_SWEEPS;
-      buffer.discardBefore(endTicks[sweepIndex]);
+      buffer.discardBefore(
+          Math.min(endTicks[sweepIndex], pinnedBytes > 0 ? cutTick + 1 : Long.MAX_VALUE));
       buffer.trimCapacity();
       endTicks[sweepIndex] = buffer.getEndTick();
     }
   }
 
   void close() {
+    pinnedBytes = budget.reserveBytes(pinnedBytes, 0);
     publication.close();
     buffer.close();
   }

@@ -15,6 +15,7 @@ public record ReplicaServices(
     StepScheduler stepScheduler,
     StepEntries stepEntries,
     DeferredWork deferredWork,
+    PinnedOutputBudget pinnedOutputBudget,
     Pacer pacer,
     CodeCache codeCache,
     SnapshotService snapshots) {}

@@ -53,6 +53,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
             new StepScheduler(clock, hub::getNewestTick, pacer),
             new StepEntries(),
             new DeferredWork(clock),
+            new PinnedOutputBudget(),
             pacer,
             codeCache,
             new SnapshotService(environment, this, pacer));

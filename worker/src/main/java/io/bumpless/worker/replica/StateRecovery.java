@@ -98,7 +98,8 @@ final class StateRecovery {
     if (!isBusy && tick < retainedTick && tick > getOldestUsefulTick()) {
       LOGGER.info(
           "Rewinding for a consumer: streamId={} tick={}", replica.getPlan().streamId(), tick);
-      replayEndTick = Math.max(replayEndTick, retainedTick);
+      replayEndTick = Math.max(retainedTick, services.hub().getNewestTick());
+      replica.getOutput().pinUntilCut(replayEndTick);
       findSnapshot(getHolders(), getOldestUsefulTick(), tick - 1, this::recreateInitialState);
     }
   }
@@ -178,6 +179,10 @@ final class StateRecovery {
   }
 
   private void download(Source source) {
+    if (!source.offer().isLive()) {
+      // No peer is ahead of this snapshot, so consumers can get the outputs after it only here.
+      replica.getOutput().pinUntilCut(source.offer().tick() + 1);
+    }
     startLoad(source.offer().tick() + 1, nextTick -> nextTick > getOldestSteppableTick())
         .download(source, replica.getPlan().hosts());
   }
