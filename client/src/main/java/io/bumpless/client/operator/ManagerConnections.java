@@ -40,6 +40,9 @@ final class ManagerConnections implements AutoCloseable {
   private static final long UPLOAD_BYTES_PER_MS = 1000;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
+  /** A follower reads a whole body before it names the leader, so a small request asks first. */
+  private static final int MAX_BODY_BYTES_WITHOUT_LEADER = 256 * 1024;
+
   private final Map<String, URI> managerUris;
   private final List<String> managerNames;
   private final Duration retryTimeout;
@@ -77,6 +80,9 @@ final class ManagerConnections implements AutoCloseable {
 
   /** Returns the body of the leader's successful response. */
   byte[] sendCall(Call call) throws IOException {
+    if (knownLeader == null && call.body().length > MAX_BODY_BYTES_WITHOUT_LEADER) {
+      sendCall(Call.createEmpty("GET", "/changes?limit=1", Duration.ZERO));
+    }
     long startNs = System.nanoTime();
     Map<String, Integer> timeoutCounts = new HashMap<>();
     Map<String, String> lastFailures = new TreeMap<>();

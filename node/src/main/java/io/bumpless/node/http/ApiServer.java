@@ -22,6 +22,10 @@ public final class ApiServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1024;
   private static final int MAX_TRANSFER_SECONDS = 120;
 
+  /** Without the optimizing compiler, the JDK's ChaCha20 is 3.5 times as fast as its AES-GCM. */
+  private static final List<String> CIPHER_SUITES =
+      List.of("TLS_CHACHA20_POLY1305_SHA256", "TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384");
+
   static {
     // The JDK's server takes these settings only as system properties.
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
@@ -51,6 +55,8 @@ public final class ApiServer implements AutoCloseable {
           public void configure(HttpsParameters connection) {
             SSLParameters parameters = sslContext.getDefaultSSLParameters();
             parameters.setProtocols(new String[] {"TLSv1.3"});
+            parameters.setCipherSuites(CIPHER_SUITES.toArray(String[]::new));
+            parameters.setUseCipherSuitesOrder(true);
             parameters.setNeedClientAuth(true);
             connection.setSSLParameters(parameters);
           }

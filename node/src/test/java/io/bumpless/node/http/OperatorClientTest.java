@@ -91,6 +91,18 @@ class OperatorClientTest {
   }
 
   @Test
+  void sendsALargeBodyOnlyToTheLeader() throws IOException {
+    forceError(0, new ApiException(Code.UNAVAILABLE, "not the leader", "manager-2"));
+
+    client.submitChange(
+        new ChangeRequest("large", REQUEST.network(), null, false, "x".repeat(300_000)));
+
+    assertThat(apis.get(0).manager.calls).noneMatch(call -> call.contains("submitChange"));
+    assertThat(apis.stream().flatMap(api -> api.manager.calls.stream()))
+        .anyMatch(call -> call.contains("submitChange"));
+  }
+
+  @Test
   void keepsReservedCharactersOfAnId() throws IOException {
     client.cancelChange("a/b c+d?%é");
 

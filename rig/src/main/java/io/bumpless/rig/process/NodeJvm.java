@@ -31,18 +31,14 @@ public final class NodeJvm {
           "-Dio.netty.leakDetection.level=disabled",
           // The performance counters are a mapped file, and writing one can wait for the disk.
           "-XX:-UsePerfData",
-          // Component state is off the heap, so a small young generation is collected in
-          // milliseconds.
           "-XX:+UseParallelGC",
           "-XX:ParallelGCThreads=1",
-          "-XX:-UseAdaptiveSizePolicy",
           // What survives twice is a replica or a buffer, and copying it again only lengthens
           // pauses.
           "-XX:InitialTenuringThreshold=2",
           "-XX:MaxTenuringThreshold=2",
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
-          "-Xmn42m",
           "-XX:SurvivorRatio=4",
           // Growing the old generation, code cache or metaspace would each take a full collection.
           "-Xms192m",
@@ -54,7 +50,12 @@ public final class NodeJvm {
 
   public static List<String> getOptions(NodeRole role) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    if (role != NodeRole.MANAGER) {
+    if (role == NodeRole.MANAGER) {
+      // The young generation grows until the plan of a large network fits it.
+      options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
+    } else {
+      // Component state is off the heap, so a small young generation is collected in milliseconds.
+      options.addAll(List.of("-Xmn42m", "-XX:-UseAdaptiveSizePolicy"));
       // Code that runs once per tick or per change would otherwise stay interpreted for long.
       options.add("-XX:CompileThresholdScaling=0.2");
       options.addAll(List.of("-XX:C1MaxInlineSize=70", "-XX:C1InlineStackLimit=20"));
