@@ -1,5 +1,6 @@
 package io.bumpless.engine;
 
+import io.bumpless.engine.memory.SequentialFill;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.StoredTable;
 import java.lang.foreign.MemorySegment;
@@ -12,8 +13,8 @@ final class RestoredStateBuilder extends StateBuilder {
   private static final int MAX_COPY_BYTES = 64 << 10;
 
   private byte[] header = new byte[ImageHeader.PREFIX_BYTES];
-  private int tableIndex;
-  private long tableOffset;
+  private int nextTableIndex;
+  private SequentialFill tableFill = new SequentialFill(MemorySegment.NULL);
 
   RestoredStateBuilder(long imageBytes) {
     super(imageBytes);
@@ -57,16 +58,15 @@ final class RestoredStateBuilder extends StateBuilder {
   }
 
   private int writeRecords(ByteBuffer bytes) {
-    StoredTable table = getTable(tableIndex);
-    int availableBytes = Math.min(bytes.remaining(), MAX_COPY_BYTES);
-    int sizeBytes = (int) Math.min(availableBytes, table.getSizeBytes() - tableOffset);
-    table.getNativeWords().fill(tableOffset, MemorySegment.ofBuffer(bytes).asSlice(0, sizeBytes));
-    bytes.position(bytes.position() + sizeBytes);
-    tableOffset += sizeBytes;
-    if (tableOffset == table.getSizeBytes()) {
-      tableIndex++;
-      tableOffset = 0;
+    if (tableFill.getRemainingBytes() == 0) {
+      StoredTable table = getTable(nextTableIndex++);
+      tableFill =
+          new SequentialFill(table.getNativeWords().getSegment().asSlice(0, table.getSizeBytes()));
     }
+    int availableBytes = Math.min(bytes.remaining(), MAX_COPY_BYTES);
+    int sizeBytes = (int) Math.min(availableBytes, tableFill.getRemainingBytes());
+    tableFill.appendBytes(MemorySegment.ofBuffer(bytes).asSlice(0, sizeBytes));
+    bytes.position(bytes.position() + sizeBytes);
     return sizeBytes;
   }
 }

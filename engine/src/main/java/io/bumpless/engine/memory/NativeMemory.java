@@ -13,9 +13,10 @@ import java.lang.invoke.MethodHandle;
  * allocation, and closing a shared one interrupts every thread.
  */
 public final class NativeMemory {
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_NOHUGEPAGE = 15;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   private static final MethodHandle CALLOC =
@@ -58,6 +59,10 @@ public final class NativeMemory {
   /** Asks for huge pages, which shorten scattered accesses and the final free. */
   public static void adviseHugePages(MemorySegment segment) {
     advise(segment, MADV_HUGEPAGE);
+  }
+
+  static void adviseSmallPages(MemorySegment segment) {
+    advise(segment, MADV_NOHUGEPAGE);
   }
 
   /** Returns the pages of {@code segment} to the operating system. */

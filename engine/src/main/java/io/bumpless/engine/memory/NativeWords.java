@@ -12,7 +12,7 @@ public final class NativeWords implements Words {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private static final VarHandle WORDS = WORD.varHandle();
-  private static final long MIN_HUGE_BYTES = 8 << 20;
+  static final long MIN_HUGE_BYTES = 8 << 20;
 
   /**
    * A constant, so that the compiler resolves its methods. Single words are accessed through it.
