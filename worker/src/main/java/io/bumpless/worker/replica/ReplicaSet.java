@@ -50,7 +50,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
         new ReplicaServices(
             environment,
             hub,
-            new StepScheduler(clock, hub::getNewestTick, pacer),
+            new StepScheduler(clock, environment.scheduler(), hub::getNewestTick, pacer),
             new StepEntries(),
             new DeferredWork(clock),
             new PinnedOutputBudget(),

@@ -89,6 +89,11 @@ public final class Pacer {
     submit(lane, Executors.callable(task, onCompletion), Runnable::run);
   }
 
+  /** Returns the fraction of time that background work may use now. */
+  double getDutyCycle() {
+    return dutyCycle;
+  }
+
   /** Records that a live step of {@code tick} finished at {@code monotonicNs}. */
   void recordStep(Timing timing, long tick, long monotonicNs) {
     deadlineNs = timing.deadlineUs() * 1000;

@@ -18,6 +18,10 @@ final class StepQueue {
     waiting.addLast(target);
   }
 
+  int getStepCount() {
+    return prefetchedCount - nextIndex + waiting.size();
+  }
+
   boolean isEmpty() {
     return nextIndex == prefetchedCount && waiting.isEmpty();
   }

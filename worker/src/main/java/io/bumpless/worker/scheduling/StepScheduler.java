@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.runtime.Clock;
+import io.bumpless.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step whose deadline has passed belongs to a replica that is catching up. It runs only when
  * no live step is ready, so that recovery makes no other cycle late. If it is longer than a slice,
- * it also waits for the {@link IdleWindow}.
+ * it also waits for the {@link IdleWindow}. {@link CatchUpLimiter} bounds the share of such steps.
  */
 public final class StepScheduler {
   private static final long SLICE_NS = CostModel.SLICE_US * 1_000;
@@ -37,13 +38,15 @@ public final class StepScheduler {
   private final StepQueue overdueQueue = new StepQueue();
   private final StepQueue longOverdueQueue = new StepQueue();
   private final IdleWindow idleWindow = new IdleWindow();
+  private final CatchUpLimiter catchUpLimiter;
   private @Nullable Timing timing;
   private long deadlineTicks;
 
-  public StepScheduler(Clock clock, LongSupplier newestTick, Pacer pacer) {
+  public StepScheduler(Clock clock, Scheduler scheduler, LongSupplier newestTick, Pacer pacer) {
     this.clock = clock;
     this.newestTick = newestTick;
     this.pacer = pacer;
+    catchUpLimiter = new CatchUpLimiter(scheduler, pacer::getDutyCycle);
   }
 
   public void setTiming(Timing timing) {
@@ -72,7 +75,7 @@ public final class StepScheduler {
   }
 
   public boolean hasReadySteps() {
-    return !liveQueues.isEmpty() || !overdueQueue.isEmpty() || isLongStepReady();
+    return !liveQueues.isEmpty() || isOverdueStepReady();
   }
 
   /** Runs ready steps for one slice. A step of a later tick would hold back the slice's outputs. */
@@ -82,23 +85,43 @@ public final class StepScheduler {
       int stepCount = runSteps(queue);
       long nowNs = clock.getMonotonicNs();
       idleWindow.recordLiveSteps(queue.tick, stepCount, nowNs);
+      catchUpLimiter.recordLiveSteps(queue.tick, stepCount, nowNs);
       pacer.recordStep(requireNonNull(timing), queue.tick, nowNs);
       if (queue.isEmpty()) {
         liveQueues.remove(queue);
         spareQueues.push(queue);
       }
-    } else if (!overdueQueue.isEmpty()) {
-      runSteps(overdueQueue);
-    } else if (isLongStepReady()) {
+    } else if (isOverdueStepReady()) {
+      runOverdueSlice();
+    }
+  }
+
+  private void runOverdueSlice() {
+    long startNs = clock.getMonotonicNs();
+    int stepCount = 1;
+    if (overdueQueue.isEmpty()) {
       idleWindow.recordLongStep();
       longOverdueQueue.remove().step();
+    } else {
+      stepCount = runSteps(overdueQueue);
     }
+    int queuedCount = overdueQueue.getStepCount() + longOverdueQueue.getStepCount();
+    catchUpLimiter.recordOverdueSteps(
+        stepCount, queuedCount, startNs, clock.getMonotonicNs(), getPeriodNs());
+  }
+
+  private boolean isOverdueStepReady() {
+    return (!overdueQueue.isEmpty() || isLongStepReady())
+        && !catchUpLimiter.isPaused(clock.getMonotonicNs());
+  }
+
+  private long getPeriodNs() {
+    return 1000 * requireNonNull(timing).getStartUs(1);
   }
 
   private boolean isLongStepReady() {
     return !longOverdueQueue.isEmpty()
-        && idleWindow.allowsLongStep(
-            clock.getMonotonicNs(), 1000 * requireNonNull(timing).getStartUs(1));
+        && idleWindow.allowsLongStep(clock.getMonotonicNs(), getPeriodNs());
   }
 
   /** Returns the count of steps. */

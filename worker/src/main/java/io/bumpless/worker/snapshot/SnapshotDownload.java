@@ -50,6 +50,7 @@ public final class SnapshotDownload {
   private long startNs;
   private long pauseAtStartNs;
   private long writeNs;
+  private int chunkCount;
   private int mismatchCount;
   private boolean hasFallback;
   private boolean isClosed;
@@ -71,11 +72,12 @@ public final class SnapshotDownload {
   public void close() {
     if (!isClosed && requestedBytes > 0 && sizeBytes >= MIN_LOGGED_BYTES) {
       LOGGER.info(
-          "A transfer from {} ended: streamId={} writtenBytes={} sizeBytes={} durationMs={} writeMs={} pacedMs={}",
+          "A transfer from {} ended: streamId={} writtenBytes={} sizeBytes={} chunkCount={} durationMs={} writeMs={} pacedMs={}",
           bytesByWorker,
           offered.streamId(),
           writtenBytes,
           sizeBytes,
+          chunkCount,
           (downloader.getNowNs() - startNs) / 1_000_000,
           writeNs / 1_000_000,
           (downloader.getTotalPauseNs() - pauseAtStartNs) / 1_000_000);
@@ -245,6 +247,7 @@ public final class SnapshotDownload {
     int length = chunk.bytes().length;
     tick = chunk.tick();
     sizeBytes = chunk.sizeBytes();
+    chunkCount++;
     receivedBytes += length;
     receivedChecksum = chunk.endChecksum();
     bytesByWorker.merge(source.getWorker(), (long) length, Long::sum);
