@@ -98,7 +98,7 @@ measured, and earlier runs did not log their pauses.
 In run 11, two destinations first chose the worker that then lost power, and discarded 665 and 836 MB. Both restarted from the same slow
 source, and took 64 and 56 s. The third source had delivered 130 MB/s, and had finished its transfer 8 s after they restarted.
 
-Resuming was not built. Each source opens its snapshot at its own current tick, so another source cannot continue an image.
+Each source opened its snapshot at its own current tick, so another source could not continue an image. multi-source-transfer.md has the fix.
 
 ## The answer so far
 
@@ -107,10 +107,14 @@ machines at the same load, the CPU of gateways and workers did not grow, and a w
 0.6 s longer. But automatic placement uses about 60 workers, so most of the 600 only answered polls: stragglers among hundreds of
 busy workers are not measured. One pass each at 30 and 150 machines does not show that the scenario passes reliably.
 
+## The question for runs 12 and 13
+
+With a snapshot that any replica can continue, does the move of run 11 end before the load? And do cycles stay on time when a slow
+transfer also reads from the other two sites? The simulation cannot say: it has no TCP, and its links take no CPU time from the nodes.
+One run on 30 machines comes first, and then one on 600, with the scenario, links and faults of runs 8 and 11.
+
 ## What is open
 
-- **The choice of source limits the verdict.** Options, none built: prefer a source without an upload; leave a source that is much slower than another; or
-  open the snapshot at one agreed tick on all replicas, which would allow both resuming and reading from all of them.
 - **A gateway's connections grow** with the workers of its groups and of their delayed inputs: up to 24, 45 and 67 peers at the three sizes. The leader
   has two connections per node.
 - **While the first site was cut off in run 9**, the other two missed about 2% of their cycles, in bursts. An untested guess: every tick
