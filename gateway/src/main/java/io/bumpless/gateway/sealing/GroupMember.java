@@ -29,6 +29,7 @@ final class GroupMember implements Proposer.Host {
 
   private final int groupId;
   private final Clock clock;
+  private final ExpiryClock expiryClock;
   private final SealLog sealLog;
   private final Consumer<GroupMember> pollQueue;
   private final Members members;
@@ -48,6 +49,10 @@ final class GroupMember implements Proposer.Host {
 
   private ActivationState announcedState;
   private long clockTick;
+
+  /** The tick of the last input since the previous poll, or 0. */
+  private long lastInputTick;
+
   private long nextPollNs;
   private boolean isPollRequested;
   private boolean hasNewTicks;
@@ -59,6 +64,7 @@ final class GroupMember implements Proposer.Host {
       Consumer<GroupMember> pollQueue) {
     this.groupId = plan.groupId();
     this.clock = context.environment().clock();
+    this.expiryClock = context.expiryClock();
     this.sealLog = context.sealLog();
     this.pollQueue = pollQueue;
     members = new Members(plan, context.environment().nodeName(), context.links());
@@ -103,6 +109,7 @@ final class GroupMember implements Proposer.Host {
     for (int index = 0; streamIds != null && index < streamIds.size(); index++) {
       collector.addInput(tick, streamIds.getInt(index), payload);
     }
+    lastInputTick = tick;
     requestPoll();
   }
 
@@ -168,10 +175,11 @@ final class GroupMember implements Proposer.Host {
     Timing timing = timeline.getTiming();
     long nowNs = clock.getMonotonicNs();
     long unixUs = clock.getUnixUs();
-    long expiredEndTick = timing.getTickAt(unixUs - timing.inputWaitUs()) + 1;
+    long expiryUs = getExpiryTimeUs(timing, unixUs, nowNs);
+    long expiredEndTick = timing.getTickAt(expiryUs - timing.inputWaitUs()) + 1;
     // The expiry of a decided tick changes nothing.
     long expiringTick = Math.clamp(decided.getEndTick(), expiredEndTick, expiredEndTick + 1);
-    nextPollNs = nowNs + 1000 * (timing.getStartUs(expiringTick) + timing.inputWaitUs() - unixUs);
+    nextPollNs = nowNs + 1000 * (timing.getStartUs(expiringTick) + timing.inputWaitUs() - expiryUs);
     clockTick = timing.getTickAt(unixUs);
     collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
     if (!recovery.isVoter()) {
@@ -242,6 +250,23 @@ final class GroupMember implements Proposer.Host {
 
   GroupTimeline getTimeline() {
     return timeline;
+  }
+
+  private long getExpiryTimeUs(Timing timing, long unixUs, long nowNs) {
+    if (isCurrent(timing, lastInputTick, unixUs)
+        || isCurrent(timing, decided.getEndTick() - 1, unixUs)) {
+      expiryClock.confirmTime(unixUs, nowNs);
+    }
+    if (lastInputTick != 0) {
+      expiryClock.recordInput(nowNs);
+      lastInputTick = 0;
+    }
+    return expiryClock.getTimeUs(unixUs, nowNs);
+  }
+
+  private static boolean isCurrent(Timing timing, long tick, long unixUs) {
+    return tick >= timing.getTickAt(unixUs - timing.deadlineUs())
+        && tick <= timing.getTickAt(unixUs) + 1;
   }
 
   private void handleAccept(int sender, GroupMessage.Accept request) {

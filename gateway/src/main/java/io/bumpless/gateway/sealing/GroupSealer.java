@@ -55,6 +55,7 @@ public final class GroupSealer implements Sealer {
             hub,
             new PeerLinks(environment, new PeerReceiver()),
             new SealLog(environment, settings),
+            new ExpiryClock(),
             new HashMap<>(),
             new SealingCounters(),
             () -> hasStatusChange = true);

@@ -11,6 +11,7 @@ record SealingContext(
     StreamHub hub,
     PeerLinks links,
     SealLog sealLog,
+    ExpiryClock expiryClock,
     Map<Integer, List<String>> gatewaysByGroup,
     SealingCounters counters,
     Runnable onStatusChange) {}
