@@ -139,7 +139,7 @@ public final class StreamHub {
         for (StreamMessage.Position position : positions) {
           Subscription subscription = subscriptions.get(position.streamId());
           if (subscription != null) {
-            subscription.handlePending(position.tick());
+            subscription.handlePending(peer, position.tick());
           }
         }
       }

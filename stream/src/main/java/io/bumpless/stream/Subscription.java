@@ -49,10 +49,13 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private List<String> publishers = List.of();
   private int idleSweepCount;
 
-  /** The publisher that was last asked for a replay. */
+  /** The publisher that was last asked for a replay, or that is computing the next entry. */
   private @Nullable Upstream replayer;
 
   private int replaySweepCount;
+
+  /** The tick that was missing when {@link #replayer} was last chosen without a request. */
+  private long pendingTick;
 
   Subscription(int streamId, StreamHub hub) {
     this.streamId = streamId;
@@ -111,6 +114,11 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
    */
   public void requestReplay() {
     long tick = getRequestTick();
+    for (Upstream upstream : upstreams) {
+      if (upstream.endTick == tick && upstream.retainedTick <= tick && tick > getFirstTick()) {
+        awaitEntry(upstream, tick);
+      }
+    }
     for (Upstream upstream : upstreams) {
       if (upstream.retainedTick > tick && (replayer == null || replayer == upstream)) {
         replayer = upstream;
@@ -191,6 +199,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     if (upstream != null) {
       upstream.retainedTick = firstTick;
       upstream.retainedTickAge = 0;
+      upstream.renewalDelaySweeps = 0;
     }
   }
 
@@ -198,7 +207,12 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     return vote.hasOpenDispute();
   }
 
-  void handlePending(long tick) {
+  void handlePending(PeerOutbox peer, long tick) {
+    Upstream upstream = findUpstream(peer);
+    if (upstream != null && tick == getRequestTick()) {
+      upstream.renewalDelaySweeps = IDLE_RENEWAL_SWEEPS;
+      awaitEntry(upstream, tick);
+    }
     vote.addPendingCopy(tick);
   }
 
@@ -219,7 +233,10 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
       if (upstream.retainedTick != 0 && ++upstream.retainedTickAge > MAX_RETAINED_TICK_AGE) {
         upstream.retainedTick = 0;
       }
-      if (isRenewalDue && (!upstream.isDelivering || vote.isCopyOverdue(upstream))) {
+      upstream.renewalDelaySweeps =
+          upstream.isDelivering ? 0 : Math.max(0, upstream.renewalDelaySweeps - 1);
+      boolean isSilent = !upstream.isDelivering && upstream.renewalDelaySweeps == 0;
+      if (isRenewalDue && (isSilent || vote.isCopyOverdue(upstream))) {
         upstream.peer.addRenew(streamId, getRequestTick());
       }
       upstream.isDelivering = false;
@@ -291,6 +308,15 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     }
   }
 
+  /** Gives {@code upstream} one timeout to compute {@code tick}, before another one replays it. */
+  private void awaitEntry(Upstream upstream, long tick) {
+    if (tick != pendingTick) {
+      pendingTick = tick;
+      replayer = upstream;
+      replaySweepCount = 0;
+    }
+  }
+
   private void repairGap(Upstream upstream) {
     long nowNs = hub.getMonotonicNs();
     if (nowNs >= upstream.nextGapRepairNs && upstream.retainedTick <= getRequestTick()) {
@@ -324,6 +350,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   }
 
   private void requestFrom(Upstream upstream) {
+    upstream.renewalDelaySweeps = 0;
     upstream.peer.addSubscribe(streamId, getRequestTick());
   }
 

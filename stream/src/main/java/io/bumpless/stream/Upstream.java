@@ -18,6 +18,9 @@ final class Upstream {
   /** Whether a usable copy arrived since the last sweep. */
   boolean isDelivering;
 
+  /** Sweeps until the next renewal, after the publisher has answered that it has nothing newer. */
+  int renewalDelaySweeps;
+
   long nextGapRepairNs;
 
   /** The first missing tick of the last gap, and how often it has been requested. */
