@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param latestEpoch the assignment describes every epoch up to this one that can still activate
  * @param epochs every epoch that a revision names
+ * @param uncutStreamIds ascending: the components that no cut includes yet, so that they can be
+ *     recomputed from their initial state
  * @param routes the publishers of every stream that a revision reads
  * @param preparation the uncommitted change that this worker must rehearse, if any
  */
@@ -19,6 +21,7 @@ public record WorkerAssignment(
     long latestEpoch,
     List<Epoch> epochs,
     List<ComponentPlan> components,
+    int[] uncutStreamIds,
     List<StreamRoute> routes,
     @Nullable Preparation preparation,
     SavedStatePlan savedStates) {

@@ -80,6 +80,7 @@ final class ScriptedEdge implements Role, StreamReader {
               assignment.latestEpoch(),
               assignment.epochs(),
               hosted,
+              assignment.uncutStreamIds(),
               assignment.routes(),
               null,
               assignment.savedStates());

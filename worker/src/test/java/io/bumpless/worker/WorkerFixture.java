@@ -137,6 +137,7 @@ final class WorkerFixture {
             configurations.size(),
             epochs,
             plans,
+            new int[0],
             routes,
             null,
             WorkerAssignment.SavedStatePlan.EMPTY);

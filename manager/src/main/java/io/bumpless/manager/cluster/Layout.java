@@ -172,6 +172,11 @@ public final class Layout {
         desired.lastEpoch(),
         overlap.epochs(),
         plans,
+        components.stream()
+            .filter(overlap::isUncut)
+            .mapToInt(DeployedComponent::streamId)
+            .sorted()
+            .toArray(),
         createRoutes(inputIds),
         preparation,
         savedStates.createPlan(worker));

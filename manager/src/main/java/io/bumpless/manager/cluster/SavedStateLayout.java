@@ -64,8 +64,7 @@ public final class SavedStateLayout {
       return;
     }
     originsByStream.put(streamId, image.id());
-    if (component.revisions().getFirst().epoch() == component.creationEpoch()
-        && component.cutTick() < overlap.getActivationTick(component.creationEpoch())) {
+    if (overlap.isUncut(component)) {
       addImage(image);
       addHolders(image.id(), component.hosting().getHolders());
     }

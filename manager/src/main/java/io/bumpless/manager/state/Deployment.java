@@ -57,6 +57,12 @@ public record Deployment(
     throw new IllegalArgumentException("epoch " + epochNumber + " is retired");
   }
 
+  /** Returns true until the first cut after the creation of {@code component}. */
+  public boolean isUncut(DeployedComponent component) {
+    return component.revisions().getFirst().epoch() == component.creationEpoch()
+        && component.cutTick() < getActivationTick(component.creationEpoch());
+  }
+
   /** Returns this with the revisions and hosts of {@code transition} added. */
   public Deployment merge(Transition transition, long activationTick, Network newNetwork) {
     Epoch epoch = new Epoch(transition.epoch(), activationTick);

@@ -2,6 +2,7 @@ package io.bumpless.worker.replica;
 
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
+import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -10,6 +11,7 @@ import org.agrona.collections.Long2LongHashMap;
 final class EpochTable {
   private final Long2LongHashMap activationTicks = new Long2LongHashMap(Epoch.NOT_ACTIVATED);
   private long latestEpoch;
+  private int[] uncutStreamIds = {};
 
   /** Returns the activation tick of {@code epoch}, or {@link Epoch#NOT_ACTIVATED}. */
   long getActivationTick(long epoch) {
@@ -19,6 +21,11 @@ final class EpochTable {
   /** Returns true if the assignment says what {@code epoch} changes on this worker. */
   boolean isPlanned(long epoch) {
     return epoch <= latestEpoch;
+  }
+
+  /** Returns true if the assignment knows of no cut since the creation of that component. */
+  boolean isUncut(int streamId) {
+    return Arrays.binarySearch(uncutStreamIds, streamId) >= 0;
   }
 
   /** Returns true if the activation was not known yet. */
@@ -31,6 +38,7 @@ final class EpochTable {
     Long2LongHashMap known = new Long2LongHashMap(activationTicks);
     activationTicks.clear();
     latestEpoch = assignment.latestEpoch();
+    uncutStreamIds = assignment.uncutStreamIds();
     known.forEachLong(
         (epoch, tick) -> addActivation(epoch, epoch >= latestEpoch ? tick : Epoch.NOT_ACTIVATED));
     for (Epoch epoch : assignment.epochs()) {

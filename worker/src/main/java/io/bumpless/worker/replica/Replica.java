@@ -353,6 +353,13 @@ final class Replica extends Steppable {
     return newest.getDefinition() == null ? newest.getActivationTick() : Epoch.NOT_ACTIVATED;
   }
 
+  /** Returns true if no cut follows the creation, so that all inputs since then are available. */
+  boolean isUncut() {
+    return checkpoints.isCutKnown()
+        ? checkpoints.getCutTick() < getFirstTick()
+        : epochs.isUncut(plan.streamId());
+  }
+
   boolean isFinished() {
     return nextTick != UNKNOWN_TICK && nextTick >= getRemovalTick();
   }

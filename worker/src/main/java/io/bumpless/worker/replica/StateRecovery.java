@@ -189,10 +189,7 @@ final class StateRecovery {
 
   /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */
   private void recreateInitialState() {
-    ReplicaCheckpoints checkpoints = replica.getCheckpoints();
-    if (hasCreationRevision()
-        && checkpoints.isCutKnown()
-        && checkpoints.getCutTick() < replica.getFirstTick()) {
+    if (hasCreationRevision() && replica.isUncut()) {
       createInitialState();
     }
   }
