@@ -80,6 +80,7 @@ final class FakeWorker implements Role {
   }
 
   private WorkerReport.Status createStatus(long sequence) {
+    int[] streamIds = findStreamIds(_ -> true);
     int[] laggingIds = findStreamIds(plan -> transferring.contains(getName(plan)));
     int[] failingIds = findStreamIds(plan -> isPending(plan) && failing.contains(getName(plan)));
     return new WorkerReport.Status(
@@ -100,7 +101,8 @@ final class FakeWorker implements Role {
             .toList(),
         checkpointTick == 0
             ? List.of()
-            : List.of(new WorkerReport.Checkpoint(checkpointTick, findStreamIds(_ -> true))),
+            : List.of(
+                new WorkerReport.Checkpoint(checkpointTick, streamIds, new int[streamIds.length])),
         List.of(),
         0,
         0,

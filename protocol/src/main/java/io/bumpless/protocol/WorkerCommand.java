@@ -41,4 +41,10 @@ public sealed interface WorkerCommand extends Message {
   /** Part of a JAR; {@code totalBytes} is -1 if the leader does not have it. */
   record ArtifactChunk(String sha256, int totalBytes, int offset, byte[] bytes)
       implements WorkerCommand {}
+
+  /** The worker's snapshot with {@code digest} differs from the equal ones of a majority. */
+  record RejectSnapshot(int streamId, long tick, int digest) implements WorkerCommand {}
+
+  /** The replicas' snapshots of {@code tick} differ, with no majority. */
+  record RecomputeSnapshot(int streamId, long tick) implements WorkerCommand {}
 }

@@ -54,8 +54,11 @@ public sealed interface WorkerReport extends Message {
   /** A state copy or migration in progress. */
   record Transfer(int streamId, boolean isMigration, long completedBytes, long totalBytes) {}
 
-  /** The components whose state after {@code tick} is fsynced on this worker. */
-  record Checkpoint(long tick, int[] streamIds) {}
+  /**
+   * The components whose state after {@code tick} is fsynced on this worker, and the digest of each
+   * state.
+   */
+  record Checkpoint(long tick, int[] streamIds, int[] digests) {}
 
   /** The current state size of a replica. */
   record StateSize(int streamId, long sizeBytes) {}

@@ -113,6 +113,8 @@ public final class Worker implements Role {
       case WorkerCommand.StateRequest request ->
           services.snapshots().handleStateRequest(manager, request);
       case WorkerCommand.ArtifactChunk chunk -> artifacts.handleChunk(chunk);
+      case WorkerCommand.RejectSnapshot verdict -> replicas.handleRejectSnapshot(verdict);
+      case WorkerCommand.RecomputeSnapshot verdict -> replicas.handleRecomputeSnapshot(verdict);
       case WorkerCommand.Poll(long sequence, var cuts) -> {
         if (!cuts.isEmpty()) {
           replicas.applyCuts(cuts);

@@ -10,10 +10,8 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.WorkerCommand;
-import io.bumpless.protocol.WorkerReport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.IntHashSet;
 
 /**
  * Sets each region's checkpoint interval, and finds its complete cuts: ticks for which every
@@ -37,27 +34,15 @@ final class CutPlanner {
   private final Observation observation;
   private final Duration baseInterval;
   private final int requiredCopyCount;
-  private final Map<String, Map<Long, IntHashSet>> snapshotsByWorker = new HashMap<>();
-  private final NavigableSet<Long> snapshotTicks = new TreeSet<>();
+  private final SnapshotVote snapshots;
 
-  CutPlanner(Layout layout, Observation observation, Duration baseInterval) {
+  CutPlanner(
+      Layout layout, Observation observation, SnapshotVote snapshots, Duration baseInterval) {
     this.layout = layout;
     this.observation = observation;
     this.baseInterval = baseInterval;
     requiredCopyCount = layout.getRequiredCopyCount();
-    observation
-        .workers()
-        .forEach(
-            (worker, status) -> {
-              for (WorkerReport.Checkpoint checkpoint : status.checkpoints()) {
-                IntHashSet streamIds = new IntHashSet(2 * checkpoint.streamIds().length);
-                Arrays.stream(checkpoint.streamIds()).forEach(streamIds::add);
-                snapshotsByWorker
-                    .computeIfAbsent(worker, _ -> new HashMap<>())
-                    .put(checkpoint.tick(), streamIds);
-                snapshotTicks.add(checkpoint.tick());
-              }
-            });
+    this.snapshots = snapshots;
   }
 
   /** Returns the checkpoint instructions of each worker. */
@@ -122,7 +107,7 @@ final class CutPlanner {
             .mapToLong(group -> group.revisions().getFirst().epoch().activationTick())
             .min()
             .orElse(0);
-    NavigableSet<Long> candidates = new TreeSet<>(snapshotTicks.headSet(resultTick, true));
+    NavigableSet<Long> candidates = new TreeSet<>(snapshots.getTicks().headSet(resultTick, true));
     // A region whose components are all removed has no snapshots, but is retired by a cut too.
     candidates.add(resultTick - Math.floorMod(resultTick - getPhaseTicks(region), intervalTicks));
     return candidates.descendingSet().stream()
@@ -144,7 +129,7 @@ final class CutPlanner {
         || deployment.getActivationTick(component.revisions().getFirst().epoch()) > tick
         || (component.isRemoved()
             && deployment.getActivationTick(component.revisions().getLast().epoch()) <= tick)
-        || filterHolders(component.hosting().getHolders(), streamId, tick).size()
+        || snapshots.filterHolders(component.hosting().getHolders(), streamId, tick).size()
             >= requiredCopyCount;
   }
 
@@ -154,7 +139,7 @@ final class CutPlanner {
       return;
     }
     Hosting hosting = component.hosting();
-    List<String> holders = filterHolders(hosting.getHolders(), streamId, tick);
+    List<String> holders = snapshots.filterHolders(hosting.getHolders(), streamId, tick);
     if (holders.size() >= requiredCopyCount) {
       hostings.put(
           streamId,
@@ -164,19 +149,6 @@ final class CutPlanner {
                   .filter(hosting.archives()::contains)
                   .toList()));
     }
-  }
-
-  private List<String> filterHolders(List<String> workers, int streamId, long tick) {
-    List<String> holders = new ArrayList<>();
-    for (String worker : workers) {
-      IntHashSet streamIds = snapshotsByWorker.getOrDefault(worker, Map.of()).get(tick);
-      if (streamIds != null
-          && streamIds.contains(streamId)
-          && observation.currentNodes().contains(worker)) {
-        holders.add(worker);
-      }
-    }
-    return holders;
   }
 
   private long getMajorityResultTick(GatewayAssignment.GroupPlan group) {

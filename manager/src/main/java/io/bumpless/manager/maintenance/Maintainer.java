@@ -25,7 +25,9 @@ public final class Maintainer {
   private static final long IDLE_INTERVAL_NS = 1_400_000_000;
 
   private record Round(
-      LogEntry.Maintain entry, Map<String, List<WorkerCommand.Cut>> instructions) {}
+      LogEntry.Maintain entry,
+      Map<String, List<WorkerCommand.Cut>> instructions,
+      List<SnapshotVote.Verdict> verdicts) {}
 
   private final LeaderContext context;
   private boolean isRunning;
@@ -68,14 +70,17 @@ public final class Maintainer {
 
   private Round planRound(Layout layout, Observation observation, boolean allowsCuts) {
     DesiredState desired = layout.getDesired();
-    CutPlanner cuts = new CutPlanner(layout, observation, context.settings().checkpointInterval());
+    SnapshotVote vote = new SnapshotVote(layout, observation);
+    CutPlanner cuts =
+        new CutPlanner(layout, observation, vote, context.settings().checkpointInterval());
     Map<Integer, Hosting> hostings =
         new RepairPlanner(context.topology(), observation, desired).planHostings(layout);
     return new Round(
         hostings.isEmpty() && allowsCuts
             ? cuts.planCuts()
             : new LogEntry.Maintain(desired.version(), hostings, List.of()),
-        cuts.createInstructions());
+        cuts.createInstructions(),
+        vote.getVerdicts());
   }
 
   private void finishRound(Round round) {
@@ -84,6 +89,9 @@ public final class Maintainer {
       nextCutNs = getMonotonicNs() + context.settings().checkpointInterval().toNanos() / 2;
     }
     context.monitor().pollWorkers(round.instructions());
+    for (SnapshotVote.Verdict verdict : round.verdicts()) {
+      context.environment().transport().send(verdict.worker(), verdict.command());
+    }
     if (!round.entry().hostings().isEmpty()) {
       LOGGER.info(
           "Changing the hosts or archives of {} components", round.entry().hostings().size());

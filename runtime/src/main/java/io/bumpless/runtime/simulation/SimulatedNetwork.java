@@ -81,7 +81,7 @@ public final class SimulatedNetwork {
     return trafficChecksum.getValue();
   }
 
-  void sendMessage(String sender, String receiver, Message message) {
+  public void sendMessage(String sender, String receiver, Message message) {
     boolean isAccepted = true;
     for (int i = 0; i < filters.size(); i++) {
       isAccepted &= filters.get(i).acceptMessage(sender, receiver, message);

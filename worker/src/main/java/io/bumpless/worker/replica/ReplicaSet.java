@@ -134,6 +134,24 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     }
   }
 
+  /** Deletes an outvoted snapshot, and replaces the state that followed from it. */
+  public void handleRejectSnapshot(WorkerCommand.RejectSnapshot verdict) {
+    if (services
+        .snapshots()
+        .getStore()
+        .revokeSnapshot(verdict.streamId(), verdict.tick(), verdict.digest())) {
+      handleOutvoted(verdict.streamId(), verdict.tick() + 1);
+    }
+  }
+
+  /** Recomputes a snapshot once, although the manager asks until the new one is reported. */
+  public void handleRecomputeSnapshot(WorkerCommand.RecomputeSnapshot verdict) {
+    Replica replica = replicas.get(verdict.streamId());
+    if (replica != null && verdict.tick() > replica.getRecovery().getLastDisputedTick()) {
+      handleDisputed(verdict.streamId(), verdict.tick());
+    }
+  }
+
   @Override
   public void handleEpoch(long epoch, long activationTick) {
     if (epochs.addActivation(epoch, activationTick)) {

@@ -139,6 +139,10 @@ final class StateRecovery {
     }
   }
 
+  long getLastDisputedTick() {
+    return lastDisputedTick;
+  }
+
   WorkerReport.@Nullable Transfer getProgress() {
     return load == null ? null : load.getProgress();
   }

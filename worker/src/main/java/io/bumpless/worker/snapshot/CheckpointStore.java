@@ -8,6 +8,7 @@ import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ public final class CheckpointStore {
   /** An empty file with this prefix revokes one snapshot of a file that others still use. */
   private static final String TOMBSTONE_PREFIX = "revoked-";
 
-  private record Stored(String fileName, CheckpointFile.Extent extent) {
+  private record Stored(String fileName, CheckpointFile.Extent extent, int digest) {
     String getTombstoneName() {
       return TOMBSTONE_PREFIX + fileName + "-" + extent.streamId() + "-" + extent.tick();
     }
@@ -94,6 +94,16 @@ public final class CheckpointStore {
     deleteRange(streamId, firstTick, endTick);
   }
 
+  /** Revokes the snapshot of {@code tick}. Returns false if it no longer has {@code digest}. */
+  public boolean revokeSnapshot(int streamId, long tick, int digest) {
+    Stored stored = getSnapshots(streamId).get(tick);
+    if (stored == null || stored.digest() != digest) {
+      return false;
+    }
+    revokeRange(streamId, tick, tick + 1);
+    return true;
+  }
+
   /** Deletes the snapshots of every component that {@code isAssigned} rejects. */
   public void retainComponents(IntPredicate isAssigned) {
     for (int streamId : new ArrayList<>(snapshotsByStream.keySet())) {
@@ -107,17 +117,15 @@ public final class CheckpointStore {
   /** Returns every snapshot, grouped by tick. */
   public List<WorkerReport.Checkpoint> getReport() {
     if (report == null) {
-      Map<Long, IntArrayList> streamIdsByTick = new TreeMap<>();
+      Map<Long, List<Stored>> snapshotsByTick = new TreeMap<>();
       for (NavigableMap<Long, Stored> snapshots : snapshotsByStream.values()) {
         snapshots.forEach(
             (tick, stored) ->
-                streamIdsByTick
-                    .computeIfAbsent(tick, _ -> new IntArrayList())
-                    .addInt(stored.extent().streamId()));
+                snapshotsByTick.computeIfAbsent(tick, _ -> new ArrayList<>()).add(stored));
       }
       report = new ArrayList<>();
-      for (var entry : streamIdsByTick.entrySet()) {
-        report.add(new WorkerReport.Checkpoint(entry.getKey(), entry.getValue().toIntArray()));
+      for (var entry : snapshotsByTick.entrySet()) {
+        report.add(createCheckpoint(entry.getKey(), entry.getValue()));
       }
     }
     return report;
@@ -163,7 +171,7 @@ public final class CheckpointStore {
         .execute(Scheduler.Lane.DISK, () -> archive.addLiveFile(index), () -> {});
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (CheckpointFile.Extent extent : index.extents()) {
-      Stored stored = new Stored(index.name(), extent);
+      Stored stored = new Stored(index.name(), extent, Arrays.hashCode(extent.blockChecksums()));
       if (!tombstoneNames.isEmpty() && tombstoneNames.contains(stored.getTombstoneName())) {
         releaseFile(index.name());
         continue;
@@ -177,6 +185,16 @@ public final class CheckpointStore {
         releaseFile(replaced.fileName());
       }
     }
+  }
+
+  private static WorkerReport.Checkpoint createCheckpoint(long tick, List<Stored> snapshots) {
+    int[] streamIds = new int[snapshots.size()];
+    int[] digests = new int[snapshots.size()];
+    for (int index = 0; index < streamIds.length; index++) {
+      streamIds[index] = snapshots.get(index).extent().streamId();
+      digests[index] = snapshots.get(index).digest();
+    }
+    return new WorkerReport.Checkpoint(tick, streamIds, digests);
   }
 
   private NavigableMap<Long, Stored> getSnapshots(int streamId) {
