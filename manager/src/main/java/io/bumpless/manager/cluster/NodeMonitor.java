@@ -35,6 +35,12 @@ public final class NodeMonitor {
    */
   private static final int OUTAGE_DELAY_FACTOR = 12;
 
+  /**
+   * Multiplies the repair delay of workers that failed together and are a third of the cluster.
+   * Their repair would compete with their restart.
+   */
+  private static final int CORRELATED_DELAY_FACTOR = 3;
+
   /** Fewer workers down in one zone are machine failures, and cheap to repair. */
   private static final int MIN_ZONE_OUTAGE_WORKERS = 3;
 
@@ -242,8 +248,22 @@ public final class NodeMonitor {
   /** The repair delay starts again after an outage, because its nodes return one by one. */
   private boolean isLost(NodeState state) {
     long silenceNs = getSilenceNs(state);
+    if (silenceNs <= CORRELATED_DELAY_FACTOR * repairDelayNs && isCorrelatedFailure(state)) {
+      return false;
+    }
     return Math.min(silenceNs, getMonotonicNs() - state.lastOutageNs) > repairDelayNs
         || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
+  }
+
+  private boolean isCorrelatedFailure(NodeState failed) {
+    long failureCount =
+        nodes.values().stream()
+            .filter(state -> state.workerStatus != null && !isUp(state))
+            .filter(
+                state ->
+                    Math.abs(state.answeredPollNs - failed.answeredPollNs) < FAILURE_TIMEOUT_NS)
+            .count();
+    return failureCount > 1 && 3 * failureCount >= topology.getNames(NodeRole.WORKER).size();
   }
 
   private void recordOutage(List<NodeState> workers, int minDownCount) {
