@@ -38,9 +38,13 @@ public sealed interface StreamMessage extends Message {
   /**
    * Asks the publisher to recompute and retain a stream from {@code position}; nobody else has it.
    *
-   * @param newestTick the highest tick of any stream that the sender has received
+   * @param newestTick the highest tick of any stream that the sender has received, or {@link
+   *     Long#MAX_VALUE} if it does not presume any peer dead
    */
   record Replay(Position position, long newestTick) implements StreamMessage {}
+
+  /** Refuses a {@link Replay}: a cut has retired every tick before {@code position}. */
+  record Retired(Position position) implements StreamMessage {}
 
   /** Tells a publisher that its entry at {@code position} differs from its peers' entries. */
   record Outvoted(Position position) implements StreamMessage {}

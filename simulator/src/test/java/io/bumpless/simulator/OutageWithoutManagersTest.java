@@ -18,7 +18,9 @@ class OutageWithoutManagersTest {
   private boolean isCommitted;
 
   static LongStream listSeeds() {
-    return LongStream.range(Long.getLong("firstSeed", 0), Long.getLong("seedCount", 8));
+    // A component has no snapshot yet (22, 23), or the old disk has one from before the cut.
+    return LongStream.concat(
+        LongStream.range(0, Long.getLong("seedCount", 4)), LongStream.of(22, 23, 5, 41, 87, 97));
   }
 
   /** With an odd seed, one worker restarts on a disk from before the change. */

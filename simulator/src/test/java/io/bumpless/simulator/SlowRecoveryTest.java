@@ -28,10 +28,20 @@ class SlowRecoveryTest {
       new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
   private final Map<Integer, Set<Long>> rewindQueryIdsByStream = new TreeMap<>();
 
+  @Test
+  void producersKeepTheOutputsForLostConsumers() {
+    failWorkers(_ -> FAILING_WORKERS);
+    FAILING_WORKERS.forEach(worker -> simulation.getNode(worker).start());
+
+    checkRecovery();
+    assertThat(rewindQueryIdsByStream).isEmpty();
+  }
+
   /** The second worker needs the replayed outputs after their usual retention has passed. */
   @Test
   void aSlowConsumerDoesNotRewindItsProducersAgain() {
     failWorkers(name -> name.equals("r0-s0-control2") ? List.of("worker-4") : List.of("worker-5"));
+    restartProducers();
     simulation.getNode("worker-4").start();
     simulation.runFor(Duration.ofSeconds(20));
     simulation.getNode("worker-5").start();
@@ -43,6 +53,7 @@ class SlowRecoveryTest {
   @Test
   void aSlowReplayDoesNotRewindTheOtherReplica() {
     failWorkers(_ -> FAILING_WORKERS);
+    restartProducers();
     for (int index = 0; index < 4; index++) {
       simulation.getNode("worker-" + index).setMaxTaskNs(100_000_000);
     }
@@ -68,10 +79,24 @@ class SlowRecoveryTest {
     simulation.runFor(Duration.ofSeconds(5));
     FAILING_WORKERS.forEach(worker -> simulation.getNode(worker).crash());
     simulation.getNetwork().addFilter((_, _, message) -> recordRewinds(message));
-    simulation.runFor(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  /** Restarts the other workers one by one, so that they no longer have their old outputs. */
+  private void restartProducers() {
+    for (int index = 0; index < 4; index++) {
+      simulation.getNode("worker-" + index).crash();
+      simulation.getNode("worker-" + index).start();
+      simulation.runFor(Duration.ofMillis(500));
+    }
   }
 
   private void checkRecoveryWithOneRewindPerComponent() {
+    checkRecovery();
+    assertThat(rewindQueryIdsByStream.values().stream().map(Set::size)).containsOnly(1);
+  }
+
+  private void checkRecovery() {
     simulation.runFor(Duration.ofSeconds(10));
     long recoveredTick = feed.getLastTick();
     simulation.runFor(Duration.ofSeconds(2));
@@ -79,7 +104,6 @@ class SlowRecoveryTest {
     new HistoryChecker(feed).checkHistory(operator.getActivations());
     assertThat(feed.getResults().values())
         .noneMatch(result -> SubstationFeed.isMissed(result) && result.tick() > recoveredTick);
-    assertThat(rewindQueryIdsByStream.values().stream().map(Set::size)).containsOnly(1);
   }
 
   private boolean recordRewinds(Message message) {

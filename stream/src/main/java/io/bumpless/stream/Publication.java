@@ -50,9 +50,26 @@ public final class Publication {
     }
   }
 
+  /** Returns true if two subscribers, or the only one, take no entries. */
+  public boolean mayHaveLostConsumer() {
+    if (!hub.hasUnflushedPeers()) {
+      return false;
+    }
+    int unwritableCount = 0;
+    for (Cursor cursor : cursors) {
+      unwritableCount += cursor.peer.isWritable() ? 0 : 1;
+    }
+    return unwritableCount >= Math.clamp(cursors.length, 1, 2);
+  }
+
   /** Stops publishing. */
   public void close() {
     source = null;
+  }
+
+  /** Returns the first tick of the source, or 0 if that is unknown. */
+  long getFirstTick() {
+    return source == null ? 0 : source.getFirstTick();
   }
 
   void attach(StreamSource source) {

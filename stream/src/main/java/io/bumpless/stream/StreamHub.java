@@ -144,8 +144,19 @@ public final class StreamHub {
         }
       }
       case StreamMessage.Replay(var position, long sendersNewestTick) -> {
-        if (newestTick - sendersNewestTick <= MAX_REPLAY_REQUEST_AGE_TICKS) {
-          listener.handleReplay(position.streamId(), position.tick());
+        int streamId = position.streamId();
+        long firstTick =
+            listener.getFirstReplayableTick(streamId, getPublication(streamId).getFirstTick());
+        if (position.tick() < firstTick) {
+          peer.send(new StreamMessage.Retired(new StreamMessage.Position(streamId, firstTick)));
+        } else if (newestTick - sendersNewestTick <= MAX_REPLAY_REQUEST_AGE_TICKS) {
+          listener.handleReplay(streamId, position.tick());
+        }
+      }
+      case StreamMessage.Retired(var position) -> {
+        Subscription subscription = subscriptions.get(position.streamId());
+        if (subscription != null) {
+          subscription.handleRetired(position.tick());
         }
       }
       case StreamMessage.Outvoted(var position) ->
@@ -207,6 +218,11 @@ public final class StreamHub {
       LOGGER.error(
           "Replicas diverged: streamId={} tick={} count={}", streamId, tick, divergenceCount);
     }
+  }
+
+  /** Returns false if every peer is writable, without reading any of them. */
+  boolean hasUnflushedPeers() {
+    return !unflushedOutboxes.isEmpty();
   }
 
   void removeSubscription(int streamId) {

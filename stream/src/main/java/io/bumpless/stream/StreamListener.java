@@ -10,6 +10,13 @@ public interface StreamListener {
   /** Reports that a subscriber can get a published stream from {@code tick} nowhere else. */
   default void handleReplay(int streamId, long tick) {}
 
+  /**
+   * Returns the first tick that a stream can still have, although it starts at {@code firstTick}.
+   */
+  default long getFirstReplayableTick(int streamId, long firstTick) {
+    return firstTick;
+  }
+
   /** Reports that the entry published at {@code tick} differs from other publishers' entries. */
   default void handleOutvoted(int streamId, long tick) {}
 

@@ -53,6 +53,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private @Nullable Upstream replayer;
 
   private int replaySweepCount;
+  private long cutTick;
 
   /** The tick that was missing when {@link #replayer} was last chosen without a request. */
   private long pendingTick;
@@ -111,8 +112,11 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   /**
    * Asks one publisher to recompute the expired entries. That stalls it, so this is the last
    * resort.
+   *
+   * @param presumesPeerDead true if a peer that seems dead could make the replay unnecessary; the
+   *     publisher then ignores a late request, because this node's own link may be the faulty one
    */
-  public void requestReplay() {
+  public void requestReplay(boolean presumesPeerDead) {
     long tick = getRequestTick();
     for (Upstream upstream : upstreams) {
       if (upstream.endTick == tick && upstream.retainedTick <= tick && tick > getFirstTick()) {
@@ -125,10 +129,16 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
         replaySweepCount = 0;
         upstream.peer.send(
             new StreamMessage.Replay(
-                new StreamMessage.Position(streamId, tick), hub.getNewestTick()));
+                new StreamMessage.Position(streamId, tick),
+                presumesPeerDead ? hub.getNewestTick() : Long.MAX_VALUE));
         return;
       }
     }
+  }
+
+  /** Returns the newest cut for which a publisher has refused a replay, or 0. */
+  public long getCutTick() {
+    return cutTick;
   }
 
   /** Removes {@code reader}. The subscription ends with its last reader. */
@@ -201,6 +211,10 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
       upstream.retainedTickAge = 0;
       upstream.renewalDelaySweeps = 0;
     }
+  }
+
+  void handleRetired(long firstTick) {
+    cutTick = Math.max(cutTick, firstTick - 1);
   }
 
   boolean hasOpenDispute() {

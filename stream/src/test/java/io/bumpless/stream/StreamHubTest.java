@@ -159,7 +159,7 @@ class StreamHubTest {
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(subscription.isExpired(FIRST_TICK)).isTrue();
 
-    simulation.getNode("subscriber").execute(subscription::requestReplay);
+    simulation.getNode("subscriber").execute(() -> subscription.requestReplay(true));
     simulation.runFor(Duration.ofMillis(10));
 
     assertThat(receivedProvenances).isEmpty();
@@ -248,6 +248,11 @@ class StreamHubTest {
     @Override
     public boolean finishTurn() {
       return hub.flush();
+    }
+
+    @Override
+    public long getFirstReplayableTick(int streamId, long firstTick) {
+      return 0;
     }
 
     @Override

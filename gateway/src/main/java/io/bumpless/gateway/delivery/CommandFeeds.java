@@ -72,7 +72,7 @@ final class CommandFeeds {
   void requestReplay(long tick) {
     for (Feed feed : feeds) {
       if (feed.subscription.isExpired(tick)) {
-        feed.subscription.requestReplay();
+        feed.subscription.requestReplay(true);
       }
     }
   }

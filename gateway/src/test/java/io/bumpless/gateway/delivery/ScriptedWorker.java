@@ -68,6 +68,11 @@ final class ScriptedWorker implements Role, StreamListener {
   }
 
   @Override
+  public long getFirstReplayableTick(int streamId, long firstTick) {
+    return 0;
+  }
+
+  @Override
   public void handleReplay(int streamId, long tick) {
     replayCount++;
     buffers.get(streamId).reset(tick);

@@ -355,9 +355,8 @@ final class Replica extends Steppable {
 
   /** Returns true if no cut follows the creation, so that all inputs since then are available. */
   boolean isUncut() {
-    return checkpoints.isCutKnown()
-        ? checkpoints.getCutTick() < getFirstTick()
-        : epochs.isUncut(plan.streamId());
+    return checkpoints.getCutTick() < getFirstTick()
+        && (checkpoints.isCutKnown() || epochs.isUncut(plan.streamId()));
   }
 
   boolean isFinished() {

@@ -27,6 +27,7 @@ final class ReplicaCheckpoints {
 
   private long nextRequestedTick = Long.MAX_VALUE;
   private long cutTick;
+  private long inferredCutTick;
   private long intervalTicks;
   private long phaseTicks;
 
@@ -53,7 +54,12 @@ final class ReplicaCheckpoints {
    * Returns the last complete cut. The inputs up to it may be gone, so older states are useless.
    */
   long getCutTick() {
-    return cutTick;
+    return isCutKnown() ? cutTick : inferredCutTick;
+  }
+
+  /** Takes the cut of an input's publisher for this component's, until a manager names that. */
+  void inferCut(long tick) {
+    inferredCutTick = Math.max(inferredCutTick, tick);
   }
 
   boolean isDue(long tick) {

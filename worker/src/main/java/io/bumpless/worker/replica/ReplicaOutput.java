@@ -12,12 +12,15 @@ import java.util.List;
  * A replica's published outputs. They are retained for some seconds after they were computed, which
  * covers a consumer's pause or partition.
  *
- * <p>Replayed outputs are pinned until a cut has passed them, which proves that every consumer has
- * too. With any timeout instead, a slower consumer would request the same replay again.
+ * <p>Replayed outputs, and those for a consumer that may have lost all its replicas, are pinned
+ * until a cut has passed them, which proves that every consumer has too. With any timeout instead,
+ * a slower consumer would request the same replay again.
  */
 final class ReplicaOutput {
-  private static final int RETENTION_SWEEPS = 30;
-  private static final int USUAL_RETAINED_TICKS = 128;
+  /** Exceeds the usual snapshot interval, so that a consumer can restart from its last one. */
+  private static final int RETENTION_SWEEPS = 60;
+
+  private static final int USUAL_RETAINED_TICKS = 256;
   private static final long MAX_RETAINED_BYTES = 512L << 20;
 
   private final StreamBuffer buffer;
@@ -69,6 +72,9 @@ final class ReplicaOutput {
   }
 
   void sweep(long cutTick) {
+    if (publication.mayHaveLostConsumer()) {
+      pinUntilCut(buffer.getEndTick());
+    }
     if (cutTick < pinEndTick || pinnedBytes > 0) {
       long requestedBytes = cutTick < pinEndTick ? buffer.getSizeBytes() : 0;
       pinnedBytes = budget.reserveBytes(pinnedBytes, requestedBytes);

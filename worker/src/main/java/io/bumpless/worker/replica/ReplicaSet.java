@@ -160,6 +160,12 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   }
 
   @Override
+  public long getFirstReplayableTick(int streamId, long firstTick) {
+    Replica replica = replicas.get(streamId);
+    return replica == null ? 0 : replica.getCheckpoints().getCutTick() + 1;
+  }
+
+  @Override
   public void handleReplay(int streamId, long tick) {
     Replica replica = replicas.get(streamId);
     if (replica != null) {
@@ -198,7 +204,8 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     Replica replica = replicas.get(streamId);
     if (replica == null
         || replica.getState() == null
-        || replica.getNextTick() == Replica.UNKNOWN_TICK) {
+        || replica.getNextTick() == Replica.UNKNOWN_TICK
+        || replica.getRecovery().hasExpiredInputs()) {
       return null;
     }
     return new WorkerPeerMessage.SnapshotOffer(

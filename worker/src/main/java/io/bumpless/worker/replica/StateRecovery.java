@@ -4,9 +4,11 @@ import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.stream.Subscription;
+import io.bumpless.worker.snapshot.SnapshotFinder.Result;
 import io.bumpless.worker.snapshot.SnapshotFinder.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,11 +28,13 @@ final class StateRecovery {
   /** A replay stalls producers, so a silent peer first gets the time that reconnecting takes. */
   private static final int SILENT_PEER_SWEEPS = 25;
 
+  /** Sweeps for which a peer that has its inputs may stay at one tick before they are replayed. */
+  private static final int STALLED_PEER_SWEEPS = 150;
+
   private final Replica replica;
   private final ReplicaServices services;
   private boolean isBusy;
   private boolean isCancelled;
-  private boolean hasSilentPeers;
   private @Nullable StateLoad load;
 
   /** The first tick stepped from the current state. */
@@ -69,6 +73,9 @@ final class StateRecovery {
     long nextTick = replica.getNextTick();
     stalledSweepCount = nextTick == tickAtLastSweep ? stalledSweepCount + 1 : 0;
     tickAtLastSweep = nextTick;
+    if (stalledSweepCount > 0 && !replica.getCheckpoints().isCutKnown()) {
+      findExpiredInputs().forEach(input -> replica.getCheckpoints().inferCut(input.getCutTick()));
+    }
     boolean isReplaying =
         nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick();
     if (isBusy
@@ -77,15 +84,15 @@ final class StateRecovery {
       return;
     }
     if (isReplaying) {
-      requestReplay();
+      requestReplay(false);
     } else if (nextTick <= lastDisputedTick && getOldestUsefulTick() < lastDisputedTick) {
       loadCutSnapshot();
     } else if (!skipToRemoval()) {
-      findSnapshot(
+      searchSnapshots(
           getHolders(),
-          Math.max(nextTick, getOldestUsefulTick()),
+          Math.max(nextTick - 1, getOldestUsefulTick()),
           Long.MAX_VALUE,
-          this::requestReplayUnlessPeersMayReturn);
+          this::skipOrRequestReplay);
     }
   }
 
@@ -139,6 +146,10 @@ final class StateRecovery {
     }
   }
 
+  boolean hasExpiredInputs() {
+    return !findExpiredInputs().isEmpty();
+  }
+
   long getLastDisputedTick() {
     return lastDisputedTick;
   }
@@ -161,6 +172,15 @@ final class StateRecovery {
 
   private void findSnapshot(
       List<String> workers, long minimumTick, long maximumTick, Runnable onNoSnapshot) {
+    searchSnapshots(
+        workers,
+        minimumTick,
+        maximumTick,
+        result -> result.source().ifPresentOrElse(this::download, onNoSnapshot));
+  }
+
+  private void searchSnapshots(
+      List<String> workers, long minimumTick, long maximumTick, Consumer<Result> onResult) {
     isBusy = true;
     services
         .snapshots()
@@ -174,10 +194,9 @@ final class StateRecovery {
                 maximumTick != Long.MAX_VALUE
                     || (offer.isLive() && !services.stepScheduler().isOverdue(offer.tick())),
             result -> {
-              hasSilentPeers = result.hasSilentWorkers();
               isBusy = false;
               if (!isCancelled) {
-                result.source().ifPresentOrElse(this::download, onNoSnapshot);
+                onResult.accept(result);
               }
             });
   }
@@ -243,14 +262,22 @@ final class StateRecovery {
     return isRemoved;
   }
 
-  private void requestReplayUnlessPeersMayReturn() {
-    if (!hasSilentPeers || stalledSweepCount >= SILENT_PEER_SWEEPS) {
-      requestReplay();
+  /** Only a replica whose inputs have not expired offers its live state, so it will get ahead. */
+  private void skipOrRequestReplay(Result result) {
+    Source source = result.source().orElse(null);
+    if (source != null && source.offer().tick() >= replica.getNextTick()) {
+      download(source);
+      return;
+    }
+    int delaySweeps = result.hasSilentWorkers() ? SILENT_PEER_SWEEPS : 0;
+    if (stalledSweepCount
+        >= (source != null && source.offer().isLive() ? STALLED_PEER_SWEEPS : delaySweeps)) {
+      requestReplay(result.hasSilentWorkers());
     }
   }
 
-  private void requestReplay() {
-    findExpiredInputs().forEach(Subscription::requestReplay);
+  private void requestReplay(boolean presumesPeerDead) {
+    findExpiredInputs().forEach(input -> input.requestReplay(presumesPeerDead));
   }
 
   private List<Subscription> findExpiredInputs() {
