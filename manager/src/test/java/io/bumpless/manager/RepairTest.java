@@ -99,6 +99,17 @@ class RepairTest {
   }
 
   @Test
+  void triplesTheDelayForWorkersThatFailTogether() {
+    Deployment before = cluster.getDeployment();
+    cluster.crashNodes("worker-0", "worker-1");
+    cluster.runSeconds(2 * REPAIR_SECONDS);
+    assertThat(cluster.getDeployment()).isEqualTo(before);
+
+    cluster.runSeconds(REPAIR_SECONDS);
+    assertThat(cluster.getHosts("filter-0")).containsOnly("worker-2", "worker-3");
+  }
+
+  @Test
   void postponesRepairOfAZoneAndReturnsReplicasToIt() {
     ManagerFixture large = new ManagerFixture(6);
     large.applyChange("initial");

@@ -51,6 +51,30 @@ class GatewayRecoveryTest {
     assertNoMissAfter(recoveredTick);
   }
 
+  /** Only managers know which components a worker runs. */
+  @Test
+  void theOnlyReplicaOnAnEmptyDiskWaitsForManagers() {
+    operator.applyNetwork(
+        new RegionalNetwork(GROUP_COUNT, 1, 0)
+            .createNetwork(definition -> new ComponentSpec(definition, 1, List.of("worker-0"))));
+    simulation.runFor(Duration.ofSeconds(6));
+    List<String> managers = cluster.getTopology().getNames(NodeRole.MANAGER);
+    managers.forEach(name -> simulation.getNode(name).crash());
+    simulation.getNode("worker-0").crash();
+    simulation.getNode("worker-0").setStorage(new MemoryStorage());
+    simulation.getNode("worker-0").start();
+    long restartTick = feed.getLastTick() + 1;
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(feed.getResults().values())
+        .noneMatch(result -> result.tick() > restartTick && result.command() != null);
+
+    managers.forEach(name -> simulation.getNode(name).start());
+    simulation.runFor(Duration.ofSeconds(4));
+    long recoveredTick = feed.getLastTick();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertNoMissAfter(recoveredTick);
+  }
+
   @Test
   void repliesQueuedForALaggingGatewayStayBelowTheLiveTraffic() {
     runNetwork(Duration.ofSeconds(1));

@@ -36,9 +36,6 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   /** Sweeps between the renewals of a stream that has not begun, as in a change being prepared. */
   private static final int IDLE_RENEWAL_SWEEPS = 5;
 
-  /** Sweeps for which a replay may deliver nothing before another publisher is asked too. */
-  private static final int REPLAY_TIMEOUT_SWEEPS = 25;
-
   private final int streamId;
   private final StreamHub hub;
   private final StreamBuffer buffer;
@@ -46,17 +43,10 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private StreamReader[] readers = {};
   private Upstream[] upstreams = {};
   private final CopyVote vote;
+  private final ReplayerSelector replayers = new ReplayerSelector();
   private List<String> publishers = List.of();
   private int idleSweepCount;
-
-  /** The publisher that was last asked for a replay, or that is computing the next entry. */
-  private @Nullable Upstream replayer;
-
-  private int replaySweepCount;
   private long cutTick;
-
-  /** The tick that was missing when {@link #replayer} was last chosen without a request. */
-  private long pendingTick;
 
   Subscription(int streamId, StreamHub hub) {
     this.streamId = streamId;
@@ -120,19 +110,15 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     long tick = getRequestTick();
     for (Upstream upstream : upstreams) {
       if (upstream.endTick == tick && upstream.retainedTick <= tick && tick > getFirstTick()) {
-        awaitEntry(upstream, tick);
+        replayers.awaitEntry(upstream, tick);
       }
     }
-    for (Upstream upstream : upstreams) {
-      if (upstream.retainedTick > tick && (replayer == null || replayer == upstream)) {
-        replayer = upstream;
-        replaySweepCount = 0;
-        upstream.peer.send(
-            new StreamMessage.Replay(
-                new StreamMessage.Position(streamId, tick),
-                presumesPeerDead ? hub.getNewestTick() : Long.MAX_VALUE));
-        return;
-      }
+    Upstream replayer = replayers.selectReplayer(upstreams, tick);
+    if (replayer != null) {
+      replayer.peer.send(
+          new StreamMessage.Replay(
+              new StreamMessage.Position(streamId, tick),
+              presumesPeerDead ? hub.getNewestTick() : Long.MAX_VALUE));
     }
   }
 
@@ -225,7 +211,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     Upstream upstream = findUpstream(peer);
     if (upstream != null && tick == getRequestTick()) {
       upstream.renewalDelaySweeps = IDLE_RENEWAL_SWEEPS;
-      awaitEntry(upstream, tick);
+      replayers.awaitEntry(upstream, tick);
     }
     vote.addPendingCopy(tick);
   }
@@ -236,9 +222,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     vote.sweep();
     notifyReadersIfAdvanced(previousEndTick);
     buffer.trimCapacity();
-    if (replayer != null && ++replaySweepCount > REPLAY_TIMEOUT_SWEEPS) {
-      replayer = null;
-    }
+    replayers.sweep();
     boolean isRenewalDue =
         buffer.getEndTick() != 0
             || getRequiredTick() != StreamReader.LATEST
@@ -319,15 +303,6 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
       if (vote.addDifferentCopy(upstream, entry)) {
         requestFromAll();
       }
-    }
-  }
-
-  /** Gives {@code upstream} one timeout to compute {@code tick}, before another one replays it. */
-  private void awaitEntry(Upstream upstream, long tick) {
-    if (tick != pendingTick) {
-      pendingTick = tick;
-      replayer = upstream;
-      replaySweepCount = 0;
     }
   }
 
