@@ -10,19 +10,23 @@ final class ReplayerSelector {
   /** The publisher that was last asked for a replay, or that is computing the next entry. */
   private @Nullable Upstream replayer;
 
+  /** Publishers take turns, because one may be unable to rewind. */
+  private int nextIndex;
+
   private int sweepCount;
   private long awaitedTick;
 
   /** Returns the publisher to ask for {@code tick}, or null while one may be computing it. */
   @Nullable Upstream selectReplayer(Upstream[] upstreams, long tick) {
-    for (Upstream upstream : upstreams) {
-      if (upstream.retainedTick > tick && (replayer == null || replayer == upstream)) {
+    for (int count = 0; replayer == null && count < upstreams.length; count++) {
+      nextIndex %= upstreams.length;
+      Upstream upstream = upstreams[nextIndex++];
+      if (upstream.retainedTick > tick) {
         replayer = upstream;
         sweepCount = 0;
-        return upstream;
       }
     }
-    return null;
+    return replayer != null && replayer.retainedTick > tick ? replayer : null;
   }
 
   /** Gives {@code upstream} one timeout to compute {@code tick}, before another one replays it. */

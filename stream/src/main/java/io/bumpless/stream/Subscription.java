@@ -109,7 +109,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   public void requestReplay(boolean presumesPeerDead) {
     long tick = getRequestTick();
     for (Upstream upstream : upstreams) {
-      if (upstream.endTick == tick && upstream.retainedTick <= tick && tick > getFirstTick()) {
+      if (upstream.retainedTick <= tick && upstream.peer.isWritable()) {
         replayers.awaitEntry(upstream, tick);
       }
     }

@@ -116,8 +116,8 @@ final class CycleTracker {
             ? cycles.cyclesByIndex.get(route.substation().index)
             : getCycle(cycles, route.substation());
     if (cycle != null) {
-      cycles.mayHaveResults = true;
       cycle.handleRecord(route, entry.record(), unixUs - cycles.startUs, cycles.deadlineUs);
+      cycles.mayHaveResults |= !cycle.isUnresolved();
     }
   }
 

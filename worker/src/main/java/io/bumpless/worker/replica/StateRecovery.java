@@ -28,8 +28,8 @@ final class StateRecovery {
   /** A replay stalls producers, so a silent peer first gets the time that reconnecting takes. */
   private static final int SILENT_PEER_SWEEPS = 25;
 
-  /** Sweeps for which a peer that has its inputs may stay at one tick before they are replayed. */
-  private static final int STALLED_PEER_SWEEPS = 150;
+  /** Sweeps for which a lagging peer that has its inputs may catch up alone. */
+  private static final int LAGGING_PEER_SWEEPS = 150;
 
   private final Replica replica;
   private final ReplicaServices services;
@@ -262,16 +262,20 @@ final class StateRecovery {
     return isRemoved;
   }
 
-  /** Only a replica whose inputs have not expired offers its live state, so it will get ahead. */
+  /** Only a replica whose inputs have not expired offers its live state, so it will catch up. */
   private void skipOrRequestReplay(Result result) {
     Source source = result.source().orElse(null);
-    if (source != null && source.offer().tick() >= replica.getNextTick()) {
-      download(source);
+    boolean isPeerLagging =
+        source != null
+            && source.offer().isLive()
+            && (source.offer().tick() < replica.getNextTick()
+                || services.stepScheduler().isOverdue(source.offer().tick()));
+    if (isPeerLagging && stalledSweepCount < LAGGING_PEER_SWEEPS) {
       return;
     }
-    int delaySweeps = result.hasSilentWorkers() ? SILENT_PEER_SWEEPS : 0;
-    if (stalledSweepCount
-        >= (source != null && source.offer().isLive() ? STALLED_PEER_SWEEPS : delaySweeps)) {
+    if (source != null && source.offer().tick() >= replica.getNextTick()) {
+      download(source);
+    } else if (!result.hasSilentWorkers() || stalledSweepCount >= SILENT_PEER_SWEEPS) {
       requestReplay(result.hasSilentWorkers());
     }
   }

@@ -87,6 +87,10 @@ public final class SnapshotDownload {
     downloader.removeDownload(transferId);
   }
 
+  boolean isLive() {
+    return offered.offer().isLive();
+  }
+
   /** Reads from the worker that made the offer alone. */
   void openOfferedSource() {
     tick = offered.offer().isLive() ? ReadSnapshot.CURRENT_TICK : offered.offer().tick();

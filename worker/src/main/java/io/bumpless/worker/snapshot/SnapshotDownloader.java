@@ -22,6 +22,9 @@ public final class SnapshotDownloader {
    */
   private static final int MAX_ACTIVE_DOWNLOADS = 32;
 
+  /** These go first: a stored snapshot is loaded when no running replica can serve its region. */
+  private static final int MAX_ACTIVE_STORED_DOWNLOADS = 128;
+
   /** Starting a smaller transfer again costs less than waiting for a common tick. */
   static final int MIN_MULTI_SOURCE_BYTES = 32 << 20;
 
@@ -36,6 +39,7 @@ public final class SnapshotDownloader {
   private final Environment environment;
   private final Pacer pacer;
   private final Map<Long, SnapshotDownload> downloads = new LinkedHashMap<>();
+  private final Map<Long, SnapshotDownload> storedDownloads = new LinkedHashMap<>();
   private final Map<String, TransferWindow> windowsBySource = new HashMap<>();
   private final Map<Integer, List<String>> excludedWorkersByStream = new HashMap<>();
   private long leadTicks;
@@ -45,6 +49,7 @@ public final class SnapshotDownloader {
   public SnapshotDownloader(Environment environment, Pacer pacer) {
     this.environment = environment;
     this.pacer = pacer;
+    windowsBySource.put(environment.nodeName(), TransferWindow.createLocalWindow());
   }
 
   public void setTiming(Timing timing) {
@@ -66,6 +71,9 @@ public final class SnapshotDownloader {
     long transferId = environment.random().nextLong();
     SnapshotDownload download = new SnapshotDownload(transferId, source, sink, this);
     downloads.put(transferId, download);
+    if (!download.isLive()) {
+      storedDownloads.put(transferId, download);
+    }
     hasNewCapacity = true;
     List<String> peers = selectPeers(source, hosts);
     if (peers.size() > 1) {
@@ -105,11 +113,8 @@ public final class SnapshotDownloader {
   public void flush() {
     if (hasNewCapacity) {
       hasNewCapacity = false;
-      long nowNs = getNowNs();
-      Iterator<SnapshotDownload> oldestFirst = downloads.values().iterator();
-      for (int count = 0; count < MAX_ACTIVE_DOWNLOADS && oldestFirst.hasNext(); count++) {
-        oldestFirst.next().requestChunks(nowNs);
-      }
+      int storedCount = requestChunks(false, MAX_ACTIVE_STORED_DOWNLOADS);
+      requestChunks(true, MAX_ACTIVE_DOWNLOADS - storedCount);
     }
   }
 
@@ -144,6 +149,7 @@ public final class SnapshotDownloader {
 
   void removeDownload(long transferId) {
     downloads.remove(transferId);
+    storedDownloads.remove(transferId);
     hasNewCapacity = true;
   }
 
@@ -160,6 +166,22 @@ public final class SnapshotDownloader {
           hasNewCapacity = true;
           onCompletion.accept(timed);
         });
+  }
+
+  /** Continues the oldest {@code maxCount} live or stored downloads, and returns their count. */
+  private int requestChunks(boolean isLive, int maxCount) {
+    long nowNs = getNowNs();
+    int count = 0;
+    Iterator<SnapshotDownload> oldestFirst =
+        (isLive ? downloads : storedDownloads).values().iterator();
+    while (count < maxCount && oldestFirst.hasNext()) {
+      SnapshotDownload download = oldestFirst.next();
+      if (download.isLive() == isLive) {
+        download.requestChunks(nowNs);
+        count++;
+      }
+    }
+    return count;
   }
 
   private List<String> selectPeers(SnapshotFinder.Source source, List<String> hosts) {

@@ -16,6 +16,9 @@ final class TransferWindow {
   private static final long MIN_WINDOW_BYTES = 2L * SnapshotImage.BLOCK_BYTES;
   private static final long MAX_WINDOW_BYTES = 8 << 20;
 
+  /** Exceeds what one download requests, so that a large one delays no small one. */
+  private static final long LOCAL_WINDOW_BYTES = 16 << 20;
+
   /** Each chunk wakes four threads on both workers, so it is as long as the allowance permits. */
   private static final long CHUNK_DURATION_NS = 6_000_000;
 
@@ -36,6 +39,17 @@ final class TransferWindow {
    */
   private double peakBytesPerNs;
 
+  private boolean isLocal;
+
+  /** Returns a fixed window for this worker's own disk, which shares no link with cycles. */
+  static TransferWindow createLocalWindow() {
+    TransferWindow window = new TransferWindow();
+    window.isLocal = true;
+    window.windowBytes = LOCAL_WINDOW_BYTES;
+    window.chunkBytes = ChunkArrays.MAX_LENGTH;
+    return window;
+  }
+
   /** Returns the length for the next request, or 0 if the window is full. */
   int getChunkBytes() {
     // Rounding down to whole chunks would cancel the growth on a link with a long round trip.
@@ -51,6 +65,9 @@ final class TransferWindow {
   }
 
   void recordDelivery(int bytes, long requestedNs, long nowNs) {
+    if (isLocal) {
+      return;
+    }
     minRoundTripNs = Math.min(minRoundTripNs, nowNs - requestedNs);
     intervalBytes += bytes;
     peakBytesPerNs = Math.max(peakBytesPerNs, (double) bytes / Math.max(1, nowNs - requestedNs));
