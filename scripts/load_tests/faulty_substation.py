@@ -9,7 +9,8 @@ from collections import Counter
 from pathlib import Path
 
 from bumpless import wire
-from bumpless.connection import CYCLE, PROTOCOL_VERSION, create_ssl_context
+from bumpless.connection import CYCLE, PROTOCOL_VERSION
+from bumpless.credential import Credential
 
 SESSION_ID = 1
 HANDLE = 0
@@ -33,7 +34,7 @@ async def read_frame(reader: asyncio.StreamReader) -> bytes:
 class FaultySubstation:
     def __init__(self, name: str, credential_directory: Path, rate_hz: int) -> None:
         self._name = name
-        self._context = create_ssl_context(credential_directory)
+        self._context = Credential(credential_directory).context
         self._rate_hz = rate_hz
         self._counts: Counter[str] = Counter()
 

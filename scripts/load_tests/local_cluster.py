@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Callable
 
-from bumpless.connection import create_ssl_context
+from bumpless.credential import Credential
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bumpless"
 TIMEOUT_S = 120
@@ -54,7 +54,7 @@ class LocalCluster:
         return self._read_property(f"node.{name}.host"), int(self._read_property(f"node.{name}.{port_key}"))
 
     def connect_manager(self, name: str, user: str = "administrator") -> http.client.HTTPSConnection:
-        context = create_ssl_context(self.directory / "credentials" / user)
+        context = Credential(self.directory / "credentials" / user).context
         return http.client.HTTPSConnection(*self.get_address(name, "http_port"), context=context, timeout=HTTP_TIMEOUT_S)
 
     def query_leader(self, path: str) -> dict:

@@ -11,9 +11,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from . import wire
-from .connection import BULK, CYCLE, Connection, create_ssl_context, logger
+from .connection import BULK, CYCLE, Connection, logger
+from .credential import Credential
 
 SWEEP_INTERVAL_S = 0.25
+RELOAD_INTERVAL_S = 0.5
 COMPARISON_WINDOW_US = 1_000_000
 RESOLUTION_TIMEOUT_US = 3_600_000_000
 MAX_TICKS_PER_READ = 128
@@ -92,9 +94,9 @@ class SubstationClient:
     ) -> None:
         """`gateways` has the host and port of every gateway. `deadline_ms` applies until one answers."""
         self._substation = substation
-        self._context = create_ssl_context(credential_directory)
+        self._credential = Credential(credential_directory)
         self._connections = {
-            (gateway, traffic_class): Connection(gateway, address, traffic_class)
+            (gateway, traffic_class): Connection(gateway, address, traffic_class, self._credential)
             for gateway, address in gateways.items()
             for traffic_class in (CYCLE, BULK)
         }
@@ -125,7 +127,8 @@ class SubstationClient:
     async def serve_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for connection in self._connections.values():
-                tasks.create_task(connection.receive_replies(self._context, self._session_id, self._handle_reply))
+                tasks.create_task(connection.receive_replies(self._session_id, self._handle_reply))
+            tasks.create_task(self._follow_credential())
             while True:
                 await asyncio.sleep(SWEEP_INTERVAL_S)
                 for connection in self._connections.values():
@@ -142,6 +145,15 @@ class SubstationClient:
         for connection in self._get_connections(cycle.group_id, CYCLE):
             connection.send_request(wire.INPUTS, self._session_id, wire.pack_input(cycle.group_id, tick, payload))
         self._check_deadline(tick, cycle)
+
+    async def _follow_credential(self) -> None:
+        """Replace one connection at a time, while the other gateways carry the same cycles."""
+        while True:
+            await asyncio.sleep(RELOAD_INTERVAL_S)
+            await asyncio.to_thread(self._credential.reload_files)
+            for connection in self._connections.values():
+                if connection.close_if_outdated():
+                    break
 
     def _get_connections(self, group_id: int | None, traffic_class: int) -> list[Connection]:
         return [self._connections[gateway, traffic_class] for gateway in self._gateways_by_group_id.get(group_id, [])]

@@ -4,12 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import ssl
 import struct
-from pathlib import Path
 from typing import Callable
 
 from . import wire
+from .credential import Credential
 
 PROTOCOL_VERSION = 1
 CYCLE, BULK = 0, 1
@@ -20,26 +19,21 @@ MAX_QUEUE_BYTES = 1 << 20
 logger = logging.getLogger("bumpless")
 
 
-def create_ssl_context(credential_directory: Path) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    # Certificates name nodes, not hosts. Connection checks that name.
-    context.check_hostname = False
-    context.load_verify_locations(credential_directory / "authority.pem")
-    revocation_file = credential_directory.absolute().parent / "revocations.pem"
-    if revocation_file.exists():
-        context.load_verify_locations(revocation_file)
-        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-    context.load_cert_chain(credential_directory / "certificate.pem", credential_directory / "key.pem")
-    return context
-
-
 class Connection:
-    def __init__(self, gateway: str, address: tuple[str, int], traffic_class: int) -> None:
+    def __init__(self, gateway: str, address: tuple[str, int], traffic_class: int, credential: Credential) -> None:
         self.gateway = gateway
         self.traffic_class = traffic_class
         self._address = address
+        self._credential = credential
         self._writer: asyncio.StreamWriter | None = None
+
+    def close_if_outdated(self) -> bool:
+        """Return true after closing a connection that was opened with earlier credential files. It reopens itself."""
+        if not self._writer or self._writer.get_extra_info("sslcontext") is self._credential.context:
+            return False
+        self._writer.transport.abort()
+        self._writer = None
+        return True
 
     def send_request(self, tag: int, *fields: object) -> None:
         """Send a request, or drop it while the connection is down or slow."""
@@ -47,16 +41,14 @@ class Connection:
             body = wire.encode_value((wire.REQUEST, tag, *fields))
             self._writer.write(struct.pack(">I", len(body)) + body)
 
-    async def receive_replies(
-        self, context: ssl.SSLContext, instance_id: int, handle_reply: Callable[[Connection, wire.Reader], None]
-    ) -> None:
+    async def receive_replies(self, instance_id: int, handle_reply: Callable[[Connection, wire.Reader], None]) -> None:
         """Keep the connection open and pass on its replies, until the task is cancelled."""
         while True:
             writer = None
             try:
                 async with asyncio.timeout(TIMEOUT_S):
                     reader, writer = await asyncio.open_connection(*self._address)
-                    await self._exchange_hellos(reader, writer, context, instance_id)
+                    await self._exchange_hellos(reader, writer, instance_id)
                 self._writer = writer
                 while True:
                     if body := await self._read_frame(reader):
@@ -69,11 +61,9 @@ class Connection:
                     writer.transport.abort()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _exchange_hellos(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, context: ssl.SSLContext, instance_id: int
-    ) -> None:
+    async def _exchange_hellos(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, instance_id: int) -> None:
         writer.write(bytes([self.traffic_class]))
-        await writer.start_tls(context)
+        await writer.start_tls(self._credential.context)
         subject = dict(attribute for (attribute,) in writer.get_extra_info("peercert")["subject"])
         if subject != {"organizationalUnitName": "gateway", "commonName": self.gateway}:
             raise ConnectionError(f"the peer's certificate has subject={subject}")

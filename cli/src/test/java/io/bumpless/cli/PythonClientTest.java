@@ -7,25 +7,27 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
-import io.bumpless.runtime.security.Identity;
+import java.io.File;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Python client against one process per node, and compares it with the result log. */
+@Timeout(240)
 class PythonClientTest {
+  private static final int PERIOD_MS = 50;
   private static final int TICK_COUNT = 60;
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String NETWORK =
@@ -42,29 +44,72 @@ class PythonClientTest {
 
   @TempDir Path temporaryDirectory;
 
-  @Test
-  @Timeout(240)
-  void receivesTheAnswersAndCommandsThatGatewaysLog() throws Exception {
-    Path network = Files.writeString(temporaryDirectory.resolve("network.yaml"), NETWORK);
-    try {
-      runCommand("cluster", "start", "--managers=1", "--gateways=3", "--workers=1");
-      runCommand("apply", network.toString());
+  private final List<Process> processes = new ArrayList<>();
 
-      List<JsonNode> results = runPythonClient();
-
-      assertThat(results)
-          .hasSize(TICK_COUNT)
-          .allMatch(result -> result.get("conflict_count").asInt() == 0);
-      List<JsonNode> accepted =
-          results.stream()
-              .filter(result -> result.get("answer").asText().equals("accepted"))
-              .toList();
-      assertThat(accepted).isNotEmpty().allMatch(result -> result.hasNonNull("command"));
-      checkExplanation(accepted.getFirst());
-      checkExplanation(accepted.getLast());
-    } finally {
+  @AfterEach
+  void stopProcesses() {
+    processes.forEach(Process::destroyForcibly);
+    if (Files.exists(getClusterDirectory().getClusterFile())) {
       runCommand("cluster", "stop");
     }
+  }
+
+  @Test
+  void passesItsUnitTests() throws Exception {
+    assertSuccess(startPython(List.of("-m", "unittest", "test_client")));
+  }
+
+  @Test
+  void receivesTheAnswersAndCommandsThatGatewaysLog() throws Exception {
+    startCluster();
+    assertSuccess(startClient(TICK_COUNT));
+    List<JsonNode> results = readResults();
+
+    assertThat(results)
+        .hasSize(TICK_COUNT)
+        .allMatch(result -> result.get("conflict_count").asInt() == 0);
+    List<JsonNode> accepted = results.stream().filter(PythonClientTest::isAccepted).toList();
+    assertThat(accepted).isNotEmpty().allMatch(result -> result.hasNonNull("command"));
+    checkExplanation(accepted.getFirst());
+    checkExplanation(accepted.getLast());
+  }
+
+  @Test
+  void adoptsARotatedCertificateAndRefusesARevokedGateway() throws Exception {
+    startCluster();
+    startClient(100 * TICK_COUNT);
+    waitForAcceptedInput(Duration.ZERO);
+
+    runCommand("credential", "rotate", "sub-1");
+    runCommand("credential", "revoke", "sub-1", "--keep-current");
+    // By then, the gateways have closed the old certificate's connections.
+    waitForAcceptedInput(Duration.ofSeconds(4));
+
+    runCommand("credential", "revoke", "gateway-0");
+    InProcessCluster.waitUntil(
+        () ->
+            Files.readString(getErrorFile())
+                .contains("certificate verify failed: certificate revoked"));
+  }
+
+  private void startCluster() throws IOException {
+    Path network = Files.writeString(temporaryDirectory.resolve("network.yaml"), NETWORK);
+    runCommand("cluster", "start", "--managers=1", "--gateways=3", "--workers=1");
+    runCommand("apply", network.toString());
+    runCommand("credential", "issue", "substation", "sub-1");
+  }
+
+  /** Waits for an accepted input whose tick starts more than {@code delay} from now. */
+  private void waitForAcceptedInput(Duration delay) throws Exception {
+    long tick = (System.currentTimeMillis() + delay.toMillis()) / PERIOD_MS;
+    InProcessCluster.waitUntil(
+        () ->
+            readResults().stream()
+                .anyMatch(result -> isAccepted(result) && result.get("tick").asLong() > tick));
+  }
+
+  private static boolean isAccepted(JsonNode result) {
+    return result.get("answer").asText().equals("accepted");
   }
 
   private void checkExplanation(JsonNode result) throws IOException {
@@ -81,43 +126,54 @@ class PythonClientTest {
     assertThat(explanation.at("/change/epoch")).isEqualTo(result.at("/command/epoch"));
   }
 
-  private List<JsonNode> runPythonClient() throws IOException, InterruptedException {
+  private Process startClient(int tickCount) throws IOException {
     ClusterDirectory directory = getClusterDirectory();
-    directory.issueCredential(new Identity(Identity.Kind.SUBSTATION, "sub-1"));
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "python3", "../clients/python/send_inputs.py", "--ticks=" + TICK_COUNT, "sub-1"));
-    command.add(directory.getCredentialDirectory("sub-1").toString());
+    List<String> arguments =
+        new ArrayList<>(List.of("send_inputs.py", "--ticks=" + tickCount, "sub-1"));
+    arguments.add(directory.getCredentialDirectory("sub-1").toString());
     for (Member gateway : directory.readCluster().getMembers(NodeRole.GATEWAY)) {
-      command.add(gateway.name() + "=" + gateway.host() + ":" + gateway.port());
+      arguments.add(gateway.name() + "=" + gateway.host() + ":" + gateway.port());
     }
-    Path outputFile = temporaryDirectory.resolve("results.jsonl");
-    Path errorFile = temporaryDirectory.resolve("errors.txt");
+    return startPython(arguments);
+  }
+
+  private Process startPython(List<String> arguments) throws IOException {
     Process process =
-        new ProcessBuilder(command)
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
+        new ProcessBuilder(Stream.concat(Stream.of("python3"), arguments.stream()).toList())
+            .directory(new File("../clients/python"))
+            .redirectOutput(getOutputFile().toFile())
+            .redirectError(getErrorFile().toFile())
             .start();
-    try {
-      boolean isSuccess = process.waitFor(60, TimeUnit.SECONDS) && process.exitValue() == 0;
-      assertThat(isSuccess).as("%s", Files.readString(errorFile)).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
+    processes.add(process);
+    return process;
+  }
+
+  private void assertSuccess(Process process) throws IOException, InterruptedException {
+    boolean isSuccess = process.waitFor(60, TimeUnit.SECONDS) && process.exitValue() == 0;
+    assertThat(isSuccess).as("%s", Files.readString(getErrorFile())).isTrue();
+  }
+
+  /** Reads the complete lines that the client has printed. */
+  private List<JsonNode> readResults() throws IOException {
+    String output = Files.readString(getOutputFile());
     return JSON.readerFor(JsonNode.class)
-        .<JsonNode>readValues(Files.readString(outputFile))
+        .<JsonNode>readValues(output.substring(0, output.lastIndexOf('\n') + 1))
         .readAll();
   }
 
   private String runCommand(String... arguments) {
-    StringWriter output = new StringWriter();
-    String[] allArguments = Arrays.copyOf(arguments, arguments.length + 1);
-    allArguments[arguments.length] = "--cluster=" + getClusterDirectory().path();
-    int exitCode =
-        Main.createCommandLine().setOut(new PrintWriter(output, true)).execute(allArguments);
-    assertThat(exitCode).as("%s: %s", List.of(arguments), output).isEqualTo(ExitCode.SUCCESS);
-    return output.toString();
+    Stream<String> clusterOption = Stream.of("--cluster=" + getClusterDirectory().path());
+    return CommandResult.runCommand(Stream.concat(Stream.of(arguments), clusterOption).toArray())
+        .assertExitCode(ExitCode.SUCCESS)
+        .stdout();
+  }
+
+  private Path getOutputFile() {
+    return temporaryDirectory.resolve("results.jsonl");
+  }
+
+  private Path getErrorFile() {
+    return temporaryDirectory.resolve("errors.txt");
   }
 
   private ClusterDirectory getClusterDirectory() {
