@@ -3,26 +3,17 @@ package io.bumpless.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.ExitCode;
-import io.bumpless.cli.Main;
-import io.bumpless.node.Node;
-import io.bumpless.rig.cluster.LocalCluster;
+import io.bumpless.cli.InProcessCluster;
 import io.bumpless.rig.scenario.ClusterSize;
-import io.bumpless.runtime.cluster.ClusterDirectory;
-import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,16 +36,11 @@ class OperatorCommandsTest {
       """;
 
   @TempDir private Path temporaryDirectory;
-  private final List<Node> nodes = new ArrayList<>();
-  private ClusterDirectory directory;
+  private InProcessCluster cluster;
 
   @BeforeEach
   void startCluster() throws IOException {
-    directory = new ClusterDirectory(temporaryDirectory.resolve("cluster"));
-    LocalCluster.createDirectory(directory, new ClusterSize(1, 1, 2));
-    for (Member member : directory.readCluster().members()) {
-      nodes.add(Node.start(directory, member.name(), directory.getDataDirectory(member.name())));
-    }
+    cluster = new InProcessCluster(temporaryDirectory.resolve("cluster"), new ClusterSize(1, 1, 2));
     assertThat(
             runCommand(ExitCode.SUCCESS, "apply", writeNetwork("relay", "1", "none"), "--id=first"))
         .contains("change first applied as epoch 1");
@@ -62,15 +48,13 @@ class OperatorCommandsTest {
 
   @AfterEach
   void stopCluster() throws IOException {
-    for (Node node : nodes) {
-      node.close();
-    }
+    cluster.close();
   }
 
   @Test
   void plansHoldsCancelsCommitsAndReverts() throws IOException {
     String upgrade = writeNetwork("relay", "2", "none");
-    directory.issueCredential(new Identity(Identity.Kind.APPROVER, "approver"));
+    cluster.getDirectory().issueCredential(new Identity(Identity.Kind.APPROVER, "approver"));
 
     assertThat(runCommand(ExitCode.SUCCESS, "plan", upgrade)).containsPattern("changed +1 .relay.");
     assertThat(runCommand(ExitCode.SUCCESS, "apply", upgrade, "--hold", "--id=trial"))
@@ -86,7 +70,7 @@ class OperatorCommandsTest {
 
     runCommand(ExitCode.SUCCESS, "revert", "upgrade");
     assertThat(getRunningVersion()).isEqualTo("1");
-    assertThat(runForJson("history").findValuesAsText("state"))
+    assertThat(cluster.runForJson("history").findValuesAsText("state"))
         .containsExactly("applied", "rolled_back", "applied", "applied");
     assertThat(runCommand(ExitCode.SUCCESS, "history", "upgrade"))
         .containsPattern("decided by +approver")
@@ -95,7 +79,7 @@ class OperatorCommandsTest {
 
   @Test
   void leavesTheNetworkUnchangedAfterBadRequests() throws IOException {
-    directory.issueCredential(new Identity(Identity.Kind.VIEWER, "viewer"));
+    cluster.getDirectory().issueCredential(new Identity(Identity.Kind.VIEWER, "viewer"));
     String upgrade = writeNetwork("relay", "2", "none");
     String renamed = writeNetwork("renamed", "3", "none");
 
@@ -160,7 +144,7 @@ class OperatorCommandsTest {
 
   @Test
   void refusesInvalidStateCommands() throws IOException {
-    directory.issueCredential(new Identity(Identity.Kind.VIEWER, "viewer"));
+    cluster.getDirectory().issueCredential(new Identity(Identity.Kind.VIEWER, "viewer"));
     Path path = temporaryDirectory.resolve("relay.state");
     String file = path.toString();
 
@@ -187,7 +171,7 @@ class OperatorCommandsTest {
     Files.write(path, content);
     assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "import", file))
         .contains("format version 2; this release reads version 1");
-    assertThat(runForJson("state", "list")).isEmpty();
+    assertThat(cluster.runForJson("state", "list")).isEmpty();
   }
 
   private String getRunningVersion() throws IOException {
@@ -195,7 +179,9 @@ class OperatorCommandsTest {
   }
 
   private JsonNode getComponent() throws IOException {
-    return runForJson("status", "--region=" + runForJson("status").at("/regions/0/name").asText())
+    return cluster
+        .runForJson(
+            "status", "--region=" + cluster.runForJson("status").at("/regions/0/name").asText())
         .get(0);
   }
 
@@ -204,26 +190,9 @@ class OperatorCommandsTest {
     return Files.writeString(file, NETWORK.formatted(name, version, fault)).toString();
   }
 
-  private JsonNode runForJson(String... arguments) throws IOException {
-    return new JsonMapper()
-        .readTree(runCommand(ExitCode.SUCCESS, appendArgument(arguments, "--json")));
-  }
-
   /** Checks the exit code, and returns stdout followed by stderr. */
-  private String runCommand(int expectedExitCode, String... arguments) {
-    StringWriter stdout = new StringWriter();
-    StringWriter stderr = new StringWriter();
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(stdout))
-            .setErr(new PrintWriter(stderr))
-            .execute(appendArgument(arguments, "--cluster=" + directory.path()));
-    String output = stdout.toString() + stderr;
-    assertThat(exitCode).as(output).isEqualTo(expectedExitCode);
-    return output;
-  }
-
-  private static String[] appendArgument(String[] arguments, String argument) {
-    return Stream.concat(Stream.of(arguments), Stream.of(argument)).toArray(String[]::new);
+  private String runCommand(int expectedExitCode, Object... arguments) {
+    CommandResult result = cluster.runCommand(arguments).assertExitCode(expectedExitCode);
+    return result.stdout() + result.stderr();
   }
 }

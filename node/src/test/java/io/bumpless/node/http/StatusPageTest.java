@@ -10,20 +10,13 @@ import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
  * goes through a loopback proxy, which holds the viewer's certificate.
  */
 class StatusPageTest {
-  private static final Optional<Path> CHROMIUM =
-      Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-          .map(directory -> Path.of(directory, "chromium"))
-          .filter(Files::isExecutable)
-          .findFirst();
 
   @TempDir private Path temporaryDirectory;
   private TestApi api;
@@ -86,42 +74,12 @@ class StatusPageTest {
   }
 
   private String renderPage(String screenshotName) throws IOException, InterruptedException {
-    assumeTrue(CHROMIUM.isPresent(), "chromium is not on the PATH");
-    String host = proxy.getAddress().getAddress().getHostAddress();
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                CHROMIUM.get().toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--no-proxy-server",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE " + host,
-                "--user-data-dir=" + temporaryDirectory.resolve("browser"),
-                "--window-size=1300,1200",
-                "--virtual-time-budget=2500",
-                "--screenshot=" + Path.of("target", screenshotName).toAbsolutePath(),
-                "--dump-dom"));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    command.add("http://" + host + ":" + proxy.getAddress().getPort());
-    Path pageFile = temporaryDirectory.resolve("page.html");
+    String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
     Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(pageFile.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try {
-      assertThat(browser.waitFor(2, TimeUnit.MINUTES)).isTrue();
-    } finally {
-      browser.destroy();
-    }
-    return Files.readString(pageFile);
+        new ProcessBuilder("../scripts/render-page", url, "target/" + screenshotName).start();
+    String page = browser.inputReader(StandardCharsets.UTF_8).readAllAsString();
+    assumeTrue(browser.waitFor() != 127, "chromium is not on the PATH");
+    return page;
   }
 
   private void forwardRequest(HttpExchange exchange, Credential viewer) throws IOException {

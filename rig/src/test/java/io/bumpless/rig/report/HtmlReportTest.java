@@ -7,12 +7,9 @@ import io.bumpless.rig.history.HistoryDirectory;
 import io.bumpless.rig.verify.SampleRun;
 import io.bumpless.rig.verify.Verifier;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,40 +43,13 @@ class HtmlReportTest {
   /** Leaves a screenshot in {@code target/}. */
   @Test
   void browserShowsMarkupAsText() throws Exception {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":", -1))
-            .anyMatch(each -> Files.isExecutable(Path.of(each, "chromium"))),
-        "chromium is not on the PATH");
-    Path pageFile = path.resolve("page.html");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-background-networking",
-                "--no-proxy-server",
-                "--host-resolver-rules=MAP * ~NOTFOUND",
-                "--user-data-dir=" + path.resolve("browser"),
-                "--window-size=1300,1200",
-                "--screenshot=" + Path.of("target", "report.png").toAbsolutePath(),
-                "--dump-dom",
-                directory.getReportFile().toUri().toString()));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
+    String url = directory.getReportFile().toUri().toString();
     Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(pageFile.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try {
-      assertThat(browser.waitFor(2, TimeUnit.MINUTES)).isTrue();
-    } finally {
-      browser.destroy();
-    }
+        new ProcessBuilder("../scripts/render-page", url, "target/report.png").start();
+    String page = browser.inputReader(StandardCharsets.UTF_8).readAllAsString();
+    assumeTrue(browser.waitFor() != 127, "chromium is not on the PATH");
 
-    assertThat(Files.readString(pageFile))
+    assertThat(page)
         .contains("<svg", "&lt;script&gt;", "&lt;img src=x&gt;")
         .doesNotContain("<script", "<img");
   }
