@@ -56,7 +56,7 @@ public final class PlanCommand extends OperatorCommand {
     String margins =
         "%s before, %s during, %s after"
             .formatted(
-                Text.formatDuration(plan.marginBeforeUs()),
+                plan.baseEpoch() == 0 ? "no network" : Text.formatDuration(plan.marginBeforeUs()),
                 Text.formatDuration(plan.marginDuringUs()),
                 Text.formatDuration(plan.marginAfterUs()));
     return Text.formatTable(
