@@ -97,6 +97,23 @@ class RevertTest {
   }
 
   @Test
+  void savesTheTablesThatALargeRevertDrops() {
+    for (int index = 0; index < 130; index++) {
+      cluster.network.addComponent("monitor-" + index, "sub-0");
+    }
+    cluster.applyChange("extension");
+    cluster.network.components.values().forEach(component -> component.version = "2");
+    cluster.applyChange("regretted");
+    cluster.workers.forEach(worker -> worker.droppedTables.put("history", 4L));
+
+    cluster.submitRevert("undo", "regretted", false);
+
+    cluster.awaitState("undo", ChangeState.APPLIED);
+    assertThat(cluster.log.readState().desired().savedStates().findRestorePoint("undo"))
+        .isPresent();
+  }
+
+  @Test
   void passesAFullQueue() {
     filter.version = "2";
     cluster.applyChange("regretted");

@@ -160,6 +160,7 @@ public final class ChangeDriver {
               RestorePoints.planRestorePoint(
                   change,
                   plan.transition(),
+                  !plan.report().deletedState().isEmpty(),
                   context.getState().getDesired().deployment(),
                   holders)));
     } else if (refusals.size() > MAX_REASON_COUNT) {

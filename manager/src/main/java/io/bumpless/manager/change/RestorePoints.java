@@ -27,10 +27,14 @@ final class RestorePoints {
 
   /** Returns the restore point of {@code transition}, or null if it gets none. */
   static SavedStates.@Nullable RestorePoint planRestorePoint(
-      Change change, Transition transition, Deployment deployment, HolderSelector holders) {
+      Change change,
+      Transition transition,
+      boolean deletesState,
+      Deployment deployment,
+      HolderSelector holders) {
     Observation observation = holders.observation();
     List<DeployedComponent> components = findAffectedComponents(transition, deployment);
-    if (!isRequired(change, transition)
+    if (!isRequired(change, deletesState)
         && (components.size() > MAX_AUTOMATIC_COMPONENT_COUNT
             || components.stream().mapToLong(observation::getStateBytes).sum()
                 > MAX_AUTOMATIC_BYTES)) {
@@ -59,12 +63,11 @@ final class RestorePoints {
   }
 
   /** A revert asks for no confirmation, so the state that it deletes must remain restorable. */
-  private static boolean isRequired(Change change, Transition transition) {
+  private static boolean isRequired(Change change, boolean deletesState) {
     if (change.request() != null) {
       return change.request().saveState();
     }
-    return change.submission().stateMode() == Change.StateMode.KEEP
-        && transition.edits().stream().anyMatch(Transition.Edit::isRemoval);
+    return change.submission().stateMode() == Change.StateMode.KEEP && deletesState;
   }
 
   private static List<DeployedComponent> findAffectedComponents(
