@@ -23,9 +23,13 @@ final class FullCollectionPolicy {
   /** More promotion than this suggests a fault in progress, beside which no pause is masked. */
   private static final long MAX_STEADY_PROMOTION_BYTES = 2L << 20;
 
+  /** A busier machine takes seconds to work off the backlog of a pause. */
+  private static final double MAX_CPU_LOAD = 0.6;
+
+  private static final int MAX_DEFERRAL_FACTOR = 3;
+
   private final long slotOffsetMs;
   private long thresholdBytes = MIN_THRESHOLD_BYTES;
-  private boolean isDeferred;
 
   /** Creates the policy of the node at {@code nodeIndex} in the cluster file. */
   FullCollectionPolicy(int nodeIndex) {
@@ -38,15 +42,14 @@ final class FullCollectionPolicy {
   }
 
   /**
-   * Returns true if the node should collect in this slot. It defers a collection by one slot at
-   * most.
+   * Returns true if the node should collect in this slot.
    *
    * @param promotedBytes the growth of {@code usedBytes} in the last seconds
+   * @param cpuLoad the machine's busy fraction in those seconds
    */
-  boolean decideCollection(long usedBytes, long promotedBytes) {
-    boolean isDue = usedBytes > thresholdBytes;
-    isDeferred = isDue && !isDeferred && promotedBytes > MAX_STEADY_PROMOTION_BYTES;
-    return isDue && !isDeferred;
+  boolean isCollectionDue(long usedBytes, long promotedBytes, double cpuLoad) {
+    boolean isPauseMasked = promotedBytes <= MAX_STEADY_PROMOTION_BYTES && cpuLoad <= MAX_CPU_LOAD;
+    return usedBytes > (isPauseMasked ? 1 : MAX_DEFERRAL_FACTOR) * thresholdBytes;
   }
 
   void recordCollection(long liveBytes) {

@@ -1,5 +1,6 @@
 package io.bumpless.node.memory;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;
@@ -40,10 +41,13 @@ public final class FullCollector {
 
   private void runNextSlot() throws InterruptedException {
     Thread.sleep(policy.getSlotDelayMs(System.currentTimeMillis() + PROMOTION_WINDOW_MS));
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    // Each call returns the load since the previous one.
+    var _ = system.getCpuLoad();
     long earlierBytes = measureOldGenerationBytes();
     Thread.sleep(PROMOTION_WINDOW_MS);
     long usedBytes = measureOldGenerationBytes();
-    if (policy.decideCollection(usedBytes, usedBytes - earlierBytes)) {
+    if (policy.isCollectionDue(usedBytes, usedBytes - earlierBytes, system.getCpuLoad())) {
       long startNs = System.nanoTime();
       System.gc();
       long pauseMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();

@@ -21,21 +21,22 @@ class FullCollectionPolicyTest {
 
   @Test
   void collectsOnceTheGarbageExceedsTheLiveSize() {
-    assertThat(policy.decideCollection(70 * MIB, 0)).isFalse();
-    assertThat(policy.decideCollection(400 * MIB, 0)).isTrue();
+    assertThat(policy.isCollectionDue(70 * MIB, 0, 0.1)).isFalse();
+    assertThat(policy.isCollectionDue(400 * MIB, 0, 0.1)).isTrue();
     policy.recordCollection(300 * MIB);
 
-    assertThat(policy.decideCollection(590 * MIB, 0)).isFalse();
-    assertThat(policy.decideCollection(610 * MIB, 0)).isTrue();
+    assertThat(policy.isCollectionDue(590 * MIB, 0, 0.1)).isFalse();
+    assertThat(policy.isCollectionDue(610 * MIB, 0, 0.1)).isTrue();
     policy.recordCollection(10 * MIB);
 
-    assertThat(policy.decideCollection(70 * MIB, 0)).isFalse();
-    assertThat(policy.decideCollection(90 * MIB, 0)).isTrue();
+    assertThat(policy.isCollectionDue(70 * MIB, 0, 0.1)).isFalse();
+    assertThat(policy.isCollectionDue(90 * MIB, 0, 0.1)).isTrue();
   }
 
   @Test
-  void defersByOneSlotWhileABacklogGrows() {
-    assertThat(IntStream.range(0, 4).mapToObj(_ -> policy.decideCollection(200 * MIB, 20 * MIB)))
-        .containsExactly(false, true, false, true);
+  void toleratesMoreGarbageDuringAFaultOrOnABusyMachine() {
+    assertThat(policy.isCollectionDue(230 * MIB, 20 * MIB, 0.1)).isFalse();
+    assertThat(policy.isCollectionDue(230 * MIB, 0, 0.9)).isFalse();
+    assertThat(policy.isCollectionDue(250 * MIB, 20 * MIB, 0.9)).isTrue();
   }
 }
