@@ -18,8 +18,9 @@ case "${1:-}" in
     ;;
   *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:SharedArchiveFile="$library_directory/commands.jsa" -Xlog:cds=off) ;;
 esac
-# On a small machine, the rig's optimizing compiler would take its cores from the cluster.
-[ "$(nproc)" -gt 4 ] || options+=(-XX:TieredStopAtLevel=1)
+# On a small machine, the rig's optimizing compiler would take its cores from the cluster. On busy cores, the rig's
+# real-time threads have also stalled for a second with it (journal/real-time-scheduling.md). Only large loads need it.
+[ "$(nproc)" -gt 16 ] || options+=(-XX:TieredStopAtLevel=1)
 # shellcheck disable=SC2086,SC2154
 exec "$JAVA_HOME/bin/java" "${options[@]}" ${BUMPLESS_JAVA_OPTIONS:-} -cp "$class_path" \
   io.bumpless.cli.Main "$@"
