@@ -202,12 +202,14 @@ final class StateRecovery {
   }
 
   private void download(Source source) {
+    // Other hosts have passed a lagging replica's next ticks, and a rewind needs no later tick.
+    boolean isUpToDate = !services.stepScheduler().isOverdue(source.offer().tick());
     if (!source.offer().isLive()) {
       // No peer is ahead of this snapshot, so consumers can get the outputs after it only here.
       replica.getOutput().pinUntilCut(source.offer().tick() + 1);
     }
     startLoad(source.offer().tick() + 1, nextTick -> nextTick > getOldestSteppableTick())
-        .download(source, replica.getPlan().hosts());
+        .download(source, isUpToDate ? replica.getPlan().hosts() : List.of());
   }
 
   /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */
