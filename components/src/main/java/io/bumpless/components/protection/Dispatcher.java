@@ -17,7 +17,9 @@ final class Dispatcher implements Component {
     NONE,
     ALARM,
     OPEN,
-    BLOCKED
+    BLOCKED,
+    /** A stage has no good measurement, so it would not detect a fault. */
+    UNPROTECTED
   }
 
   private final int stageCount;
@@ -51,12 +53,14 @@ final class Dispatcher implements Component {
   private Action chooseAction(Step step) {
     boolean isTripped = false;
     boolean isPickedUp = false;
+    boolean isUnknown = false;
     boolean isBlocked = false;
     for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
       RelayState state = RelayState.readState(step.getInput(inputIndex));
       if (inputIndex < stageCount) {
         isTripped |= state == RelayState.TRIPPED;
         isPickedUp |= state == RelayState.PICKED_UP;
+        isUnknown |= state == RelayState.UNKNOWN;
       } else {
         isBlocked |= state != RelayState.NORMAL;
       }
@@ -64,6 +68,9 @@ final class Dispatcher implements Component {
     if (isTripped) {
       return isBlocked ? Action.BLOCKED : Action.OPEN;
     }
-    return isPickedUp ? Action.ALARM : Action.NONE;
+    if (isPickedUp) {
+      return Action.ALARM;
+    }
+    return isUnknown ? Action.UNPROTECTED : Action.NONE;
   }
 }

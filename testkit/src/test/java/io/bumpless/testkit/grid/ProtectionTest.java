@@ -18,6 +18,7 @@ class ProtectionTest {
   private static final byte[] NORMAL = encodeLongs(0);
   private static final byte[] PICKED_UP = encodeLongs(1);
   private static final byte[] TRIPPED = encodeLongs(2);
+  private static final byte[] UNKNOWN = encodeLongs(3);
 
   /** The expected states are 0 normal, 1 picked up, 2 tripped and 3 unknown. */
   @ParameterizedTest
@@ -68,6 +69,18 @@ class ProtectionTest {
       assertThat(decodeLongs(harness.step(NORMAL, NORMAL))).as("latched").containsExactly(2);
       harness.swapTo(definition.setParameter("reset_count", 1));
       assertThat(decodeLongs(harness.step(NORMAL, NORMAL))).as("reset").containsExactly(0);
+    }
+  }
+
+  @Test
+  void reportsAStageWithoutAMeasurementUnlessAnotherDetectsAFault() {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("breaker-dispatcher").setInputs("primary", "backup");
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      assertThat(decodeLongs(harness.step(UNKNOWN, NORMAL))).as("unprotected").containsExactly(4);
+      assertThat(decodeLongs(harness.step(NORMAL, null))).as("unprotected").containsExactly(4);
+      assertThat(decodeLongs(harness.step(UNKNOWN, PICKED_UP))).as("alarm").containsExactly(1);
+      assertThat(decodeLongs(harness.step(UNKNOWN, TRIPPED))).as("open").containsExactly(2);
     }
   }
 
