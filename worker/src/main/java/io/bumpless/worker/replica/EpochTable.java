@@ -11,6 +11,7 @@ import org.agrona.collections.Long2LongHashMap;
 final class EpochTable {
   private final Long2LongHashMap activationTicks = new Long2LongHashMap(Epoch.NOT_ACTIVATED);
   private long latestEpoch;
+  private long newestActivatedEpoch;
   private int[] uncutStreamIds = {};
 
   /** Returns the activation tick of {@code epoch}, or {@link Epoch#NOT_ACTIVATED}. */
@@ -23,6 +24,11 @@ final class EpochTable {
     return epoch <= latestEpoch;
   }
 
+  /** Returns true if entries have shown an epoch that the assignment does not cover. */
+  boolean isOutdated() {
+    return newestActivatedEpoch > latestEpoch;
+  }
+
   /** Returns true if the assignment knows of no cut since the creation of that component. */
   boolean isUncut(int streamId) {
     return Arrays.binarySearch(uncutStreamIds, streamId) >= 0;
@@ -30,8 +36,11 @@ final class EpochTable {
 
   /** Returns true if the activation was not known yet. */
   boolean addActivation(long epoch, long activationTick) {
-    return activationTick != Epoch.NOT_ACTIVATED
-        && activationTicks.put(epoch, activationTick) == Epoch.NOT_ACTIVATED;
+    if (activationTick == Epoch.NOT_ACTIVATED) {
+      return false;
+    }
+    newestActivatedEpoch = Math.max(newestActivatedEpoch, epoch);
+    return activationTicks.put(epoch, activationTick) == Epoch.NOT_ACTIVATED;
   }
 
   void applyAssignment(WorkerAssignment assignment) {

@@ -92,6 +92,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     if (replicas.size() > retainedCount) {
       applyCuts(cuts);
     }
+    services.stepScheduler().setReplicaCount(replicas.size());
     updateActivations();
     applyPreparation(assignment.preparation());
     services.snapshots().getArchiver().setPlans(update.archivedPlans());
@@ -205,7 +206,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     if (replica == null
         || replica.getState() == null
         || replica.getNextTick() == Replica.UNKNOWN_TICK
-        || replica.getRecovery().hasExpiredInputs()) {
+        || replica.isBlocked()) {
       return null;
     }
     return new WorkerPeerMessage.SnapshotOffer(

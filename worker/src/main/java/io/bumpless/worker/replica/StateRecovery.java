@@ -29,7 +29,12 @@ final class StateRecovery {
   private static final int SILENT_PEER_SWEEPS = 25;
 
   /** Sweeps for which a lagging peer that has its inputs may catch up alone. */
-  private static final int LAGGING_PEER_SWEEPS = 150;
+  private static final int LAGGING_PEER_SWEEPS = 300;
+
+  /** A smaller lag is cheap to compute twice. */
+  private static final int MIN_PEER_LAG_TICKS = 20;
+
+  private static final int LAGGING_PEER_POLL_SWEEPS = 5;
 
   private final Replica replica;
   private final ReplicaServices services;
@@ -48,6 +53,7 @@ final class StateRecovery {
 
   private long tickAtLastSweep;
   private int stalledSweepCount;
+  private int searchDelaySweeps;
 
   StateRecovery(Replica replica, ReplicaServices services) {
     this.replica = replica;
@@ -56,19 +62,20 @@ final class StateRecovery {
 
   /** Starts to get a state if the replica has none and still has ticks to run. */
   void startIfNeeded() {
-    if (isBusy || replica.getState() != null || replica.isFinished()) {
+    if (isBusy || searchDelaySweeps > 0 || replica.getState() != null || replica.isFinished()) {
       return;
     }
     if (replica.getFirstTick() == Epoch.NOT_ACTIVATED) {
       createInitialState();
     } else if (!skipToRemoval()) {
       replayEndTick = 0;
-      findSnapshot(getHolders(), getOldestUsefulTick(), Long.MAX_VALUE, this::recreateInitialState);
+      searchSnapshots(getHolders(), getOldestUsefulTick(), Long.MAX_VALUE, this::loadFirstState);
     }
   }
 
   /** Recovers a replica whose next inputs have expired at their publishers. */
   void sweep() {
+    searchDelaySweeps = Math.max(0, searchDelaySweeps - 1);
     startIfNeeded();
     long nextTick = replica.getNextTick();
     stalledSweepCount = nextTick == tickAtLastSweep ? stalledSweepCount + 1 : 0;
@@ -87,7 +94,7 @@ final class StateRecovery {
       requestReplay(false);
     } else if (nextTick <= lastDisputedTick && getOldestUsefulTick() < lastDisputedTick) {
       loadCutSnapshot();
-    } else if (!skipToRemoval()) {
+    } else if (searchDelaySweeps == 0 && !skipToRemoval()) {
       searchSnapshots(
           getHolders(),
           Math.max(nextTick - 1, getOldestUsefulTick()),
@@ -264,15 +271,36 @@ final class StateRecovery {
     return isRemoved;
   }
 
-  /** Only a replica whose inputs have not expired offers its live state, so it will catch up. */
+  /**
+   * Returns true if a running peer should catch up alone, because a copy would repeat its work.
+   * Only a replica whose inputs have not expired offers its live state.
+   */
+  private boolean awaitLaggingPeer(Result result) {
+    boolean isAwaited =
+        stalledSweepCount < LAGGING_PEER_SWEEPS
+            && result
+                .source()
+                .map(Source::offer)
+                .filter(
+                    offer ->
+                        offer.isLive()
+                            && services
+                                .stepScheduler()
+                                .isOverdue(offer.tick() + MIN_PEER_LAG_TICKS))
+                .isPresent();
+    searchDelaySweeps = isAwaited ? LAGGING_PEER_POLL_SWEEPS : 0;
+    return isAwaited;
+  }
+
+  private void loadFirstState(Result result) {
+    if (!awaitLaggingPeer(result)) {
+      result.source().ifPresentOrElse(this::download, this::recreateInitialState);
+    }
+  }
+
   private void skipOrRequestReplay(Result result) {
     Source source = result.source().orElse(null);
-    boolean isPeerLagging =
-        source != null
-            && source.offer().isLive()
-            && (source.offer().tick() < replica.getNextTick()
-                || services.stepScheduler().isOverdue(source.offer().tick()));
-    if (isPeerLagging && stalledSweepCount < LAGGING_PEER_SWEEPS) {
+    if (awaitLaggingPeer(result)) {
       return;
     }
     if (source != null && source.offer().tick() >= replica.getNextTick()) {

@@ -12,6 +12,9 @@ final class CatchUpLimiter {
   private static final double MAX_DUTY_CYCLE = 0.5;
   private static final int MIN_LIVE_STEPS_PER_OVERDUE_REPLICA = 8;
 
+  /** Replicas that wait for a lagging producer are behind too, but are in no queue. */
+  private static final double MIN_LIVE_REPLICA_FRACTION = 0.75;
+
   /** More than one, so that a replica catches up whatever its steps cost. */
   private static final int UNPAUSED_STEPS_PER_TICK = 2;
 
@@ -19,6 +22,7 @@ final class CatchUpLimiter {
 
   private final Scheduler scheduler;
   private final DoubleSupplier backgroundDutyCycle;
+  private int replicaCount;
   private long tick;
   private long tickStartNs;
   private int liveStepCount;
@@ -29,6 +33,10 @@ final class CatchUpLimiter {
   CatchUpLimiter(Scheduler scheduler, DoubleSupplier backgroundDutyCycle) {
     this.scheduler = scheduler;
     this.backgroundDutyCycle = backgroundDutyCycle;
+  }
+
+  void setReplicaCount(int replicaCount) {
+    this.replicaCount = replicaCount;
   }
 
   boolean isPaused(long nowNs) {
@@ -52,6 +60,7 @@ final class CatchUpLimiter {
     overdueStepCount += stepCount;
     boolean isMostlyLive =
         endNs - tickStartNs < 2 * periodNs
+            && previousLiveStepCount >= MIN_LIVE_REPLICA_FRACTION * replicaCount
             && previousLiveStepCount >= MIN_LIVE_STEPS_PER_OVERDUE_REPLICA * queuedCount;
     if (isMostlyLive
         && queuedCount > 0

@@ -54,6 +54,10 @@ public final class StepScheduler {
     this.deadlineTicks = timing.countTicks(timing.deadlineUs());
   }
 
+  public void setReplicaCount(int replicaCount) {
+    catchUpLimiter.setReplicaCount(replicaCount);
+  }
+
   /** Returns true if the cluster has moved more than one deadline past {@code tick}. */
   public boolean isOverdue(long tick) {
     return tick < newestTick.getAsLong() - deadlineTicks;
