@@ -63,13 +63,13 @@ Its finding 2, the slow link, remains as finding 4 below.
 2. **A plain `revert` could delete state for good; fixed in 08ad607.** It removes the components that the reverted change added. Unlike `apply`, it
    asks for no confirmation and has no `--save-state`, so above 64 MiB there was no restore point. It now always saves one in that case.
    A confirmation would have needed a plan for reverts. `SavedStateTest` failed before the fix. The cost for a very large revert is not measured.
-3. **Fast clocks on a majority of gateways stop the region for the whole offset; open, now documented.** A jump of 20 s that lasted 2 s refused
+3. **Fast clocks on a majority of gateways stop the region for the whole offset; fixed later (clock-steps.md).** A jump of 20 s that lasted 2 s refused
    inputs for 22 s, because sealed ticks are final. Nothing bounds the offset. Limiting how fast the sealing clock may gain on the monotonic one would.
 4. **Slow links beside busy processes exceeded the miss limit in two of four runs with real-time scheduling; open.** Run 109 stalled twice while a link was slow, and run 114
    once just after one was restored. Each time the rig itself sent late, by up to 594 ms, and in run 114 it reported 700 cycles over 50 ms after
    the deadline. The rig also hosts the relay, and the control with only the relay stalled too. So the stall is in the rig's process, which includes
    the client library. The guess was a safepoint, but the two runs that logged safepoints did not stall; the longest took 18 ms.
-5. **After a total outage at a commit, one region waited for the managers; open.** In run 126, about 60 cycles a second stayed late for 12 s after the other
+5. **After a total outage at a commit, one region waited for the managers; see recovery-under-load.md.** In run 126, about 60 cycles a second stayed late for 12 s after the other
    regions had recovered, until the change was reported applied. The change moved components, and one worker had an old disk. The cause was not traced.
 6. **With less than 20% of its disk free, a gateway keeps no input history.** That is documented, but nothing is logged. This machine's disk was in that state, so in
    each operator run two replays of old ticks were refused, and three of six explanations had no payloads.

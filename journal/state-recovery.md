@@ -21,6 +21,7 @@ It reuses the code that seeds a replica: the only difference is an upper bound o
 A rewound producer computes thousands of ticks a second. With a ring of the last 128 ticks, it would overwrite the replayed
 outputs before its consumer had subscribed again, and be asked to rewind for ever. Leases that pin the ring were the first idea.
 Keeping each output for six seconds after it was *computed* needs no protocol, and is the same thing in steady state.
+That failed for slow consumers; see recovery-under-load.md.
 
 ## The tick of a snapshot
 

@@ -43,4 +43,17 @@ Those fixes passed their unit tests. `WrongReplicaTest` then corrupted an input 
 | 0 of 160 | | |
 
 No seed failed with all three replicas alive. One window remains: repair can copy a wrong state before its worker learns of the dispute.
-Closing it needs a digest of each state that two replicas confirm, which was not built.
+Closing it needs a digest of each copied state that two replicas confirm.
+
+## Voting on snapshots
+
+A wrong record that no step has read changes no output, so it could enter a cut, and every later recomputation would start from it. Snapshot files already had a
+CRC-32C per block, and equal states have equal images. Workers now report a hash of those checksums, which costs no further pass over the state.
+
+| case | choice | reason |
+| --- | --- | --- |
+| The third snapshot is late | The cut does not wait; a wrong one is revoked afterwards | A slow worker must not delay cuts |
+| Two differ, and no third exists | Both recompute, once per tick | Either may be wrong |
+| Three differ, or two without voting | A warning only | No copy is better, and blocking cuts would fill the seal log |
+
+`WrongStateTest` flips one bit of a state on its way to a restarted replica, with the third replica alive and dead.

@@ -1,0 +1,52 @@
+# Recovering lost replicas with little spare CPU time
+
+## Problem
+
+On two cores, `multiple-faults` did not recover after two of six workers were killed, which takes both replicas of about one component in fifteen.
+Workers rewound 1,939 times, some to the same tick repeatedly. The guess was that replayed outputs expired before a slow consumer had read them.
+`SlowRecoveryTest` confirmed that, but it was only the first of several causes.
+
+## Runs
+
+The scenario was cut to its first fault, with 50 s of load in the first run and 55 s in the others. Each row has the fixes above it and is one run, on a machine
+whose speed drifts. All commands that arrived were right, and **none of these runs recovered before its load ended**.
+
+| fixes | rewinds | missed cycles | what the run showed |
+| --- | --- | --- | --- |
+| Replayed outputs stay until a cut passes them; a subscriber keeps asking the same replica | 743 | 244,246 of 400,000 | Built without the AOT cache, so the restarts took 22 and 32 s. Repair moved hundreds of replicas away and back |
+| A second subscriber waits for the replica that is replaying; stalled streams renew once a second | 649 | 304,884 of 440,000 | Rewinds trickled for 40 s, one stage of a region after another. Repair still ran |
+| Outputs are kept 12 s, and pinned while two subscribers are down; a replica waits for a peer that has its inputs; repair of a correlated failure waits 30 s | 255 | 326,282 of 440,000 | Several regions delivered nothing for 45 s or more, and then caught up within 4 s. A 256 MiB load from the worker's own disk took 45 s |
+| Stored snapshots load before copies of running replicas, and without a transfer window from the own disk | 114 | 330,504 of 440,000 | Most regions advanced in lockstep, slower than real time. Another program took up to 65% of a core after the load |
+
+The last run led to three more changes, which were not measured one by one:
+
+- A replica without a state lets a lagging peer catch up alone. The restarted workers had copied every stalled state, and shared their time equally between those copies and the replicas that only they had.
+- Short overdue steps run up to 16 in a row.
+- `CatchUpLimiter` applies only while three quarters of a worker's replicas are live.
+
+## Where the time goes
+
+A stalled cluster is no cheaper than a healthy one. In the second run, the event loops of the gateways, the four surviving workers and the rig used 113% of
+a core, and the two restarted workers got about 35% together, over a third of it for their compilers. Each second of a stall adds a second to replay.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| A longer timeout for replayed outputs | Rejected: some consumer is always slower. A cut proves that all have passed |
+| Always keep outputs back to the cut | Rejected: while managers are down, every ring would double on the cycle path |
+| Keep them for one snapshot interval, and longer only after a multiple fault | Chosen. Rings have 256 slots instead of 128, which is 19 KiB more per replica |
+| Pin when one subscriber is down | Rejected: a single fault would make every worker allocate, and its peer has the state anyway |
+
+## A total outage with an old disk
+
+One region had waited for the managers after such an outage (promise-check-after-fixes.md, finding 5). The guess was a group in doubt. `OutageWithoutManagersTest`
+cuts the power around the commit of a random change, and found two other causes:
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 2 of 30 | A component without a snapshot may start from its initial state only if no cut includes it, and only a poll said so | The stored assignment lists such components |
+| 4 of 100 | The old disk had a snapshot from before the cut. Its replica asked for a replay, and healthy producers, not knowing the cut, rewound to ticks that the gateways had retired | A publisher refuses such a replay and names the cut |
+
+One of those four also asked the outdated worker for a replay, so the wait for a silent replay went from 5 to 3 s. Storing the cuts on each worker was rejected,
+because gateways can learn a cut first. The original run's logs were not examined, so its cause is inferred from the matching conditions.
