@@ -71,5 +71,6 @@ docs/performance.md has the runs of the final code.
 - **The 2 GiB move** took 41.6 s against 31.9 s at the baseline, with another seed. First touch took 14% longer in that run; whether the rest is the
   machine or the code is unknown.
 - **`hot-state`** needs a migration and a move within 87 s. After the third fix, they took 40 and 64 s beside other work, and 7,186 cycles were missed.
+  move-speed.md has later runs and profiles of both.
 - **`multiple-faults`** passes on 8 cores with four seeds, but on two cores it did not recover from the loss of two workers. Workers rewound 1,939 times, one
   of them to the same tick five times. The guess: a replay's outputs are kept for 6 s, which a slow consumer outlasts. See recovery-under-load.md.
