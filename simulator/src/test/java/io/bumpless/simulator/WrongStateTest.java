@@ -48,9 +48,14 @@ class WrongStateTest {
     simulation.runFor(Duration.ofMillis(100));
     if (isThirdDead) {
       simulation.getNode("worker-1").crash();
+    } else {
+      // The manager sees the two differing snapshots before the third.
+      simulation.getNode("worker-1").setMaxTaskNs(800_000_000);
     }
     long corruptedTick = feed.getLastTick();
-    simulation.runFor(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getNode("worker-1").setMaxTaskNs(1_000_000);
+    simulation.runFor(Duration.ofSeconds(7));
 
     new HistoryChecker(feed).checkHistory(operator.getActivations());
     assertThat(hadDifferentDigests).isTrue();

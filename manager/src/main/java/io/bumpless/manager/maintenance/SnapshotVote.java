@@ -28,12 +28,14 @@ final class SnapshotVote {
   private record Copy(String worker, int digest) {}
 
   private final Layout layout;
+  private final Observation observation;
   private final NavigableMap<Long, Map<Integer, List<Copy>>> copiesByTickAndStream =
       new TreeMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
 
   SnapshotVote(Layout layout, Observation observation) {
     this.layout = layout;
+    this.observation = observation;
     observation
         .workers()
         .forEach(
@@ -103,6 +105,11 @@ final class SnapshotVote {
     }
     List<Copy> majority =
         copies.stream().filter(copy -> 2 * countEqualCopies(copies, copy) > copies.size()).toList();
+    if (majority.isEmpty()
+        && component.hosting().hosts().stream()
+            .anyMatch(host -> isCopyExpected(host, streamId, tick))) {
+      return majority;
+    }
     for (Copy copy : copies) {
       if (majority.isEmpty()) {
         verdicts.add(
@@ -114,6 +121,13 @@ final class SnapshotVote {
       }
     }
     return majority;
+  }
+
+  /** Returns true if {@code host} is still writing that snapshot, and so can decide the vote. */
+  private boolean isCopyExpected(String host, int streamId, long tick) {
+    return observation.isCaughtUp(host, streamId)
+        && getTicks().tailSet(tick).stream()
+            .noneMatch(later -> observation.hasSnapshot(host, streamId, later));
   }
 
   private static int countEqualCopies(List<Copy> copies, Copy expected) {

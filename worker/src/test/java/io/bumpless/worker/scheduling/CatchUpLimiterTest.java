@@ -50,6 +50,14 @@ class CatchUpLimiterTest {
     assertThat(countOverdueSteps(3, 1, STEP_NS)).isEqualTo(PERIOD_NS / STEP_NS);
   }
 
+  @Test
+  void doesNotLimitAWorkerWhoseOtherReplicasWaitForInputs() {
+    limiter.setReplicaCount(200);
+    recordLiveTicks(100);
+
+    assertThat(countOverdueSteps(1, 1, STEP_NS)).isEqualTo(PERIOD_NS / STEP_NS);
+  }
+
   private void recordLiveTicks(int stepCount) {
     limiter.recordLiveSteps(1, stepCount, 0);
     limiter.recordLiveSteps(2, stepCount, PERIOD_NS);
