@@ -17,18 +17,21 @@ import static io.bumpless.model.ValueKind.PRESENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.binding.StepContext;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.DerivedCache;
+import io.bumpless.sdk.Input;
 import io.bumpless.sdk.Metric;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
 import io.bumpless.sdk.WritableBytes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -132,6 +135,29 @@ class InstanceTest {
         runStep(instance, reference, 1, withoutFailures);
       }
       assertThat(copyRecords(state)).isEqualTo(copyRecords(reference));
+    }
+  }
+
+  @Test
+  void retainedInputDoesNotDependOnOtherComponentsOfTheWorker() {
+    Input[] retained = new Input[1];
+    Instance reader =
+        createInstance(
+            _ ->
+                step -> {
+                  retained[0] = Objects.requireNonNullElse(retained[0], step.getInput(0));
+                  step.getOutput().allocate(Long.BYTES).setLong(0, retained[0].getLong(0));
+                });
+    Instance neighbour = load(define("neighbour", "1", List.of("a", "b"), List.of()));
+    StepContext context = new StepContext();
+    reader.setStepContext(context);
+    neighbour.setStepContext(context);
+    try (State state = createState(reader);
+        State neighbourState = createState(neighbour)) {
+      runStep(reader, state, 1, createValue(1));
+      runStep(neighbour, neighbourState, 1, createValue(2), createValue(3));
+
+      assertThat(getFirstLong(runStep(reader, state, 2, createValue(4)))).isEqualTo(4);
     }
   }
 

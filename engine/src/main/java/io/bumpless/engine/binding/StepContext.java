@@ -26,7 +26,11 @@ public final class StepContext implements Step {
    */
   void reset(long tick, Value[] values, int inputCount, @Nullable ComponentLog log) {
     if (inputCount > inputs.length) {
-      inputs = Stream.generate(ByteView::new).limit(inputCount).toArray(ByteView[]::new);
+      // A component that has kept an input must not depend on which others share this context.
+      inputs =
+          Stream.concat(Stream.of(inputs), Stream.generate(ByteView::new))
+              .limit(inputCount)
+              .toArray(ByteView[]::new);
     }
     this.tick = tick;
     this.inputCount = inputCount;
