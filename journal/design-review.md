@@ -45,5 +45,34 @@ almost only constructors, option declarations and test fixtures. The real duplic
 - `Replica` has about 400 lines but one job. Splitting it would add an object, and so a cache miss, to each step.
 - The codec and the write-ahead log are hand-written, and no library was measured against either. `TlsSocket` and the HTTP router have
   measurements, in `cycle-path-cpu.md` and `http-server.md`.
-- Name lookups share one thread with the certificate checks of handshakes. By reading, not by test, a silent DNS server therefore delays all new
-  connections of a node.
+- Name lookups shared one thread with the certificate checks of handshakes. They have since got their own threads.
+
+## Second review
+
+Another model that wrote none of the code read every change to main source from `c0a8cd3` to `13a7158`, reread the warnings and caveats,
+and ran the manual's commands from a fresh clone.
+
+| defect | options | choice |
+| --- | --- | --- |
+| A large revert that dropped a table deleted it with no confirmation and no restore point. The earlier fix had covered only removed components | Ask for confirmation; save whenever the plan reports deleted state | Save. A revert is urgent, and the plan already has the rule |
+| The breaker dispatcher sent *none*, as for a healthy grid, while its stage could not trip. The manual only warned that stages do not trip | Send *alarm*; add a command value | A new value, *unprotected*. *Alarm* means that a timer runs |
+| A running Python client trusted a revoked gateway, and the last step of a rotation locked it out. The first review had left that as a caveat | Read the files at each connection; also close older connections | Both, one connection each half second. Otherwise a revoked gateway keeps its open connection |
+| Growing the shared `StepContext` replaced its input views. A component that kept one between steps passed its rehearsal, and later read stale bytes on some workers | Invalidate views after each step; keep them | Keep them, which costs a step nothing |
+| A publisher that could not rewind was asked for a replay forever, because each request reset the timeout | | `ReplayerSelector` lets publishers take turns |
+| A rewind from a lagging peer's large state opened it at a future tick, past the one it needed | | Only an up-to-date offer uses several sources |
+| The first plan showed a margin of 0.0 ms before the change | | It says that no network runs |
+
+The last three were found by reading or by use, and cost only time or clarity. Of the changed tests, none was loosened. `PacerTest` and
+`FullCollectionPolicyTest` have new thresholds because their policies changed, and `SlowRecoveryTest` has a longer outage because outputs are kept longer.
+
+Two suspicions were wrong. An archive's copy of a wrong snapshot could outvote correct replicas, but archives copy only for components with one replica.
+A failed read of a live image would delete the checkpoint of the same tick, but such a read cannot fail.
+
+No module depends on a later one, and the search for duplicates found none in the new main source. Tests had the in-process cluster and the browser launch twice;
+they now share `InProcessCluster` and `scripts/render-page`. A test JAR would have served too, but the launcher's build compiles no tests.
+
+Left as it is:
+
+- `Replica`, `Subscription`, `Connection` and `StateRecovery` have 340 to 430 lines. `StateRecovery` is the first to split: it decides both which
+  state to load and how long to wait for peers.
+- Snapshots that differ without a majority to settle it, and before any output differs, appear only in the leader's log, not in `status` or a metric.
