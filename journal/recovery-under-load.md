@@ -24,6 +24,12 @@ The last run led to three more changes, which were not measured one by one:
 - Short overdue steps run up to 16 in a row.
 - `CatchUpLimiter` applies only while three quarters of a worker's replicas are live.
 
+Two runs with those changes say nothing about them. The unchanged scenario was overloaded before its first fault, with the rig at three times its usual CPU time
+and one gateway unresponsive; the cause is unknown, and the run was stopped after 240 s. The shortened one shared the machine with a build.
+
+The wait for a reachable but silent publisher first took 3 s at each stage of a replay, which failed `GatewayRecoveryTest` for a wiped worker. It now applies
+only in the first 1.6 s of that silence.
+
 ## Where the time goes
 
 A stalled cluster is no cheaper than a healthy one. In the second run, the event loops of the gateways, the four surviving workers and the rig used 113% of

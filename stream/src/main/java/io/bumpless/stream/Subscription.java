@@ -109,7 +109,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   public void requestReplay(boolean presumesPeerDead) {
     long tick = getRequestTick();
     for (Upstream upstream : upstreams) {
-      if (upstream.retainedTick <= tick && upstream.peer.isWritable()) {
+      if (upstream.retainedTick <= tick && upstream.mayAnswer()) {
         replayers.awaitEntry(upstream, tick);
       }
     }
@@ -237,6 +237,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
       if (isRenewalDue && (isSilent || vote.isCopyOverdue(upstream))) {
         upstream.peer.addRenew(streamId, getRequestTick());
       }
+      upstream.silentSweepCount = upstream.isDelivering ? 0 : upstream.silentSweepCount + 1;
       upstream.isDelivering = false;
     }
   }

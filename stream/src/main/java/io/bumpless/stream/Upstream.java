@@ -2,6 +2,8 @@ package io.bumpless.stream;
 
 /** What a subscription knows of one of its stream's publishers. */
 final class Upstream {
+  private static final int ANSWER_TIMEOUT_SWEEPS = 8;
+
   final PeerOutbox peer;
 
   /** The tick after the newest copy that was stored or compared. */
@@ -18,6 +20,9 @@ final class Upstream {
   /** Whether a usable copy arrived since the last sweep. */
   boolean isDelivering;
 
+  /** Sweeps since the last usable copy. */
+  int silentSweepCount;
+
   /** Sweeps until the next renewal, after the publisher has answered that it has nothing newer. */
   int renewalDelaySweeps;
 
@@ -30,5 +35,10 @@ final class Upstream {
 
   Upstream(PeerOutbox peer) {
     this.peer = peer;
+  }
+
+  /** Returns false for a publisher that is down, or that runs without this stream. */
+  boolean mayAnswer() {
+    return peer.isWritable() && silentSweepCount < ANSWER_TIMEOUT_SWEEPS;
   }
 }
