@@ -16,6 +16,10 @@ public final class CheckpointWriter {
   /** Long enough for the replicas of one worker to reach the same tick. */
   private static final long COLLECTION_DELAY_NS = 70_000_000;
 
+  /** With hundreds of regions, one is due at every tick, and each file costs several fsyncs. */
+  private static final long SHARED_FILE_INTERVAL_NS = 1_000_000_000;
+
+  private static final long SHARED_FILE_BURST_NS = 10 * SHARED_FILE_INTERVAL_NS;
   private static final long MAX_SHARED_IMAGE_BYTES = 4 << 20;
   private static final int SLICE_BYTES = 16 * SnapshotImage.BLOCK_BYTES;
 
@@ -30,6 +34,9 @@ public final class CheckpointWriter {
   private final Pacer pacer;
   private final Map<Integer, List<SnapshotImage>> pendingImagesByStream = new HashMap<>();
   private Deque<SnapshotImage> collected = new ArrayDeque<>();
+
+  /** The time at which a token bucket allows the newest shared file. */
+  private long sharedFileNs = Long.MIN_VALUE;
 
   /** Confined to the disk lane. */
   private byte[] slice = new byte[0];
@@ -58,7 +65,10 @@ public final class CheckpointWriter {
       return;
     }
     if (collected.isEmpty()) {
-      environment.scheduler().schedule(COLLECTION_DELAY_NS, this::writeCollected);
+      long nowNs = environment.clock().getMonotonicNs();
+      sharedFileNs = Math.max(nowNs - SHARED_FILE_BURST_NS, sharedFileNs + SHARED_FILE_INTERVAL_NS);
+      long delayNs = Math.max(COLLECTION_DELAY_NS, sharedFileNs - nowNs);
+      environment.scheduler().schedule(delayNs, this::writeCollected);
     }
     collected.add(image);
   }
