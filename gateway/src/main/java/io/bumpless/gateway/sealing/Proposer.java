@@ -129,7 +129,8 @@ final class Proposer {
     if (tick != timedTick) {
       timedTick = tick;
       timerStartNs = 0;
-      timeoutCount = 0;
+      // Resetting it would make an overloaded group repeat every proposal several times.
+      timeoutCount = Math.clamp(timeoutCount - 1L, 0, MAX_TIMEOUT_DOUBLINGS);
     }
     if (outstanding != null && outstanding.records().getLast().tick() < tick) {
       outstanding = null;
