@@ -38,6 +38,9 @@ public final class ChangeDriver {
   /** The same for the first network, when no cycle waits and every node runs cold code. */
   private static final long FIRST_STRAGGLER_TIMEOUT_NS = 30_000_000_000L;
 
+  /** How long the first network must run without a lagging replica before it is applied. */
+  private static final long WARM_UP_NS = 2_000_000_000L;
+
   private final LeaderContext context;
   private final PlanningService planning;
   private @Nullable Change observedHead;
@@ -193,8 +196,7 @@ public final class ChangeDriver {
 
   private void finishPreparation(Change change, Preparation preparation) {
     ClusterState state = context.getState();
-    boolean isFirst = state.getDesired().deployment().getEpoch().number() == 0;
-    long timeoutNs = isFirst ? FIRST_STRAGGLER_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS;
+    long timeoutNs = isFirstNetwork() ? FIRST_STRAGGLER_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS;
     if (getMonotonicNs() - lastObstacleNs < timeoutNs && preparation.findStraggler().isPresent()) {
       return;
     }
@@ -233,10 +235,31 @@ public final class ChangeDriver {
               .map(GatewayReport.GroupStatus::epoch)
               .findFirst();
       if (activated.isEmpty()) {
+        lastObstacleNs = getMonotonicNs();
         return;
       }
     }
-    propose(new LogEntry.Apply(activated.orElseThrow(), context.environment().clock().getUnixUs()));
+    if (!isFirstNetwork() || isWarm(observation)) {
+      long unixUs = context.environment().clock().getUnixUs();
+      propose(new LogEntry.Apply(activated.orElseThrow(), unixUs));
+    }
+  }
+
+  /**
+   * Ticks flow from the activation on, with absent inputs, and workers lag while their code is
+   * cold. An operator connects the substations once the network is applied, so that waits for them.
+   */
+  private boolean isWarm(Observation observation) {
+    if (observation.workers().values().stream()
+        .anyMatch(status -> status.laggingStreamIds().length > 0)) {
+      lastObstacleNs = getMonotonicNs();
+    }
+    return getMonotonicNs() - lastObstacleNs >= WARM_UP_NS
+        || getMonotonicNs() - stateStartNs >= FIRST_STRAGGLER_TIMEOUT_NS;
+  }
+
+  private boolean isFirstNetwork() {
+    return context.getState().getDesired().deployment().getEpoch().number() == 0;
   }
 
   private void abort(Change change, String reason) {
