@@ -26,6 +26,12 @@ record HostThreads(
   private static final Logger LOGGER = LoggerFactory.getLogger(HostThreads.class);
   private static final long FILE_RELOAD_SECONDS = 1;
 
+  /**
+   * With this many cores, the few gateways and clients of a machine cannot starve other threads, so
+   * they always come first. Once demoted, they would starve behind dozens of workers.
+   */
+  private static final int MIN_UNGUARDED_CORE_COUNT = 16;
+
   /** Creates threads that also keep {@code credential} up to date with its files. */
   static HostThreads create(Credential credential) throws IOException {
     ThreadPriority.applyToJvmThreads();
@@ -59,13 +65,17 @@ record HostThreads(
   }
 
   /** Does nothing after the first call, or unless real-time scheduling is turned on. */
-  void startRealTimeScheduling(BooleanSupplier isWarm) {
+  void startRealTimeScheduling(BooleanSupplier isWarm, boolean isWorker) {
     if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
       return;
     }
     if (!ThreadPriority.isRealTimePermitted()) {
       LOGGER.warn(
           "Real-time scheduling is not permitted, so busy cores can delay cycles. Set `ulimit -r 2`");
+      return;
+    }
+    if (!isWorker && Runtime.getRuntime().availableProcessors() >= MIN_UNGUARDED_CORE_COUNT) {
+      cycleLoop.execute(ThreadPriority.URGENT::applyToCurrentThread);
       return;
     }
     RealTimeGuard guard =

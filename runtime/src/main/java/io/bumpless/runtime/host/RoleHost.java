@@ -125,7 +125,8 @@ public final class RoleHost implements Executor, AutoCloseable {
           startup.cause());
     }
     transport.start();
-    threads.startRealTimeScheduling(role::isWarm);
+    threads.startRealTimeScheduling(
+        role::isWarm, credential.identity().kind() == Identity.Kind.WORKER);
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */
