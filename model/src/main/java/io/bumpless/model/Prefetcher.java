@@ -65,10 +65,7 @@ public final class Prefetcher {
       sum += objects.length > 0 && objects[objects.length - 1] == null ? 1 : 0;
     }
     for (int index = 0; index < count; index++) {
-      for (Object object : getWorkingSet(targets[index])) {
-        // Unlike a type check, nothing depends on this read, so more of them are in flight.
-        var _ = object.getClass();
-      }
+      prefetchObjects(getWorkingSet(targets[index]));
     }
     for (int index = 0; index < count; index++) {
       Target target = targets[index];
@@ -79,6 +76,14 @@ public final class Prefetcher {
       sum += target == null ? 0 : target.prefetchData();
     }
     checksum = sum;
+  }
+
+  /** Starts to load the first cache line of each of {@code objects}. */
+  public static void prefetchObjects(Object[] objects) {
+    for (Object object : objects) {
+      // Unlike a type check, nothing depends on this read, so more of them are in flight.
+      var _ = object.getClass();
+    }
   }
 
   private static Object[] getWorkingSet(@Nullable Target target) {

@@ -26,8 +26,17 @@ public sealed interface StreamMessage extends Message {
   /** Stops the entries of each stream. */
   record Unsubscribe(int[] streamIds) implements StreamMessage {}
 
-  /** Entries of any streams and ticks, packed so that neither side allocates per entry. */
-  record Entries(byte[] batch) implements StreamMessage {}
+  /**
+   * Entries of any streams and ticks, packed so that neither side allocates per entry.
+   *
+   * @param batch holds them in its first {@code sizeBytes}. A receiver must not retain it, because
+   *     the transport reuses it for the next message
+   */
+  record Entries(byte[] batch, int sizeBytes) implements StreamMessage {
+    public Entries(byte[] batch) {
+      this(batch, batch.length);
+    }
+  }
 
   /** The publisher has nothing before each position, although the subscriber asked for it. */
   record Expired(List<Position> firstPositions) implements StreamMessage {}

@@ -1,6 +1,10 @@
 package io.bumpless.runtime;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StreamMessage;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Sends messages to peers by name. Sending never blocks and connects on demand. A message may be
@@ -30,6 +34,14 @@ public interface Transport {
    */
   boolean isWritable(String peer, TrafficClass trafficClass);
 
+  /** Returns a sender of {@link StreamMessage.Entries} to the node {@code peer}. */
+  default EntrySender getEntrySender(String peer) {
+    return (batch, sizeBytes) -> {
+      send(peer, new StreamMessage.Entries(Arrays.copyOf(batch, sizeBytes)));
+      return isWritable(peer, TrafficClass.CYCLE);
+    };
+  }
+
   /** Returns true if the connected client {@code peer} may send and receive for a substation. */
   default boolean mayActFor(String peer, String substation) {
     return false;
@@ -38,6 +50,16 @@ public interface Transport {
   /** Returns true if the connected client {@code peer} may read every substation's results. */
   default boolean mayReadResults(String peer) {
     return false;
+  }
+
+  /** Returns true if the last connection to the node {@code peer} stayed within this machine. */
+  default boolean isColocated(String peer) {
+    return false;
+  }
+
+  /** Returns the sorted names of the nodes that have {@code role}. */
+  default List<String> getNodeNames(NodeRole role) {
+    return List.of();
   }
 
   /** Returns the revision of the cluster file from which this transport knows its peers. */

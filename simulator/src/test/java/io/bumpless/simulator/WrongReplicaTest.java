@@ -75,7 +75,7 @@ class WrongReplicaTest {
     if (isCorruptionDue
         && sender.startsWith("gateway")
         && receiver.equals("worker-0")
-        && message instanceof StreamMessage.Entries(byte[] batch)) {
+        && message instanceof StreamMessage.Entries(byte[] batch, _)) {
       batch[batch.length - 1] ^= 1;
       isCorruptionDue = false;
     }

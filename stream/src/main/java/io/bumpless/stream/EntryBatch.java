@@ -3,6 +3,7 @@ package io.bumpless.stream;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.runtime.EntrySender;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -12,15 +13,24 @@ import java.util.Objects;
 /**
  * The packed form of {@link StreamMessage.Entries}, in little-endian order. Each entry is a flags
  * byte, the stream identifier, the payload length and the provenance; the tick, epoch and
- * activation tick if they differ from the previous entry's; then the payload.
+ * activation tick if they differ from the previous entry's; then the payload. A relayed entry ends
+ * with an address: that of its destination on the way to the gateway, and that of its publisher
+ * after it.
  */
 final class EntryBatch {
+  /** Stands for all later stages too, because a stage takes four bits of the flags. */
+  static final int MAX_STAGE = 15;
+
+  static final int NO_ADDRESS = 0;
+
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int KIND_MASK = 3;
   private static final int HAS_TICK = 4;
+  private static final int HAS_ADDRESS = 8;
+  private static final int STAGE_SHIFT = 4;
   private static final int STREAM_ID_OFFSET = 1;
   private static final int LENGTH_OFFSET = 5;
   private static final int PROVENANCE_OFFSET = 9;
@@ -39,11 +49,26 @@ final class EntryBatch {
     return (int) INTS.get(batch, offset + STREAM_ID_OFFSET);
   }
 
+  static boolean hasAddress(byte[] batch, int offset) {
+    return (batch[offset] & HAS_ADDRESS) != 0;
+  }
+
+  /** Returns the address of the relayed entry that ends at {@code endOffset}. */
+  static int readAddress(byte[] batch, int endOffset) {
+    return (int) INTS.get(batch, endOffset - Integer.BYTES);
+  }
+
+  static int readStage(byte[] batch, int offset) {
+    return (batch[offset] >> STAGE_SHIFT) & MAX_STAGE;
+  }
+
   /** Returns the offset of the entry after the one at {@code offset}. */
   static int skipEntry(byte[] batch, int offset) {
     int payloadOffset = offset + ((batch[offset] & HAS_TICK) == 0 ? TICK_OFFSET : MAX_HEADER_BYTES);
     int length = (int) INTS.get(batch, offset + LENGTH_OFFSET);
-    return Objects.checkFromIndexSize(payloadOffset, length, batch.length) + length;
+    return Objects.checkFromIndexSize(payloadOffset, length, batch.length)
+        + length
+        + getAddressBytes(batch[offset]);
   }
 
   /**
@@ -64,15 +89,22 @@ final class EntryBatch {
           readLong(batch, offset + ACTIVATION_TICK_OFFSET),
           provenance);
     }
-    target.value().wrap(KINDS[flags & KIND_MASK], batch, payloadOffset, endOffset - payloadOffset);
+    target
+        .value()
+        .wrap(
+            KINDS[flags & KIND_MASK],
+            batch,
+            payloadOffset,
+            endOffset - getAddressBytes(flags) - payloadOffset);
   }
 
-  void addEntry(int streamId, Entry entry) {
+  void addEntry(int streamId, int stage, int address, Entry entry) {
     Value value = entry.value();
-    if (bytes.length - sizeBytes < MAX_HEADER_BYTES + value.length()) {
+    if (bytes.length - sizeBytes < MAX_HEADER_BYTES + Integer.BYTES + value.length()) {
       bytes = Arrays.copyOf(bytes, bytes.length * 2 + value.length());
     }
-    int flags = value.kind().ordinal();
+    int flags =
+        value.kind().ordinal() | (stage << STAGE_SHIFT) | (address == NO_ADDRESS ? 0 : HAS_ADDRESS);
     int payloadOffset = sizeBytes + TICK_OFFSET;
     if (sizeBytes == 0 || entry.tick() != lastTick || entry.epoch() != lastEpoch) {
       lastTick = entry.tick();
@@ -89,17 +121,25 @@ final class EntryBatch {
     writeLong(PROVENANCE_OFFSET, entry.provenance());
     System.arraycopy(value.array(), value.offset(), bytes, payloadOffset, value.length());
     sizeBytes = payloadOffset + value.length();
+    if (address != NO_ADDRESS) {
+      INTS.set(bytes, sizeBytes, address);
+      sizeBytes += Integer.BYTES;
+    }
   }
 
   int getSizeBytes() {
     return sizeBytes;
   }
 
-  /** Returns the entries added so far, and starts a new batch. */
-  byte[] takeBytes() {
-    byte[] batch = Arrays.copyOf(bytes, sizeBytes);
+  /** Sends the entries added so far, and starts a new batch. Returns the sender's result. */
+  boolean sendTo(EntrySender sender) {
+    int sentBytes = sizeBytes;
     sizeBytes = 0;
-    return batch;
+    return sender.sendEntries(bytes, sentBytes);
+  }
+
+  private static int getAddressBytes(int flags) {
+    return (flags & HAS_ADDRESS) == 0 ? 0 : Integer.BYTES;
   }
 
   private static long readLong(byte[] batch, int offset) {

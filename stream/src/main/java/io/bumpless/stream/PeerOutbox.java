@@ -1,6 +1,8 @@
 package io.bumpless.stream;
 
+import io.bumpless.model.Prefetcher;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.runtime.EntrySender;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayDeque;
@@ -14,16 +16,32 @@ import org.agrona.collections.IntHashSet;
  * Collects one turn's stream traffic to one peer, because each message costs far more than its
  * bytes.
  */
-final class PeerOutbox {
+final class PeerOutbox extends Prefetcher.Target {
+  static final long NOT_HELD = Long.MAX_VALUE;
+
   /** Backlog sent per turn, so that a peer that catches up delays no live entry for long. */
   private static final int BACKLOG_BYTES_PER_TURN = 64 * 1024;
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** Fits one TLS record, which the transport sends and receives without an allocation. */
+  private static final int MAX_RELAYED_BATCH_BYTES = 16_200;
+
+  final int address;
+
+  /** For each lane, the outbox of a relay to this peer, or this outbox. */
+  final PeerOutbox[] nextHops = {this, this, this};
+
+  /** The count of this node's streams that the peer subscribes to. */
+  int subscriptionCount;
+
   private final String name;
   private final Transport transport;
+  private final EntrySender entrySender;
   private final boolean isLocal;
   private final Queue<PeerOutbox> unflushedOutboxes;
+  private final BatchingPolicy policy;
+  private final StageCounter stageCounter = new StageCounter();
   private final EntryBatch batch = new EntryBatch();
   private final Deque<Publication.Cursor> backlog = new ArrayDeque<>();
   private final List<StreamMessage.Position> subscribePositions = new ArrayList<>();
@@ -33,11 +51,22 @@ final class PeerOutbox {
   private final IntHashSet unsubscribeIds = new IntHashSet();
   private boolean isWritable = true;
   private boolean isFlushRequested;
+  private long releaseNs = NOT_HELD;
 
-  PeerOutbox(String name, Environment environment, Queue<PeerOutbox> unflushedOutboxes) {
+  /** Whether there is a backlog or a control message. It saves a cache miss per collection. */
+  private boolean hasRequests;
+
+  PeerOutbox(
+      String name,
+      Environment environment,
+      Queue<PeerOutbox> unflushedOutboxes,
+      BatchingPolicy policy) {
+    this.policy = policy;
     this.unflushedOutboxes = unflushedOutboxes;
     this.name = name;
+    this.address = RelayRouter.getAddress(name);
     this.transport = environment.transport();
+    this.entrySender = transport.getEntrySender(name);
     this.isLocal = name.equals(environment.nodeName());
   }
 
@@ -46,48 +75,86 @@ final class PeerOutbox {
     return isLocal;
   }
 
+  /** Returns true if the peer is another node of this machine. */
+  boolean isColocated() {
+    return !isLocal && transport.isColocated(name);
+  }
+
   /** Returns whether the connection took more data at the last flush. */
   boolean isWritable() {
     return isWritable;
   }
 
-  void addEntry(int streamId, Entry entry) {
-    requestFlush();
-    batch.addEntry(streamId, entry);
-    if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
+  /** Returns the time until which the batch waits for more entries, or {@link #NOT_HELD}. */
+  long getReleaseNs() {
+    return releaseNs;
+  }
+
+  @Override
+  protected void collectWorkingSet(List<Object> objects) {
+    objects.add(batch);
+    entrySender.collectWorkingSet(objects);
+  }
+
+  @Override
+  protected int prefetchFields() {
+    return 0;
+  }
+
+  @Override
+  protected int prefetchData() {
+    return 0;
+  }
+
+  /** Adds a new entry. It goes with this turn, or with the last one of its stage. */
+  void addLiveEntry(int streamId, int stage, int entryAddress, Entry entry) {
+    int maxBytes =
+        entryAddress == EntryBatch.NO_ADDRESS ? MAX_BATCH_BYTES : MAX_RELAYED_BATCH_BYTES;
+    if (batch.getSizeBytes() > 0 && batch.getSizeBytes() + entry.value().length() > maxBytes) {
       sendBatch();
     }
+    if (policy.isHoldingBatches() && !stageCounter.countEntry(stage, entry.tick())) {
+      holdBatch();
+    } else {
+      requestFlush();
+    }
+    batch.addEntry(streamId, stage, entryAddress, entry);
+  }
+
+  /** Call it during {@link #flush}. */
+  void addBacklogEntry(int streamId, int stage, Entry entry) {
+    batch.addEntry(streamId, stage, EntryBatch.NO_ADDRESS, entry);
   }
 
   void addBacklog(Publication.Cursor cursor) {
-    requestFlush();
+    scheduleRequests();
     backlog.add(cursor);
   }
 
   void addSubscribe(int streamId, long tick) {
-    requestFlush();
+    scheduleRequests();
     unsubscribeIds.remove(streamId);
     subscribePositions.add(new StreamMessage.Position(streamId, tick));
   }
 
   void addRenew(int streamId, long tick) {
-    requestFlush();
+    scheduleRequests();
     unsubscribeIds.remove(streamId);
     renewPositions.add(new StreamMessage.Position(streamId, tick));
   }
 
   void addUnsubscribe(int streamId) {
-    requestFlush();
+    scheduleRequests();
     unsubscribeIds.add(streamId);
   }
 
   void addExpired(int streamId, long firstTick) {
-    requestFlush();
+    scheduleRequests();
     expiredPositions.add(new StreamMessage.Position(streamId, firstTick));
   }
 
   void addPending(int streamId, long tick) {
-    requestFlush();
+    scheduleRequests();
     pendingPositions.add(new StreamMessage.Position(streamId, tick));
   }
 
@@ -104,6 +171,41 @@ final class PeerOutbox {
     if (!isWritable) {
       isWritable = transport.isWritable(name, Transport.TrafficClass.CYCLE);
     }
+    if (hasRequests) {
+      sendRequests();
+    }
+    if (batch.getSizeBytes() > 0) {
+      sendBatch();
+    }
+    isFlushRequested = false;
+    releaseNs = NOT_HELD;
+    if (!isWritable || hasRequests) {
+      requestFlush();
+    }
+    return isWritable && hasRequests;
+  }
+
+  void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      unflushedOutboxes.add(this);
+    }
+  }
+
+  private void holdBatch() {
+    if (!policy.isHoldingBatches() || isLocal) {
+      requestFlush();
+    } else if (releaseNs == NOT_HELD) {
+      releaseNs = policy.startTimeout();
+    }
+  }
+
+  private void scheduleRequests() {
+    hasRequests = true;
+    holdBatch();
+  }
+
+  private void sendRequests() {
     for (int count = backlog.size(); count > 0 && hasRoomForBacklog(); count--) {
       backlog.remove().sendBacklog();
     }
@@ -126,21 +228,7 @@ final class PeerOutbox {
       send(new StreamMessage.Pending(List.copyOf(pendingPositions)));
       pendingPositions.clear();
     }
-    if (batch.getSizeBytes() > 0) {
-      sendBatch();
-    }
-    isFlushRequested = false;
-    if (!isWritable || !backlog.isEmpty()) {
-      requestFlush();
-    }
-    return isWritable && !backlog.isEmpty();
-  }
-
-  private void requestFlush() {
-    if (!isFlushRequested) {
-      isFlushRequested = true;
-      unflushedOutboxes.add(this);
-    }
+    hasRequests = !backlog.isEmpty();
   }
 
   private int[] takeUnsubscribeIds() {
@@ -154,7 +242,6 @@ final class PeerOutbox {
   }
 
   private void sendBatch() {
-    send(new StreamMessage.Entries(batch.takeBytes()));
-    isWritable = transport.isWritable(name, Transport.TrafficClass.CYCLE);
+    isWritable = batch.sendTo(entrySender);
   }
 }

@@ -18,12 +18,17 @@ public final class Publication {
   /** Sweeps for which subscriptions to a stream that this node does not publish are remembered. */
   private static final int MAX_UNATTACHED_SWEEPS = 1;
 
+  /** The lane of a stream that is never relayed; see {@link RelayRouter}. */
+  private static final int NO_LANE = -1;
+
   private final int streamId;
   private final StreamHub hub;
   private Cursor[] cursors = {};
   private @Nullable StreamSource source;
   private int unattachedSweepCount;
   private boolean hasNewSubscriber;
+  private int stage;
+  private int lane = NO_LANE;
 
   Publication(int streamId, StreamHub hub) {
     this.streamId = streamId;
@@ -34,7 +39,7 @@ public final class Publication {
   public void publish(Entry entry) {
     for (Cursor cursor : cursors) {
       if (cursor.nextTick == entry.tick() && cursor.peer.isWritable()) {
-        cursor.sendEntry(entry);
+        cursor.sendLiveEntry(entry);
       } else {
         cursor.enqueueBacklog();
       }
@@ -62,6 +67,19 @@ public final class Publication {
     return unwritableCount >= Math.clamp(cursors.length, 1, 2);
   }
 
+  /** Sets the length of the longest path from a sealed input. It only guides batching. */
+  public void setStage(int stage) {
+    this.stage = Math.min(stage, EntryBatch.MAX_STAGE);
+  }
+
+  /** Sets this node's index among the stream's {@code publisherCount} publishers. */
+  public void setReplicaIndex(int index, int publisherCount) {
+    lane =
+        publisherCount >= RelayRouter.LANE_COUNT && index < RelayRouter.LANE_COUNT
+            ? index
+            : NO_LANE;
+  }
+
   /** Stops publishing. */
   public void close() {
     source = null;
@@ -82,6 +100,7 @@ public final class Publication {
     Cursor cursor = findCursor(peer);
     if (cursor == null) {
       cursor = new Cursor(peer);
+      peer.subscriptionCount++;
       hasNewSubscriber = true;
       cursors = Arrays.copyOf(cursors, cursors.length + 1);
       cursors[cursors.length - 1] = cursor;
@@ -108,12 +127,19 @@ public final class Publication {
   }
 
   void removeSubscriber(PeerOutbox peer) {
+    peer.subscriptionCount -= findCursor(peer) == null ? 0 : 1;
     cursors = Arrays.stream(cursors).filter(cursor -> cursor.peer != peer).toArray(Cursor[]::new);
   }
 
   /** Counts one sweep. Returns true if neither a source nor a subscriber needs this any more. */
   boolean sweep() {
-    return source == null && ++unattachedSweepCount > MAX_UNATTACHED_SWEEPS;
+    if (source != null || ++unattachedSweepCount <= MAX_UNATTACHED_SWEEPS) {
+      return false;
+    }
+    for (Cursor cursor : cursors) {
+      cursor.peer.subscriptionCount--;
+    }
+    return true;
   }
 
   /** Adds the objects that {@link #publish} uses to {@code objects}. */
@@ -174,12 +200,26 @@ public final class Publication {
       }
     }
 
+    private void sendLiveEntry(Entry entry) {
+      if (peer.isLocal()) {
+        sendEntry(entry);
+      } else {
+        nextTick++;
+        PeerOutbox nextHop = lane == NO_LANE ? peer : peer.nextHops[lane];
+        if (nextHop != peer && nextHop.isWritable()) {
+          nextHop.addLiveEntry(streamId, stage, peer.address, entry);
+        } else {
+          peer.addLiveEntry(streamId, stage, EntryBatch.NO_ADDRESS, entry);
+        }
+      }
+    }
+
     private void sendEntry(Entry entry) {
       nextTick++;
       if (peer.isLocal()) {
-        hub.deliverEntry(peer, streamId, entry);
+        hub.deliverEntry(peer, streamId, stage, entry);
       } else {
-        peer.addEntry(streamId, entry);
+        peer.addBacklogEntry(streamId, stage, entry);
       }
     }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,21 +33,22 @@ public final class StreamHub {
   private final Int2ObjectHashMap<StreamRoute> routes = new Int2ObjectHashMap<>();
   private final Map<String, PeerOutbox> outboxesByName = new HashMap<>();
   private final Queue<PeerOutbox> unflushedOutboxes = new ArrayDeque<>();
-  private final Entry receivedEntry = new Entry();
+  private final BatchingPolicy batchingPolicy;
+  private final BatchReceiver receiver;
   private final Entry comparisonEntry = new Entry();
   private final Entry backlogEntry = new Entry();
   private final SlotPool slotPool = new SlotPool();
   private final Prefetcher prefetcher = new Prefetcher();
-  private final int[] endOffsets = new int[Prefetcher.MAX_TARGET_COUNT];
-  private final int[] streamIds = new int[endOffsets.length];
-  private final @Nullable Subscription[] receivers = new Subscription[endOffsets.length];
-  private long newestTick;
+  private PeerOutbox[] flushTargets = {};
   private long activeSweepCount;
   private long divergenceCount;
 
   public StreamHub(Environment environment, StreamListener listener) {
     this.environment = environment;
     this.listener = listener;
+    RelayRouter router = new RelayRouter(environment, this::getOutbox);
+    this.batchingPolicy = new BatchingPolicy(environment, router);
+    this.receiver = new BatchReceiver(subscriptions, listener, router);
   }
 
   /** Starts the periodic renewal of subscriptions. */
@@ -56,9 +56,12 @@ public final class StreamHub {
     environment.scheduler().scheduleRepeating(SWEEP_INTERVAL_NS, this::sweep);
     environment
         .scheduler()
-        .scheduleRepeating(
-            PUBLICATION_SWEEP_INTERVAL_NS,
-            () -> publications.values().removeIf(Publication::sweep));
+        .scheduleRepeating(PUBLICATION_SWEEP_INTERVAL_NS, this::sweepPublications);
+  }
+
+  /** Lets batches wait for a small part of {@code deadlineUs}; see {@link BatchingPolicy}. */
+  public void setDeadlineUs(long deadlineUs) {
+    batchingPolicy.setDeadlineUs(deadlineUs);
   }
 
   /** Replaces the publishers of the streams that this node reads. */
@@ -111,7 +114,8 @@ public final class StreamHub {
   public void handleMessage(String sender, StreamMessage message) {
     PeerOutbox peer = getOutbox(sender);
     switch (message) {
-      case StreamMessage.Entries(byte[] batch) -> handleEntries(peer, batch);
+      case StreamMessage.Entries(byte[] batch, int sizeBytes) ->
+          receiver.handleBatch(peer, batch, sizeBytes);
       case StreamMessage.Subscribe(var positions) -> {
         for (StreamMessage.Position position : positions) {
           getPublication(position.streamId()).addSubscriber(peer, position.tick());
@@ -149,7 +153,7 @@ public final class StreamHub {
             listener.getFirstReplayableTick(streamId, getPublication(streamId).getFirstTick());
         if (position.tick() < firstTick) {
           peer.send(new StreamMessage.Retired(new StreamMessage.Position(streamId, firstTick)));
-        } else if (newestTick - sendersNewestTick <= MAX_REPLAY_REQUEST_AGE_TICKS) {
+        } else if (getNewestTick() - sendersNewestTick <= MAX_REPLAY_REQUEST_AGE_TICKS) {
           listener.handleReplay(streamId, position.tick());
         }
       }
@@ -171,6 +175,7 @@ public final class StreamHub {
    */
   public boolean flush() {
     boolean hasBacklog = false;
+    prefetchOutboxes();
     for (int count = unflushedOutboxes.size(); count > 0; count--) {
       PeerOutbox outbox = unflushedOutboxes.remove();
       int waitingCount = unflushedOutboxes.size();
@@ -183,12 +188,17 @@ public final class StreamHub {
 
   /** Returns the highest tick received from any peer: the cluster's time, without a local clock. */
   public long getNewestTick() {
-    return newestTick;
+    return receiver.getNewestTick();
   }
 
   /** Returns true once entries have arrived for two seconds. */
   public boolean isWarm() {
     return activeSweepCount >= WARM_UP_SWEEPS;
+  }
+
+  /** Returns true if this hub limits its rate of messages itself, however often it is flushed. */
+  public boolean isHoldingBatches() {
+    return batchingPolicy.isHoldingBatches();
   }
 
   /** Returns the count of copies that differed from the first copy. */
@@ -202,15 +212,8 @@ public final class StreamHub {
         && subscriptions.values().stream().anyMatch(Subscription::hasOpenDispute);
   }
 
-  void deliverEntry(PeerOutbox peer, int streamId, Entry entry) {
-    deliverEntry(peer, streamId, entry, subscriptions.get(streamId));
-  }
-
-  private static void deliverEntry(
-      PeerOutbox peer, int streamId, Entry entry, @Nullable Subscription subscription) {
-    if (subscription == null || !subscription.handleEntry(peer, entry)) {
-      peer.addUnsubscribe(streamId);
-    }
+  void deliverEntry(PeerOutbox peer, int streamId, int stage, Entry entry) {
+    BatchReceiver.deliverEntry(peer, streamId, stage, entry, subscriptions.get(streamId));
   }
 
   void reportDivergence(int streamId, long tick) {
@@ -232,7 +235,8 @@ public final class StreamHub {
   PeerOutbox getOutbox(String peerName) {
     PeerOutbox outbox = outboxesByName.get(peerName);
     if (outbox == null) {
-      outbox = new PeerOutbox(peerName, environment, unflushedOutboxes);
+      outbox = new PeerOutbox(peerName, environment, unflushedOutboxes, batchingPolicy);
+      batchingPolicy.addOutbox(outbox);
       outboxesByName.put(peerName, outbox);
     }
     return outbox;
@@ -240,7 +244,7 @@ public final class StreamHub {
 
   /** Returns the likely tick of the entries that are about to be delivered. */
   long getPrefetchTick() {
-    return receivedEntry.tick();
+    return receiver.getPrefetchTick();
   }
 
   Entry getComparisonEntry() {
@@ -255,39 +259,17 @@ public final class StreamHub {
     return environment.clock().getMonotonicNs();
   }
 
-  private void handleEntries(PeerOutbox peer, byte[] batch) {
-    long epoch = -1;
-    for (int offset = 0; offset < batch.length; ) {
-      int entryCount = prefetchEntries(batch, offset);
-      for (int index = 0; index < entryCount; offset = endOffsets[index++]) {
-        EntryBatch.readEntry(batch, offset, endOffsets[index], receivedEntry);
-        newestTick = Math.max(newestTick, receivedEntry.tick());
-        if (receivedEntry.epoch() != epoch) {
-          epoch = receivedEntry.epoch();
-          listener.handleEpoch(epoch, receivedEntry.activationTick());
-        }
-        deliverEntry(peer, streamIds[index], receivedEntry, receivers[index]);
-      }
+  private void prefetchOutboxes() {
+    if (!unflushedOutboxes.isEmpty()) {
+      flushTargets = unflushedOutboxes.toArray(flushTargets);
+      prefetcher.prefetch(flushTargets, unflushedOutboxes.size());
     }
   }
 
-  /**
-   * Finds the next entries of {@code batch} and their subscriptions. Returns their count. Each loop
-   * is short, so that the cache misses of several iterations overlap.
-   */
-  private int prefetchEntries(byte[] batch, int firstOffset) {
-    int entryCount = 0;
-    for (int offset = firstOffset; offset < batch.length && entryCount < endOffsets.length; ) {
-      streamIds[entryCount] = EntryBatch.readStreamId(batch, offset);
-      offset = EntryBatch.skipEntry(batch, offset);
-      endOffsets[entryCount++] = offset;
-    }
-    for (int index = 0; index < entryCount; index++) {
-      receivers[index] = subscriptions.get(streamIds[index]);
-    }
-    EntryBatch.readEntry(batch, firstOffset, endOffsets[0], receivedEntry);
-    prefetcher.prefetch(receivers, entryCount);
-    return entryCount;
+  /** An outbox's working set has its connection, which may have been replaced. */
+  private void sweepPublications() {
+    publications.values().removeIf(Publication::sweep);
+    outboxesByName.values().forEach(PeerOutbox::invalidateWorkingSet);
   }
 
   private Publication getPublication(int streamId) {
@@ -300,7 +282,8 @@ public final class StreamHub {
   }
 
   private void sweep() {
-    activeSweepCount += newestTick == 0 ? 0 : 1;
+    batchingPolicy.sweep();
+    activeSweepCount += getNewestTick() == 0 ? 0 : 1;
     subscriptions.values().forEach(Subscription::sweep);
   }
 }

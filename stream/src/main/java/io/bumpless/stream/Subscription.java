@@ -46,6 +46,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   private final ReplayerSelector replayers = new ReplayerSelector();
   private List<String> publishers = List.of();
   private int idleSweepCount;
+  private int stage;
   private long cutTick;
 
   Subscription(int streamId, StreamHub hub) {
@@ -57,6 +58,11 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
 
   public int getStreamId() {
     return streamId;
+  }
+
+  /** Returns the stage of the newest entry; see {@link Publication#setStage}. */
+  public int getStage() {
+    return stage;
   }
 
   @Override
@@ -167,7 +173,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   }
 
   /** Takes one copy. Returns false if {@code peer} is not a publisher of this stream. */
-  boolean handleEntry(PeerOutbox peer, Entry entry) {
+  boolean handleEntry(PeerOutbox peer, int entryStage, Entry entry) {
     Upstream upstream = findUpstream(peer);
     if (upstream == null) {
       return false;
@@ -184,6 +190,7 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
     if (entry.tick() < buffer.getEndTick()) {
       compareCopy(upstream, entry);
     } else {
+      stage = entryStage;
       appendCopy(upstream, entry);
     }
     notifyReadersIfAdvanced(previousEndTick);

@@ -57,7 +57,7 @@ class StreamHubTest {
         .addFilter(
             (_, _, message) -> {
               sentBytes[0] +=
-                  message instanceof StreamMessage.Entries(byte[] batch) ? batch.length : 0;
+                  message instanceof StreamMessage.Entries(byte[] batch, _) ? batch.length : 0;
               return true;
             });
     publishTicks(100, "");

@@ -43,6 +43,7 @@ public final class Worker implements Role {
   private final StatusReporter reporter;
   private final FlushPolicy flushPolicy;
   private boolean hasBacklog;
+  private boolean isWarm;
 
   public Worker(Environment environment, Topology topology) {
     artifacts = new ArtifactStore(environment, topology.getNames(NodeRole.MANAGER));
@@ -94,15 +95,18 @@ public final class Worker implements Role {
       reporter.scheduleReport();
     }
     services.snapshots().flush();
-    if (flushPolicy.finishTurn(hasLiveSteps || hasBacklog, hasBackgroundWork)) {
+    if (services.hub().isHoldingBatches()
+        || flushPolicy.finishTurn(hasLiveSteps || hasBacklog, hasBackgroundWork)) {
       hasBacklog = services.hub().flush();
     }
     return hasBacklog || steps.hasReadySteps() || !services.deferredWork().isEmpty();
   }
 
+  /** A cluster that starts with a backlog needs its compilers and gateways to come first. */
   @Override
   public boolean isWarm() {
-    return services.hub().isWarm();
+    isWarm |= services.hub().isWarm() && !services.stepScheduler().isCatchingUp();
+    return isWarm;
   }
 
   private void handleCommand(String manager, WorkerCommand command) {

@@ -420,7 +420,7 @@ class WorkerTest {
     network.addFilter(
         (_, receiver, message) -> {
           if (receiver.equals(worker)
-              && message instanceof StreamMessage.Entries(byte[] batch)
+              && message instanceof StreamMessage.Entries(byte[] batch, _)
               && !isCorrupted.getAndSet(true)) {
             batch[batch.length - 1] ^= 1;
             fixture.getEdge().sendMessage(worker, message);

@@ -19,6 +19,11 @@ public final class ByteSink {
     return ByteBuffer.wrap(bytes, 0, size);
   }
 
+  /** Appends the content to {@code target}. */
+  public void copyTo(ByteBuffer target) {
+    target.put(bytes, 0, size);
+  }
+
   public void clear() {
     size = 0;
   }

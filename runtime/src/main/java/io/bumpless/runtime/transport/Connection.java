@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.MalformedDataException;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.codec.ByteSink;
+import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
 import io.netty.channel.ChannelException;
@@ -20,6 +22,9 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -63,7 +68,7 @@ final class Connection implements TlsSocket.Owner {
   private @Nullable X509Certificate peerCertificate;
   private @Nullable TlsSocket socket;
   private @Nullable FrameDecoder decoder;
-  private @Nullable InetSocketAddress remoteAddress;
+  private @Nullable Object remoteAddress;
   private Runnable onClosed = () -> {};
   private boolean isClosed;
   private @Nullable Throwable rejection;
@@ -86,7 +91,7 @@ final class Connection implements TlsSocket.Owner {
 
   /** Takes over a socket that the peer opened. */
   void accept(Socket accepted) {
-    remoteAddress = accepted.remoteAddress();
+    remoteAddress = LocalSocket.describePeer(accepted);
     try {
       attachSocket(accepted).start(new byte[0]);
     } catch (IOException e) {
@@ -99,8 +104,13 @@ final class Connection implements TlsSocket.Owner {
       if (address.isUnresolved()) {
         throw new UnknownHostException(address.getHostString());
       } else if (!isClosed) {
-        TlsSocket dialed = attachSocket(Socket.newSocketStream());
-        dialed.socket.connect(address);
+        boolean isLocalAllowed =
+            pool.trafficClass == TrafficClass.CYCLE && endpoint.identity.kind().isNode();
+        Socket local = isLocalAllowed ? LocalSocket.tryConnect(address) : null;
+        TlsSocket dialed = attachSocket(local != null ? local : Socket.newSocketStream());
+        if (local == null) {
+          dialed.socket.connect(address);
+        }
         dialed.start(new byte[] {(byte) pool.trafficClass.ordinal()});
       }
     } catch (IOException | ChannelException e) {
@@ -127,6 +137,10 @@ final class Connection implements TlsSocket.Owner {
     silence.setFailedAttemptCount(count);
   }
 
+  boolean hasLocalSocket() {
+    return socket != null && socket.socket instanceof LocalSocket;
+  }
+
   boolean hasShortQueue() {
     return frames.getSizeBytes() < WRITABLE_BYTES;
   }
@@ -138,6 +152,34 @@ final class Connection implements TlsSocket.Owner {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
       addFrame(sink.toByteBuffer());
+    }
+  }
+
+  /** Writes a small batch at once if nothing is queued, which saves copying it to the queue. */
+  void sendEntries(byte[] batch, int sizeBytes) {
+    if (socket != null
+        && socket.isIdle()
+        && frames.getSizeBytes() == 0
+        && sizeBytes <= EntriesCodec.MAX_BATCH_BYTES) {
+      silence.recordQueuedFrame();
+      ByteBuffer plaintext = pool.buffers.unencrypted().clear();
+      pool.entriesCodec.writeFrame(batch, sizeBytes, plaintext);
+      socket.sendRecord(plaintext.flip());
+    } else {
+      sendMessage(new StreamMessage.Entries(Arrays.copyOf(batch, sizeBytes)));
+    }
+  }
+
+  @Override
+  public void collectWorkingSet(List<Object> objects) {
+    if (socket != null && decoder != null && peerName != null) {
+      Collections.addAll(objects, this, silence);
+      socket.collectWorkingSet(objects);
+      if (dialedMember != null) {
+        objects.add(frames);
+      } else {
+        Collections.addAll(objects, decoder, requireNonNull(peer), peerName);
+      }
     }
   }
 
@@ -250,7 +292,9 @@ final class Connection implements TlsSocket.Owner {
       return;
     }
     endpoint.clientLimits.admitFrame(requireNonNull(peer), body, System.nanoTime());
-    if (body.hasRemaining()) {
+    if (pool.trafficClass == TrafficClass.CYCLE && pool.entriesCodec.canRead(body)) {
+      handleMessage(sender, pool.entriesCodec.readMessage(body));
+    } else if (body.hasRemaining()) {
       handleMessage(sender, endpoint.codec.decode(body));
     }
   }

@@ -45,6 +45,7 @@ final class ConnectionPool {
   final TrafficClass trafficClass;
   final IoEventLoop eventLoop;
   final TlsSocket.Buffers buffers = new TlsSocket.Buffers();
+  final EntriesCodec entriesCodec;
   private final Endpoint endpoint;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Dialer> dialersByName = new ConcurrentHashMap<>();
@@ -56,6 +57,7 @@ final class ConnectionPool {
 
   ConnectionPool(Endpoint endpoint, TrafficClass trafficClass, IoEventLoop eventLoop) {
     this.endpoint = endpoint;
+    this.entriesCodec = new EntriesCodec(endpoint.codec);
     this.trafficClass = trafficClass;
     this.eventLoop = eventLoop;
   }
@@ -183,7 +185,7 @@ final class ConnectionPool {
         : description + ": " + root;
   }
 
-  private @Nullable Dialer findDialer(String peer) {
+  @Nullable Dialer findDialer(String peer) {
     Dialer dialer = dialersByName.get(peer);
     Member member = dialer == null ? endpoint.findMember(peer) : null;
     return member == null

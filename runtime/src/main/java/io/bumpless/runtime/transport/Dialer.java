@@ -2,12 +2,14 @@ package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.runtime.EntrySender;
 import io.bumpless.runtime.cluster.Member;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the connection of one traffic class to one node open, for as long as it is used. */
-final class Dialer {
+final class Dialer implements EntrySender {
   private static final long RETRY_INTERVAL_NS = 200_000_000;
 
   private final ConnectionPool pool;
@@ -17,6 +19,7 @@ final class Dialer {
   private volatile boolean hasFailed;
   private int failedAttemptCount;
   private boolean isResolving;
+  private boolean isColocated;
   private volatile long nextAttemptNs = System.nanoTime();
 
   Dialer(ConnectionPool pool, Endpoint endpoint, Member member) {
@@ -53,6 +56,33 @@ final class Dialer {
       return !hasFailed;
     }
     return current.hasShortQueue() && (!hasFailed || current.getPeerName() != null);
+  }
+
+  /** Returns true if the last connection that was seen open had a {@link LocalSocket}. */
+  boolean isColocated() {
+    Connection current = connection;
+    if (current != null && current.getPeerName() != null) {
+      isColocated = current.hasLocalSocket();
+    }
+    return isColocated;
+  }
+
+  @Override
+  public boolean sendEntries(byte[] batch, int sizeBytes) {
+    Connection current = openConnection();
+    if (current != null) {
+      current.sendEntries(batch, sizeBytes);
+    }
+    return isWritable();
+  }
+
+  @Override
+  public void collectWorkingSet(List<Object> objects) {
+    objects.add(this);
+    Connection current = connection;
+    if (current != null) {
+      current.collectWorkingSet(objects);
+    }
   }
 
   private boolean isAttemptDue() {

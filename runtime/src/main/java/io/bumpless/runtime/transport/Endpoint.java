@@ -1,5 +1,6 @@
 package io.bumpless.runtime.transport;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.cluster.Cluster;
@@ -12,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -70,6 +72,14 @@ final class Endpoint {
 
   @Nullable Member findMember(String name) {
     return membersByName.get(name);
+  }
+
+  List<String> getNodeNames(NodeRole role) {
+    return membersByName.values().stream()
+        .filter(member -> member.role() == role)
+        .map(Member::name)
+        .sorted()
+        .toList();
   }
 
   SSLEngine createEngine(boolean isOutbound) {

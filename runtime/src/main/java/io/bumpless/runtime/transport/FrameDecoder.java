@@ -21,6 +21,14 @@ final class FrameDecoder {
 
   /** Returns the next body, valid until the next call, or null once {@code source} is consumed. */
   @Nullable ByteBuffer readBody(ByteBuffer source) throws ProtocolException {
+    if (lengthByteCount == 0 && source.remaining() >= Integer.BYTES) {
+      int bodyOffset = source.position() + Integer.BYTES;
+      int length = source.getInt(source.position());
+      // Most frames arrive whole, and need not touch partialBody.
+      if (length >= 0 && length <= Math.min(maxBodyBytes, source.limit() - bodyOffset)) {
+        return source.position(bodyOffset + length).slice(bodyOffset, length);
+      }
+    }
     if (lengthByteCount < Integer.BYTES && !readLength(source)) {
       return null;
     }
@@ -33,6 +41,9 @@ final class FrameDecoder {
         return null;
       }
       body = partialBody.flip();
+      if (partialBody.capacity() > MAX_IDLE_CAPACITY_BYTES) {
+        partialBody = ByteBuffer.allocate(0);
+      }
     }
     lengthByteCount = 0;
     return body;
@@ -53,10 +64,7 @@ final class FrameDecoder {
               + " bytes exceeds the limit of "
               + maxBodyBytes);
     }
-    partialBody =
-        partialBody.capacity() > MAX_IDLE_CAPACITY_BYTES
-            ? ByteBuffer.allocate(0)
-            : partialBody.clear();
+    partialBody.clear();
     return true;
   }
 

@@ -2,22 +2,26 @@ package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.codec.ChunkArrays;
+import io.bumpless.runtime.EntrySender;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link Transport} over TCP with mutual TLS 1.3. */
+/** The {@link Transport} over TCP or a {@link LocalSocket}, with mutual TLS 1.3. */
 public final class NettyTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
 
@@ -55,7 +59,9 @@ public final class NettyTransport implements Transport {
     bulkPool.startSweeps();
     if (endpoint.identity.kind().isNode()) {
       Member member = requireNonNull(endpoint.findMember(endpoint.identity.name()));
-      new PortListener(cyclePool, bulkPool).open(member);
+      // In this order, no node of this machine connects by TCP in between.
+      new PortListener(new LocalSocket(), cyclePool, bulkPool).open(member);
+      new PortListener(Socket.newSocketStream(), cyclePool, bulkPool).open(member);
       LOGGER.info("{} listens on {}:{}", member.name(), member.host(), member.port());
     }
   }
@@ -68,6 +74,17 @@ public final class NettyTransport implements Transport {
   @Override
   public long getClusterRevision() {
     return endpoint.getClusterRevision();
+  }
+
+  @Override
+  public boolean isColocated(String peer) {
+    Dialer dialer = cyclePool.findDialer(peer);
+    return dialer != null && dialer.isColocated();
+  }
+
+  @Override
+  public List<String> getNodeNames(NodeRole role) {
+    return endpoint.getNodeNames(role);
   }
 
   /** Writes the cycle messages of this turn. */
@@ -95,6 +112,12 @@ public final class NettyTransport implements Transport {
     return trafficClass == TrafficClass.CYCLE
         ? cyclePool.isWritable(peer)
         : unencodedBulkCount.get() < MAX_UNENCODED_BULK_COUNT && bulkPool.isWritable(peer);
+  }
+
+  @Override
+  public EntrySender getEntrySender(String peer) {
+    Dialer dialer = isThisNode(peer) ? null : cyclePool.findDialer(peer);
+    return dialer != null ? dialer : Transport.super.getEntrySender(peer);
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 
-/** Accepts the connections to a node's port. */
+/** Accepts the connections to a node's TCP port, or to its {@link LocalSocket}. */
 final class PortListener extends SocketHandle {
   /** What Netty writes for an accepted IPv6 address. */
   private static final int ADDRESS_BYTES = 26;
@@ -21,8 +21,8 @@ final class PortListener extends SocketHandle {
   private final ConnectionPool cyclePool;
   private final ConnectionPool bulkPool;
 
-  PortListener(ConnectionPool cyclePool, ConnectionPool bulkPool) {
-    super(Socket.newSocketStream(), cyclePool.eventLoop);
+  PortListener(Socket socket, ConnectionPool cyclePool, ConnectionPool bulkPool) {
+    super(socket, cyclePool.eventLoop);
     this.cyclePool = cyclePool;
     this.bulkPool = bulkPool;
   }
@@ -31,7 +31,8 @@ final class PortListener extends SocketHandle {
   void open(Member member) throws IOException {
     try {
       socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(InetAddress.getByName(member.host()), member.port()));
+      var address = new InetSocketAddress(InetAddress.getByName(member.host()), member.port());
+      socket.bind(socket instanceof LocalSocket ? LocalSocket.toLocalAddress(address) : address);
       socket.listen(NetUtil.SOMAXCONN);
     } catch (IOException e) {
       close();
@@ -44,7 +45,9 @@ final class PortListener extends SocketHandle {
   @Override
   void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
     int descriptor = socket.accept(new byte[ADDRESS_BYTES]);
-    if (descriptor >= 0) {
+    if (descriptor >= 0 && socket instanceof LocalSocket) {
+      new TrafficClassReader(new LocalSocket(descriptor), cyclePool, bulkPool).start();
+    } else if (descriptor >= 0) {
       Socket accepted = new Socket(descriptor);
       new TrafficClassReader(accepted, cyclePool, bulkPool).start();
       accepted.setKeepAlive(true);

@@ -2,12 +2,16 @@ package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.Prefetcher;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.unix.Socket;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -38,6 +42,9 @@ final class TlsSocket extends SocketHandle {
     boolean takePlaintext(ByteBuffer target);
 
     void closeWithCause(Throwable cause);
+
+    /** Adds the objects that a message uses to {@code objects}, once the connection is open. */
+    void collectWorkingSet(List<Object> objects);
   }
 
   /** The buffers of one event loop. None holds data between events. */
@@ -53,7 +60,7 @@ final class TlsSocket extends SocketHandle {
   }
 
   /** The most plaintext in one TLS record. */
-  private static final int RECORD_BYTES = 16 * 1024;
+  static final int RECORD_BYTES = 16 * 1024;
 
   private static final int SOCKET_BUFFER_BYTES = 8 * RECORD_BYTES;
   private static final byte[] NO_BYTES = {};
@@ -64,6 +71,7 @@ final class TlsSocket extends SocketHandle {
   private @Nullable SSLEngine engine;
   private byte[] unsentBytes = NO_BYTES;
   private byte[] undecryptedBytes = NO_BYTES;
+  private Object[] workingSet = {};
   private boolean hasQueuedPlaintext;
   private boolean isEstablished;
   private boolean isTaskRunning;
@@ -83,7 +91,9 @@ final class TlsSocket extends SocketHandle {
    * Sends {@code preamble} in the clear once the socket is connected, then starts the handshake.
    */
   void start(byte[] preamble) throws IOException {
-    socket.setTcpNoDelay(true);
+    if (!(socket instanceof LocalSocket)) {
+      socket.setTcpNoDelay(true);
+    }
     unsentBytes = preamble;
     updateInterest();
   }
@@ -107,6 +117,29 @@ final class TlsSocket extends SocketHandle {
     }
   }
 
+  /** Returns true if {@link #sendRecord} may be called. */
+  boolean isIdle() {
+    return isEstablished && unsentBytes.length == 0 && socket.isOpen();
+  }
+
+  /** Starts to send {@code plaintext}, which has at most {@link #RECORD_BYTES}. */
+  void sendRecord(ByteBuffer plaintext) {
+    try {
+      buffers.encrypted.bytes.clear();
+      while (plaintext.hasRemaining()) {
+        encryptRecord(plaintext);
+      }
+      sendEncrypted();
+      updateInterest();
+    } catch (IOException e) {
+      handleFailure(e);
+    }
+  }
+
+  void collectWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, socket, requireNonNull(engine));
+  }
+
   @Override
   public void close() {
     if (socket.isOpen()) {
@@ -119,6 +152,7 @@ final class TlsSocket extends SocketHandle {
 
   @Override
   void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
+    prefetchWorkingSet();
     if (isWritable && unsentBytes.length > 0) {
       buffers.encrypted.bytes.clear().put(unsentBytes);
       sendEncrypted();
@@ -139,6 +173,15 @@ final class TlsSocket extends SocketHandle {
   @Override
   void handleFailure(IOException cause) {
     owner.closeWithCause(cause);
+  }
+
+  private void prefetchWorkingSet() {
+    if (workingSet.length == 0) {
+      List<Object> objects = new ArrayList<>();
+      owner.collectWorkingSet(objects);
+      workingSet = objects.toArray(workingSet);
+    }
+    Prefetcher.prefetchObjects(workingSet);
   }
 
   private void receiveRecords(SSLEngine tls) throws IOException {

@@ -23,8 +23,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -118,9 +121,33 @@ class RoleHostTest {
             "gateway", trafficClass, new StreamMessage.Entries(new byte[index * 1_000]));
       }
       for (int index = 0; index < 200; index++) {
-        assertThat(gateway.takeMessage(StreamMessage.Entries.class).batch()).hasSize(index * 1_000);
+        assertThat(gateway.takeMessage(StreamMessage.Entries.class).sizeBytes())
+            .isEqualTo(index * 1_000);
       }
     }
+  }
+
+  @Test
+  void sendsBatchesOfEverySizeOverALocalSocket() throws Exception {
+    Peer gateway = startNode("gateway");
+    Peer worker = startNode("worker");
+    worker.sendUntilReceived("gateway", gateway, TrafficClass.CYCLE, NODE_MESSAGE);
+    byte[] batch = new byte[1 << 20];
+    new Random(1).nextBytes(batch);
+
+    for (int sizeBytes : new int[] {0, 1, 63, 64, 16_368, 16_369, 16_384, batch.length}) {
+      worker.host.execute(
+          () -> worker.getTransport().getEntrySender("gateway").sendEntries(batch, sizeBytes));
+
+      StreamMessage.Entries received = gateway.takeMessage(StreamMessage.Entries.class);
+      assertThat(Arrays.copyOf(received.batch(), received.sizeBytes()))
+          .isEqualTo(Arrays.copyOf(batch, sizeBytes));
+    }
+    assertThat(
+            CompletableFuture.supplyAsync(
+                    () -> worker.getTransport().isColocated("gateway"), worker.host)
+                .get())
+        .isTrue();
   }
 
   @Test

@@ -96,7 +96,7 @@ final class Replica extends Steppable {
     requireNonNull(current.getInstance())
         .step(state, nextTick, entries.values, outputEntry.value());
     checkpoints.writeIfDue(nextTick++, state);
-    output.publish(outputEntry);
+    output.publish(outputEntry, entries.stage);
     if (outputEntry.value().kind() == ValueKind.FAILED) {
       failedStepCount++;
     }
@@ -168,6 +168,8 @@ final class Replica extends Steppable {
 
   void applyPlan(WorkerAssignment.ComponentPlan newPlan) {
     plan = newPlan;
+    output.setReplicaIndex(
+        plan.hosts().indexOf(services.environment().nodeName()), plan.hosts().size());
     Map<Long, ReplicaRevision> unplanned = new TreeMap<>();
     for (ReplicaRevision revision : revisions) {
       unplanned.put(revision.getEpoch(), revision);

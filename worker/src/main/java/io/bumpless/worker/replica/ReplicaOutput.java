@@ -43,6 +43,10 @@ final class ReplicaOutput {
     publication = hub.publish(streamId, buffer);
   }
 
+  void setReplicaIndex(int index, int replicaCount) {
+    publication.setReplicaIndex(index, replicaCount);
+  }
+
   long getFirstTick() {
     return buffer.getFirstTick();
   }
@@ -52,8 +56,9 @@ final class ReplicaOutput {
     return buffer.getSizeBytes() > MAX_RETAINED_BYTES;
   }
 
-  void publish(Entry entry) {
+  void publish(Entry entry, int stage) {
     buffer.append(entry);
+    publication.setStage(stage);
     publication.publish(entry);
   }
 

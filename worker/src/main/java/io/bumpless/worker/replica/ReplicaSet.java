@@ -79,6 +79,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     services.stepScheduler().setTiming(assignment.timing());
     services.snapshots().getSavedStates().setPlan(assignment.savedStates());
     services.snapshots().getDownloader().setTiming(assignment.timing());
+    services.hub().setDeadlineUs(assignment.timing().deadlineUs());
     services.hub().setRoutes(assignment.routes());
     for (int streamId : update.droppedStreamIds()) {
       requireNonNull(replicas.remove(streamId)).close();

@@ -51,11 +51,13 @@ final class RevisionInputs {
     step.ensureInputCount(subscriptions.length);
     Entry[] entries = step.inputs;
     long provenance = identity;
+    step.stage = 0;
     for (int index = 0; index < subscriptions.length; index++) {
       subscriptions[index].read(tick, entries[index]);
       if (entries[index].epoch() != entries[0].epoch()) {
         return false;
       }
+      step.stage = Math.max(step.stage, subscriptions[index].getStage() + 1);
       provenance =
           Long.rotateLeft(provenance * 0x9E3779B97F4A7C15L, 29) + entries[index].provenance();
     }

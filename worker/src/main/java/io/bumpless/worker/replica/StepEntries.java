@@ -9,6 +9,10 @@ import java.util.stream.Stream;
 public final class StepEntries {
   final StepContext context = new StepContext();
   final Entry output = new Entry();
+
+  /** One more than the highest stage of the inputs. */
+  int stage;
+
   Entry[] inputs = {};
 
   /** The value of each of {@link #inputs}. */

@@ -27,6 +27,10 @@ public final class StepScheduler {
   /** Bounds a slice where the clock is virtual. */
   private static final int MAX_STEPS_PER_SLICE = 4096;
 
+  private static final long RECENT_OVERDUE_STEP_NS = 1_000_000_000;
+  private static final int MAX_CONSECUTIVE_STEPS = 16;
+  private static final long MAX_REPEATED_WCET_US = CostModel.SLICE_US / MAX_CONSECUTIVE_STEPS;
+
   private final Clock clock;
   private final LongSupplier newestTick;
   private final Pacer pacer;
@@ -41,11 +45,15 @@ public final class StepScheduler {
   private final CatchUpLimiter catchUpLimiter;
   private @Nullable Timing timing;
   private long deadlineTicks;
+  private long lastOverdueStepNs;
+  private @Nullable Steppable runningOverdueTarget;
+  private boolean isRepeatDue;
 
   public StepScheduler(Clock clock, Scheduler scheduler, LongSupplier newestTick, Pacer pacer) {
     this.clock = clock;
     this.newestTick = newestTick;
     this.pacer = pacer;
+    lastOverdueStepNs = clock.getMonotonicNs();
     catchUpLimiter = new CatchUpLimiter(scheduler, pacer::getDutyCycle);
   }
 
@@ -69,9 +77,16 @@ public final class StepScheduler {
   public void enqueue(Steppable target, long tick, long wcetUs) {
     if (!isOverdue(tick)) {
       getLiveQueue(tick).add(target);
+    } else if (target == runningOverdueTarget && wcetUs <= MAX_REPEATED_WCET_US) {
+      isRepeatDue = true;
     } else {
       (wcetUs > CostModel.SLICE_US ? longOverdueQueue : overdueQueue).add(target);
     }
+  }
+
+  /** Returns true if an overdue step has run recently. */
+  public boolean isCatchingUp() {
+    return clock.getMonotonicNs() - lastOverdueStepNs < RECENT_OVERDUE_STEP_NS;
   }
 
   public boolean hasLiveSteps() {
@@ -102,6 +117,7 @@ public final class StepScheduler {
 
   private void runOverdueSlice() {
     long startNs = clock.getMonotonicNs();
+    lastOverdueStepNs = startNs;
     int stepCount = 1;
     if (overdueQueue.isEmpty()) {
       idleWindow.recordLongStep();
@@ -133,9 +149,25 @@ public final class StepScheduler {
     long endNs = clock.getMonotonicNs() + SLICE_NS;
     int stepCount = 0;
     do {
-      queue.remove().step();
-      stepCount++;
+      if (queue == overdueQueue) {
+        stepCount += runConsecutiveSteps(queue.remove());
+      } else {
+        queue.remove().step();
+        stepCount++;
+      }
     } while (!queue.isEmpty() && stepCount < MAX_STEPS_PER_SLICE && clock.getMonotonicNs() < endNs);
+    return stepCount;
+  }
+
+  /** Steps several ticks while the memory of {@code target} is cached. Returns their count. */
+  private int runConsecutiveSteps(Steppable target) {
+    int stepCount = 0;
+    do {
+      isRepeatDue = false;
+      runningOverdueTarget = ++stepCount < MAX_CONSECUTIVE_STEPS ? target : null;
+      target.step();
+    } while (isRepeatDue);
+    runningOverdueTarget = null;
     return stepCount;
   }
 
