@@ -240,7 +240,7 @@ class MultiSourceTransferTest {
   }
 
   private void waitUntilComplete(String destination) {
-    assertThat(simulation.runUntil(() -> getNode(destination).isComplete, Duration.ofSeconds(300)))
+    assertThat(simulation.runUntil(() -> getNode(destination).isComplete, Duration.ofMinutes(5)))
         .isTrue();
   }
 
