@@ -51,3 +51,16 @@ The other phases are CPU time at low priority. These changes followed that run, 
 - A worker reports readiness after 15 ms instead of 40 ms, or later if it has more than 600 replicas.
 - A worker repeated its request for every missing rehearsal output each 50 ms, and now backs off. This was found by reading the code, after a
   first network of 24,000 components on three workers spent 94 s in preparation.
+
+## 24,000 components
+
+On a 32-core machine, `plan` took 4.6 and 4.4 s, and `apply` 10.9 and 9.6 s. A profile of the managers and the command showed three costs outside planning:
+
+| cost | cause | change |
+| --- | --- | --- |
+| About 0.4 s on each side of each 3.4 MB request | The JDK's AES-GCM has no intrinsics without the optimizing compiler: 23 MB/s, against 81 MB/s for ChaCha20 | The API prefers ChaCha20 |
+| The same again | A follower read the whole request before it named the leader | A small request finds the leader first |
+| 15 of 178 s in the leader's young collections, and a heap of 1.9 GiB | A plan outlives a 42 MiB young generation | A manager's grows to 512 MiB |
+
+Together they gave 3.7 and 2.8 s for `plan`, and 8.3 and 7.8 s for `apply`; they were not measured apart. What remains is spread out: about 1.3 s to start and read the
+file, 0.75 s for each of two plans, and 0.3 s for each set of assignments. The five ticks of lead take 2.5 s, because this network runs at 2 Hz.

@@ -36,7 +36,7 @@ Larger C1 inlining limits and Netty's pooled allocator changed nothing beyond th
 
 Full collections of 60 to 100 ms hit all three gateways within 60 ms of each other. The guess was a full old generation. The log said
 `CodeCache GC Threshold`: with C1 only, the code cache shrinks to 48 MiB, and growth by 15% of that triggers a collection. A 240 MiB
-cache and a threshold of 50% avoid it. The old generation can still fill in a long run; that has not been measured.
+cache and a threshold of 50% avoid it. one-hour-run.md covers the old generation.
 
 ## Ahead-of-time cache
 

@@ -1,6 +1,6 @@
 # The one-hour run
 
-One run of `scripts/soak-test` at commit `5b1d998`; docs/performance.md has its figures. It did not pass, for three reasons.
+The first run of `scripts/soak-test`, at commit `5b1d998`, missed 122,325 of 28,800,000 cycles. It did not pass, for three reasons.
 
 ## The verifier reported 19,245,800 wrong commands
 
@@ -9,7 +9,7 @@ The first is in second 1,209 of the load, which is also the first second with a 
 The likely cause is in the rig. It reads the absent delayed inputs from the result log after the load, and the small disk had limited that log
 to about 25 minutes. The history lists no absent input at all, although 122,325 cycles were late, and the tick before the first mismatch took 162 ms. One missing entry changes
 the expected state of a component for good, and delayed inputs spread that to other regions. This is an inference: the entries are gone, so the
-last 40 minutes cannot be verified. The rig should collect them during the run, and fail clearly if a range has expired.
+last 40 minutes cannot be verified. `AbsentLinkCollector` now reads them every two minutes, and names a range that no gateway returns.
 
 ## A minute of late cycles
 
@@ -20,3 +20,24 @@ second 1,430, and three gateways shared one disk with another test, so stalled f
 
 A gateway that never restarted grew by about 2 MiB a minute in the first half hour. The two that had recovered from an empty or old disk were near 900 MiB by then.
 The guess is promoted garbage: the heap has no limit below the JVM's default, so it grows instead of being collected. No collector log was kept.
+
+A seven-minute run with that log confirmed the guess. Steady load promotes 2.5 MiB a minute, but one slow link promoted 110 MiB on its gateway, and
+a paused worker 40 to 60 MiB. The parallel collector runs a full collection only when the old generation nears its *maximum*, a quarter of the machine's memory.
+
+| option | result |
+| --- | --- |
+| A fixed `-Xmx` | Not built. It limits the network's size, and equal loads fill all replicas' heaps at about the same time |
+| A concurrent collector | node-jvm-options.md: G1 paused for seconds, and Shenandoah cost 40% of the throughput |
+| Shrink the heap after a collection | Not built. Growing it again touches new pages during a young collection, which has taken up to 320 ms |
+| The node collects in its own time slot (chosen) | 39 collections on gateways and workers in an hour, of 50 to 108 ms. Replicas masked all of them |
+
+A gateway that repairs its result log now also syncs four times a second, so that the fetched blocks die young. That was not measured by itself.
+
+On two cores, one run of `hot-state` was overloaded from its first full collection on, so collections now wait while the machine is over 60% busy, up to three times
+the threshold. The next run was overloaded in the same way without any collection, so the gain of that rule is not shown.
+
+## The second run
+
+At commit `00af4c4`, on 10 cores, none of 28,800,000 cycles was missed, and every command was confirmed. The history had 220 absent delayed inputs.
+The gateways' median resident memory was 333 MiB in the first ten minutes and 336 MiB in the last. The result logs again reached their limit, at no cost. So
+the guess of stalled fsyncs is not supported; a heap that grew into untouched pages would fit as well, but nothing proves it.

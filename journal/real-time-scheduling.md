@@ -74,3 +74,13 @@ docs/performance.md has the runs of the final code.
   move-speed.md has later runs and profiles of both.
 - **`multiple-faults`** passes on 8 cores with four seeds, but on two cores it did not recover from the loss of two workers. Workers rewound 1,939 times, one
   of them to the same tick five times. The guess: a replay's outputs are kept for 6 s, which a slow consumer outlasts. See recovery-under-load.md.
+
+## The rig's stalls beside busy programs
+
+With 20 busy processes on its 10 cores, the rig sometimes sent nothing for up to 1 s (finding 4 of promise-check-after-fixes.md). It did so in 3 of 16 further runs.
+Both guesses were wrong: those runs logged no long safepoint and no demotion. Sampling each real-time thread's CPU time caught one stall. The relay's thread was
+spinning in user mode while the client's loop waited on a futex, although they share no Java lock. The stall ended with the safepoint of the thread dump.
+
+One second is the period after which Linux lets other threads run beside a real-time one. So a real-time thread was waiting for a preempted thread inside the JVM. The likely
+one is a compiler thread that is replacing a method's code, because the rig used the optimizing compiler and the nodes, which never stalled, do not. No stack shows that.
+With the baseline compiler alone, 20 of 20 runs passed, and none had a spinning thread; two missed 63 and 64 of about 66,000 cycles. The rig now uses the optimizing compiler only above 16 cores.
