@@ -78,7 +78,7 @@ final class BatchReceiver {
       }
       PeerOutbox publisher =
           EntryBatch.hasAddress(batch, offset)
-              ? router.findWorker(EntryBatch.readAddress(batch, endOffsets[index]))
+              ? router.findPublisher(peer, EntryBatch.readAddress(batch, endOffsets[index]))
               : peer;
       if (publisher != null) {
         int stage = EntryBatch.readStage(batch, offset);

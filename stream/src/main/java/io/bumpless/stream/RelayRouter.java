@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class RelayRouter {
   private final Function<String, PeerOutbox> outboxFinder;
   private final Int2ObjectHashMap<String> workerNamesByAddress = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<PeerOutbox> workersByAddress = new Int2ObjectHashMap<>();
+  private final IntHashSet gatewayAddresses = new IntHashSet();
   private List<String> gatewayNames = List.of();
   private long clusterRevision = -1;
   private boolean hasDistinctAddresses;
@@ -55,6 +57,7 @@ final class RelayRouter {
     if (clusterRevision != transport.getClusterRevision()) {
       clusterRevision = transport.getClusterRevision();
       gatewayNames = transport.getNodeNames(NodeRole.GATEWAY);
+      gatewayNames.forEach(name -> gatewayAddresses.add(getAddress(name)));
       isGateway = gatewayNames.contains(environment.nodeName());
       List<String> workerNames = transport.getNodeNames(NodeRole.WORKER);
       workerNames.forEach(name -> workerNamesByAddress.put(getAddress(name), name));
@@ -96,7 +99,12 @@ final class RelayRouter {
     return hadForwardedEntry;
   }
 
-  @Nullable PeerOutbox findWorker(int address) {
+  /** Returns null unless {@code relay} is a gateway, or one worker could cast several votes. */
+  @Nullable PeerOutbox findPublisher(PeerOutbox relay, int address) {
+    return gatewayAddresses.contains(relay.address) ? findWorker(address) : null;
+  }
+
+  private @Nullable PeerOutbox findWorker(int address) {
     PeerOutbox worker = workersByAddress.get(address);
     String name = worker == null ? workerNamesByAddress.get(address) : null;
     if (name != null) {

@@ -118,6 +118,26 @@ class DenseClusterTest {
     assertThat(outvotedNodes).containsExactly("worker-1");
   }
 
+  @Test
+  void acceptsRelayedCopiesOnlyFromGateways() {
+    startNodes(DIRECT_STREAM_COUNT);
+    Entry entry = new Entry();
+    entry.setHeader(endTick, 1, FIRST_TICK, 0);
+    entry.value().wrap(ValueKind.PRESENT, new byte[] {(byte) endTick}, 0, 1);
+    EntryBatch batch = new EntryBatch();
+    PUBLISHERS.forEach(name -> batch.addEntry(0, 0, RelayRouter.getAddress(name), entry));
+
+    batch.sendTo(
+        (bytes, sizeBytes) -> {
+          Message message = new StreamMessage.Entries(bytes, sizeBytes);
+          simulation.getNetwork().sendMessage(WORKERS.getLast(), SUBSCRIBERS.getFirst(), message);
+          return true;
+        });
+    simulation.runFor(Duration.ofMillis(2));
+
+    assertThat(readers.getFirst().nextTick).isEqualTo(endTick);
+  }
+
   private static List<String> createNames(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
   }
