@@ -99,13 +99,15 @@ final class Connection implements TlsSocket.Owner {
     }
   }
 
-  void connect(InetSocketAddress address) {
+  void connect(InetSocketAddress address, boolean isOnThisMachine) {
     try {
       if (address.isUnresolved()) {
         throw new UnknownHostException(address.getHostString());
       } else if (!isClosed) {
         boolean isLocalAllowed =
-            pool.trafficClass == TrafficClass.CYCLE && endpoint.identity.kind().isNode();
+            isOnThisMachine
+                && pool.trafficClass == TrafficClass.CYCLE
+                && endpoint.identity.kind().isNode();
         Socket local = isLocalAllowed ? LocalSocket.tryConnect(address) : null;
         TlsSocket dialed = attachSocket(local != null ? local : Socket.newSocketStream());
         if (local == null) {

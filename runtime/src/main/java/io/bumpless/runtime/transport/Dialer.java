@@ -108,14 +108,15 @@ final class Dialer implements EntrySender {
   private void resolveAddress() {
     Member current = requireNonNull(endpoint.findMember(member.name()));
     InetSocketAddress address = new InetSocketAddress(current.host(), current.port());
-    pool.eventLoop.execute(() -> finishLookup(address));
+    boolean isOnThisMachine = LocalSocket.isOnThisMachine(address);
+    pool.eventLoop.execute(() -> finishLookup(address, isOnThisMachine));
   }
 
-  private void finishLookup(InetSocketAddress address) {
+  private void finishLookup(InetSocketAddress address, boolean isOnThisMachine) {
     isResolving = false;
     Connection opening = connection;
     if (opening != null) {
-      opening.connect(address);
+      opening.connect(address, isOnThisMachine);
     }
   }
 }

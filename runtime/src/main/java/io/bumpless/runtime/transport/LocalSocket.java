@@ -3,15 +3,17 @@ package io.bumpless.runtime.transport;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A Unix domain socket between two nodes of one machine. It carries the same bytes as TCP, TLS
  * included, for less of the kernel's time (journal/large-scenarios.md).
  *
- * <p>Its abstract name is derived from a node's TCP address. Such a name exists only in the network
- * namespace of that node, so trying it is also the test for whether a peer is on this machine.
+ * <p>Its abstract name is derived from a node's TCP address.
  */
 final class LocalSocket extends Socket {
   LocalSocket() {
@@ -20,6 +22,20 @@ final class LocalSocket extends Socket {
 
   LocalSocket(int descriptor) {
     super(descriptor);
+  }
+
+  /**
+   * Returns true if {@code address} belongs to this machine. It blocks. Any local user can bind an
+   * abstract name, and must not be able to divert the connections to another machine.
+   */
+  static boolean isOnThisMachine(InetSocketAddress address) {
+    InetAddress host = address.getAddress();
+    try {
+      return host != null
+          && (host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null);
+    } catch (SocketException _) {
+      return false;
+    }
   }
 
   /** Returns a connected socket, or null if no node of this machine accepts at {@code address}. */
