@@ -49,7 +49,7 @@ almost only constructors, option declarations and test fixtures. The real duplic
 
 ## Second review
 
-Another model that wrote none of the code read every change to main source from `c0a8cd3` to `13a7158`, reread the warnings and caveats,
+Another model that wrote none of the code read every change to main source from `c0a8cd3` to `99f7bcc`, reread the warnings and caveats,
 and ran the manual's commands from a fresh clone.
 
 | defect | options | choice |
@@ -58,6 +58,8 @@ and ran the manual's commands from a fresh clone.
 | The breaker dispatcher sent *none*, as for a healthy grid, while its stage could not trip. The manual only warned that stages do not trip | Send *alarm*; add a command value | A new value, *unprotected*. *Alarm* means that a timer runs |
 | A running Python client trusted a revoked gateway, and the last step of a rotation locked it out. The first review had left that as a caveat | Read the files at each connection; also close older connections | Both, one connection each half second. Otherwise a revoked gateway keeps its open connection |
 | Growing the shared `StepContext` replaced its input views. A component that kept one between steps passed its rehearsal, and later read stale bytes on some workers | Invalidate views after each step; keep them | Keep them, which costs a step nothing |
+| A worker accepted a relayed entry, which names its publisher, from any node. In a test, one worker cast all three votes | Sign entries; accept them only from gateways | Only from gateways, which are trusted with the inputs already |
+| A node tried the abstract socket name of a remote address too, so any local user could block that peer. Found by reading | Fall back to TCP after a failure; check that the address is local | The check. A fallback would move local peers to TCP after ordinary restarts |
 | A publisher that could not rewind was asked for a replay forever, because each request reset the timeout | | `ReplayerSelector` lets publishers take turns |
 | A rewind from a lagging peer's large state opened it at a future tick, past the one it needed | | Only an up-to-date offer uses several sources |
 | The first plan showed a margin of 0.0 ms before the change | | It says that no network runs |
@@ -75,4 +77,7 @@ Left as it is:
 
 - `Replica`, `Subscription`, `Connection` and `StateRecovery` have 340 to 430 lines. `StateRecovery` is the first to split: it decides both which
   state to load and how long to wait for peers.
+- `Replica.step` and `StepScheduler.runConsecutiveSteps` both run overdue steps in a row. They were written at the same time, and together can exceed
+  a slice by 1.6 ms. Removing one needs a new measurement of recovery.
+- Holding and relaying batches starts only at 32 subscribers on one machine, and admission does not count its delay.
 - Snapshots that differ without a majority to settle it, and before any output differs, appear only in the leader's log, not in `status` or a metric.
