@@ -36,7 +36,7 @@ simulator's states are too small for this path.
 
 ## What is open
 
-- The comparison is not a vote on the whole image. The destination does not wait for the standbys' checksums of its last 0.2 s, and two
+- Except for voted components (promise-check-after-recovery-fixes.md), the comparison is not a vote on the whole image. The destination does not wait for the standbys' checksums of its last 0.2 s, and two
   replicas cannot outvote each other. A wrong source can then be copied, as before.
 - A dead source stalls the transfer for the 2.4 s that it takes to notice.
 - A transfer that is short of CPU time looks like one on a slow link. On two cores it used the second source, without gain.

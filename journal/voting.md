@@ -43,7 +43,7 @@ Those fixes passed their unit tests. `WrongReplicaTest` then corrupted an input 
 | 0 of 160 | | |
 
 No seed failed with all three replicas alive. One window remains: repair can copy a wrong state before its worker learns of the dispute.
-Closing it needs a digest of each copied state that two replicas confirm.
+Closing it needs a digest of each copied state that two replicas confirm; promise-check-after-recovery-fixes.md added that.
 
 ## Voting on snapshots
 

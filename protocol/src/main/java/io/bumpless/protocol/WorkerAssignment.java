@@ -46,6 +46,7 @@ public record WorkerAssignment(
    * @param hosts the workers that run a replica
    * @param archives other workers that store its snapshots: former hosts that hold the last
    *     complete cut, and the second machine of a component with one replica
+   * @param isVoted true if subscribers wait for two equal copies of its output
    * @param creationEpoch the epoch that added it; the state is initial at that activation tick
    * @param revisions ascending by epoch, from the one in force at the last complete cut
    */
@@ -53,6 +54,7 @@ public record WorkerAssignment(
       int streamId,
       List<String> hosts,
       List<String> archives,
+      boolean isVoted,
       long creationEpoch,
       List<Revision> revisions) {}
 

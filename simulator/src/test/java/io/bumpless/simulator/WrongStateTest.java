@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentDefinition;
@@ -11,6 +12,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -18,17 +20,25 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three voting replicas has a wrong record that no step reads. */
 class WrongStateTest {
   private final Simulation simulation = new Simulation(1);
   private final NavigableMap<Long, Map<String, Integer>> digestsByTickAndWorker = new TreeMap<>();
+  private final Set<String> outvotedWorkers = new TreeSet<>();
   private boolean isCorruptionDue;
   private boolean hadDifferentDigests;
+  private WorkerPeerMessage.@Nullable SnapshotChunk corruptedChunk;
   private long cutTick;
+
+  /** The corruptible byte of the last transfer. No step changes it. */
+  private @Nullable Byte lastImageByte;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -39,12 +49,11 @@ class WrongStateTest {
     SimulatedOperator operator =
         new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
     simulation.getNetwork().addFilter(this::inspectMessage);
-    operator.applyNetwork(createNetwork());
+    operator.applyNetwork(createNetwork(List.of()));
     simulation.runUntil(() -> cutTick > 0, Duration.ofSeconds(10));
 
     isCorruptionDue = true;
-    simulation.getNode("worker-0").crash();
-    simulation.getNode("worker-0").start();
+    restartWorker("worker-0");
     simulation.runFor(Duration.ofMillis(100));
     if (isThirdDead) {
       simulation.getNode("worker-1").crash();
@@ -66,7 +75,65 @@ class WrongStateTest {
         .noneMatch(result -> !isThirdDead && SubstationFeed.isMissed(result));
   }
 
-  private static Network createNetwork() {
+  /** Copies of the wrong state would outvote the right one. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
+  void noMoveOrRestartCopiesTheState(int wrongIndex, boolean isMove) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 6);
+    SubstationFeed feed =
+        new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
+    SimulatedOperator operator =
+        new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
+    simulation.getNetwork().addFilter(this::inspectMessage);
+    List<String> workers = cluster.getTopology().getNames(NodeRole.WORKER);
+    List<String> hosts = workers.subList(0, 3);
+    operator.applyNetwork(createNetwork(hosts));
+    byte expectedByte = readImageByte(hosts.getFirst());
+    long previousCutTick = cutTick;
+    simulation.runUntil(() -> cutTick > previousCutTick, Duration.ofSeconds(10));
+    int snapshotCount = digestsByTickAndWorker.size();
+    simulation.runUntil(
+        () -> digestsByTickAndWorker.size() > snapshotCount, Duration.ofSeconds(10));
+
+    isCorruptionDue = true;
+    restartWorker(hosts.get(wrongIndex));
+    assertThat(simulation.runUntil(() -> !isCorruptionDue, Duration.ofSeconds(2))).isTrue();
+    simulation.runFor(Duration.ofMillis(50));
+    // The wrong replica answers first.
+    for (int distance = 1; distance < 3; distance++) {
+      simulation
+          .getNetwork()
+          .setNodeConditions(
+              hosts.get((wrongIndex + distance) % 3),
+              new SimulatedNetwork.Conditions(3_000_000, 3_000_000, 0, 0));
+    }
+    if (isMove) {
+      hosts = workers.subList(3, 6);
+      operator.applyNetwork(createNetwork(hosts));
+    } else {
+      restartWorker(hosts.get((wrongIndex + 1) % 3));
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(readImageByte(hosts.getFirst())).isEqualTo(expectedByte);
+    assertThat(outvotedWorkers).isSubsetOf(workers.get(wrongIndex));
+    new HistoryChecker(feed).checkHistory(operator.getActivations());
+  }
+
+  /** Returns the corruptible byte of the state that {@code host} copies after a restart. */
+  private byte readImageByte(String host) {
+    lastImageByte = null;
+    restartWorker(host);
+    simulation.runFor(Duration.ofSeconds(2));
+    return requireNonNull(lastImageByte);
+  }
+
+  private void restartWorker(String name) {
+    simulation.getNode(name).crash();
+    simulation.getNode(name).start();
+  }
+
+  private static Network createNetwork(List<String> hosts) {
     ComponentDefinition definition =
         new ComponentDefinition(
             "c",
@@ -82,25 +149,55 @@ class WrongStateTest {
     return new Network(
         NetworkGenerator.TIMING,
         List.of(new SubstationSpec("s", "c", "g")),
-        List.of(new ComponentSpec(definition, 3, List.of())));
+        List.of(new ComponentSpec(definition, 3, hosts)));
   }
 
   private boolean inspectMessage(String sender, String receiver, Message message) {
     switch (message) {
-      case WorkerPeerMessage.SnapshotChunk chunk when isCorruptionDue -> {
+      case WorkerPeerMessage.SnapshotChunk chunk
+          when isCorruptionDue && chunk.bytes().length > 0 -> {
         isCorruptionDue = false;
-        simulation.getNetwork().sendMessage(sender, receiver, corruptChunk(chunk));
+        corruptedChunk = corruptChunk(chunk);
+        simulation.getNetwork().sendMessage(sender, receiver, corruptedChunk);
+        return false;
+      }
+      case WorkerPeerMessage.SnapshotChunk reply when revealsCorruption(reply) -> {
+        simulation.getNetwork().sendMessage(sender, receiver, confirmCorruption(reply));
         return false;
       }
       case WorkerReport.Status status ->
           status.checkpoints().forEach(checkpoint -> recordCheckpoint(sender, checkpoint));
       case WorkerCommand.Poll poll -> poll.cuts().forEach(cut -> recordCut(cut.tick()));
+      case WorkerCommand.RejectSnapshot _ -> outvotedWorkers.add(receiver);
+      case WorkerPeerMessage.SnapshotChunk chunk when chunk.bytes().length > 0 ->
+          lastImageByte = chunk.bytes()[chunk.bytes().length - 1];
       default -> {}
     }
     return true;
   }
 
-  private static Message corruptChunk(WorkerPeerMessage.SnapshotChunk chunk) {
+  private boolean revealsCorruption(WorkerPeerMessage.SnapshotChunk reply) {
+    return corruptedChunk != null
+        && reply.transferId() == corruptedChunk.transferId()
+        && reply.offset() > 0
+        && reply.startChecksum() != corruptedChunk.endChecksum();
+  }
+
+  /** The bit counts as flipped in the replica's memory, so no check of the transfer finds it. */
+  private Message confirmCorruption(WorkerPeerMessage.SnapshotChunk reply) {
+    int checksum = requireNonNull(corruptedChunk).endChecksum();
+    return new WorkerPeerMessage.SnapshotChunk(
+        reply.transferId(),
+        reply.tick(),
+        reply.sizeBytes(),
+        reply.offset(),
+        reply.bytes(),
+        checksum,
+        checksum);
+  }
+
+  private static WorkerPeerMessage.SnapshotChunk corruptChunk(
+      WorkerPeerMessage.SnapshotChunk chunk) {
     byte[] bytes = chunk.bytes().clone();
     bytes[bytes.length - 1] ^= 1;
     CRC32C checksum = new CRC32C();

@@ -116,12 +116,14 @@ final class WorkerFixture {
                 UPSTREAM,
                 List.copyOf(upstreamHosts),
                 List.of(),
+                false,
                 1,
                 createRevisions(retained, Configuration::upstream, INPUT)),
             new ComponentPlan(
                 DOWNSTREAM,
                 downstreamHosts,
                 List.of(),
+                false,
                 1,
                 createRevisions(retained, Configuration::downstream, UPSTREAM)));
     List<StreamRoute> routes = new ArrayList<>();

@@ -154,6 +154,7 @@ public final class Layout {
               component.streamId(),
               hosting.hosts(),
               hosting.archives(),
+              isVoted(component),
               component.creationEpoch(),
               component.revisions()));
       component.revisions().forEach(revision -> inputIds.addAll(revision.inputStreamIds()));

@@ -49,8 +49,8 @@ final class StateLoad {
   /**
    * Loads the snapshot of {@code source}. The other {@code hosts} may supply parts of a live one.
    */
-  void download(SnapshotFinder.Source source, List<String> hosts) {
-    download = services.snapshots().getDownloader().start(source, hosts, new StateSink());
+  void download(SnapshotFinder.Source source, List<String> hosts, boolean isVoted) {
+    download = services.snapshots().getDownloader().start(source, hosts, isVoted, new StateSink());
   }
 
   /**

@@ -216,7 +216,10 @@ final class StateRecovery {
       replica.getOutput().pinUntilCut(source.offer().tick() + 1);
     }
     startLoad(source.offer().tick() + 1, nextTick -> nextTick > getOldestSteppableTick())
-        .download(source, isUpToDate ? replica.getPlan().hosts() : List.of());
+        .download(
+            source,
+            isUpToDate ? replica.getPlan().hosts() : List.of(),
+            replica.getPlan().isVoted());
   }
 
   /** Falls back to the initial state, which is the snapshot of a component younger than the cut. */

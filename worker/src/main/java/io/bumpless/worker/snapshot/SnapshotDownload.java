@@ -5,9 +5,11 @@ import io.bumpless.protocol.WorkerPeerMessage.ReadSnapshot;
 import io.bumpless.protocol.WorkerPeerMessage.SnapshotChunk;
 import io.bumpless.worker.scheduling.Pacer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,9 @@ import org.slf4j.LoggerFactory;
  * destination pulls chunks, so a source keeps no queue for it.
  *
  * <p>A chunk is accepted only if its source has the same checksum for all bytes before it. So the
- * result is the whole image of one replica, never a mixture of different ones.
+ * result is the whole image of one replica, never a mixture of different ones. A voted component's
+ * image also needs the checksum of a second replica, because a copy of a wrong state would outvote
+ * the right one.
  */
 public final class SnapshotDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
@@ -41,6 +45,9 @@ public final class SnapshotDownload {
   /** The ranges that a removed source did not deliver. */
   private final NavigableMap<Long, Integer> missingLengthsByOffset = new TreeMap<>();
 
+  /** The workers whose checksum of the whole image equals {@link #receivedChecksum}. */
+  private final Set<String> confirmingWorkers = new HashSet<>();
+
   private long tick;
   private long sizeBytes;
   private long requestedBytes;
@@ -53,6 +60,7 @@ public final class SnapshotDownload {
   private int chunkCount;
   private int mismatchCount;
   private boolean hasFallback;
+  private boolean needsConfirmation;
   private boolean isClosed;
 
   SnapshotDownload(
@@ -100,7 +108,8 @@ public final class SnapshotDownload {
   }
 
   /** Asks {@code workers} for the image of {@code futureTick}. If none has it, takes the offer. */
-  void openSources(List<String> workers, long futureTick) {
+  void openSources(List<String> workers, long futureTick, boolean isVoted) {
+    needsConfirmation = isVoted;
     tick = futureTick;
     hasFallback = true;
     workers.forEach(worker -> sources.addSource(downloader.createSource(worker)));
@@ -128,6 +137,7 @@ public final class SnapshotDownload {
     }
     if (chunk.bytes().length == 0) {
       handleProbeReply(source, chunk, nowNs);
+      finishIfConfirmed();
       return;
     }
     DownloadSource.Request request = source.completeRequest(chunk, nowNs);
@@ -175,6 +185,7 @@ public final class SnapshotDownload {
         .forEach((offset, request) -> missingLengthsByOffset.put(offset, request.length()));
     closeSource(source);
     if (sources.getSourceCount() > 0) {
+      finishIfConfirmed();
       return;
     }
     if (hasFallback && requestedBytes == 0) {
@@ -210,7 +221,11 @@ public final class SnapshotDownload {
 
   private void probeStandbys(long nowNs) {
     for (DownloadSource source : sources.copySources()) {
-      if (source.getProbe() == null && !sources.getActiveSources().contains(source)) {
+      boolean isProbed =
+          isWholeImage(receivedBytes)
+              ? !hasConfirmed(source)
+              : !sources.getActiveSources().contains(source);
+      if (source.getProbe() == null && isProbed) {
         source.setProbe(new DownloadSource.Probe(receivedBytes, receivedChecksum), nowNs);
         sendRequest(source, receivedBytes, 0);
       }
@@ -242,6 +257,7 @@ public final class SnapshotDownload {
     source.setProbe(null, nowNs);
     if (matchesImage(reply, probe.expectedChecksum())) {
       sources.markReady(source, nowNs);
+      recordEqualPrefix(source, probe.offset());
     } else {
       removeMismatchedSource(source);
     }
@@ -255,6 +271,7 @@ public final class SnapshotDownload {
     receivedBytes += length;
     receivedChecksum = chunk.endChecksum();
     bytesByWorker.merge(source.getWorker(), (long) length, Long::sum);
+    recordEqualPrefix(source, receivedBytes);
     if (hasSinkBacklog()) {
       sources.recordSinkBacklog();
     }
@@ -280,13 +297,33 @@ public final class SnapshotDownload {
         bytesByWorker.keySet(),
         offered.streamId(),
         tick);
+    mismatchCount++;
     removeSource(source.getWorker());
-    if (++mismatchCount > sources.getSourceCount() && !isClosed) {
-      downloader.excludeFromNextDownload(
-          offered.streamId(),
-          sources.copySources().stream().map(DownloadSource::getWorker).toList());
-      fail();
+    if (mismatchCount > sources.getSourceCount() && !isClosed) {
+      failWithoutSources();
     }
+  }
+
+  /** Fails, and keeps the remaining sources out of the next attempt. */
+  private void failWithoutSources() {
+    downloader.excludeFromNextDownload(
+        offered.streamId(), sources.copySources().stream().map(DownloadSource::getWorker).toList());
+    fail();
+  }
+
+  private void recordEqualPrefix(DownloadSource source, long prefixBytes) {
+    if (isWholeImage(prefixBytes)) {
+      confirmingWorkers.add(source.getWorker());
+    }
+  }
+
+  /** Until the first chunk, {@link #sizeBytes} is the offer's, which is 0 without tables. */
+  private boolean isWholeImage(long prefixBytes) {
+    return prefixBytes > 0 && prefixBytes == sizeBytes;
+  }
+
+  private boolean hasConfirmed(DownloadSource source) {
+    return confirmingWorkers.contains(source.getWorker());
   }
 
   private void finishWrite(int length, Pacer.Timed<Boolean> write) {
@@ -297,7 +334,24 @@ public final class SnapshotDownload {
     writeNs += write.durationNs();
     if (!write.result()) {
       fail();
-    } else if (writtenBytes == sizeBytes) {
+    } else {
+      finishIfConfirmed();
+    }
+  }
+
+  private void finishIfConfirmed() {
+    if (isClosed || !isWholeImage(writtenBytes)) {
+      return;
+    }
+    boolean isUnconfirmed = needsConfirmation && confirmingWorkers.size() < 2;
+    if (isUnconfirmed && !sources.copySources().stream().allMatch(this::hasConfirmed)) {
+      probeStandbys(downloader.getNowNs());
+    } else if (isUnconfirmed && mismatchCount > 1) {
+      failWithoutSources();
+    } else if (isUnconfirmed && mismatchCount == 1 && downloader.recordTie(offered.streamId())) {
+      fail();
+    } else {
+      downloader.clearTies(offered.streamId());
       close();
       sink.handleCompletion(tick);
     }

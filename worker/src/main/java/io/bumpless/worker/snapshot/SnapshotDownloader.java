@@ -36,12 +36,19 @@ public final class SnapshotDownloader {
    */
   private static final long ALIGNMENT_US = 500_000;
 
+  /**
+   * Two hosts that differ recompute after their next snapshot, well within this many transfers. If
+   * they still differ, the code is nondeterministic, and neither image is better.
+   */
+  static final int MAX_TIE_COUNT = 100;
+
   private final Environment environment;
   private final Pacer pacer;
   private final Map<Long, SnapshotDownload> downloads = new LinkedHashMap<>();
   private final Map<Long, SnapshotDownload> storedDownloads = new LinkedHashMap<>();
   private final Map<String, TransferWindow> windowsBySource = new HashMap<>();
   private final Map<Integer, List<String>> excludedWorkersByStream = new HashMap<>();
+  private final Map<Integer, Integer> tieCountsByStream = new HashMap<>();
   private long leadTicks;
   private long alignmentTicks = 1;
   private boolean hasNewCapacity;
@@ -59,15 +66,16 @@ public final class SnapshotDownloader {
 
   /** Reads the snapshot that {@code source} has offered. */
   public SnapshotDownload start(SnapshotFinder.Source source, SnapshotSink sink) {
-    return start(source, List.of(), sink);
+    return start(source, List.of(), false, sink);
   }
 
   /**
    * Like {@link #start(SnapshotFinder.Source, SnapshotSink)}, but a large running state is opened
-   * on all {@code hosts} at one later tick, so that any of them can supply any part.
+   * on all {@code hosts} at one later tick, so that any of them can supply any part. If {@code
+   * isVoted}, so is a small one, and a second host confirms the image.
    */
   public SnapshotDownload start(
-      SnapshotFinder.Source source, List<String> hosts, SnapshotSink sink) {
+      SnapshotFinder.Source source, List<String> hosts, boolean isVoted, SnapshotSink sink) {
     long transferId = environment.random().nextLong();
     SnapshotDownload download = new SnapshotDownload(transferId, source, sink, this);
     downloads.put(transferId, download);
@@ -75,10 +83,15 @@ public final class SnapshotDownloader {
       storedDownloads.put(transferId, download);
     }
     hasNewCapacity = true;
-    List<String> peers = selectPeers(source, hosts);
+    boolean isLarge = source.offer().sizeBytes() >= MIN_MULTI_SOURCE_BYTES;
+    List<String> peers =
+        download.isLive() && (isLarge || isVoted) ? selectPeers(source, hosts) : List.of();
     if (peers.size() > 1) {
-      long futureTick = ((source.offer().tick() + leadTicks) / alignmentTicks + 1) * alignmentTicks;
-      download.openSources(peers, futureTick);
+      // The phase keeps the hundreds of small snapshots of a restarted worker from sharing a tick.
+      long phaseTicks = isLarge ? 0 : source.streamId();
+      long earliestTick = source.offer().tick() + leadTicks + 1;
+      long futureTick = earliestTick + Math.floorMod(phaseTicks - earliestTick, alignmentTicks);
+      download.openSources(peers, futureTick, isVoted);
     } else {
       download.openOfferedSource();
     }
@@ -128,6 +141,15 @@ public final class SnapshotDownloader {
   /** Records that the image of {@code workers} differed from that of more replicas. */
   void excludeFromNextDownload(int streamId, List<String> workers) {
     excludedWorkersByStream.put(streamId, workers);
+  }
+
+  /** Counts an image that one host confirmed and one denied. Returns true if it must be refused. */
+  boolean recordTie(int streamId) {
+    return tieCountsByStream.merge(streamId, 1, Integer::sum) <= MAX_TIE_COUNT;
+  }
+
+  void clearTies(int streamId) {
+    tieCountsByStream.remove(streamId);
   }
 
   DownloadSource createSource(String worker) {
@@ -185,9 +207,6 @@ public final class SnapshotDownloader {
   }
 
   private List<String> selectPeers(SnapshotFinder.Source source, List<String> hosts) {
-    if (!source.offer().isLive() || source.offer().sizeBytes() < MIN_MULTI_SOURCE_BYTES) {
-      return List.of();
-    }
     List<String> peers = new ArrayList<>(hosts);
     peers.remove(environment.nodeName());
     peers.removeAll(excludedWorkersByStream.getOrDefault(source.streamId(), List.of()));

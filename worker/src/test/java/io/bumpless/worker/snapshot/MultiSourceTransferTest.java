@@ -86,6 +86,37 @@ class MultiSourceTransferTest {
   }
 
   @Test
+  void confirmsTheLastBlockOfAVotedState() {
+    startVotedCluster();
+    startDownload("x");
+    waitUntilComplete("x");
+
+    assertThat(getNode("x").corruptBlockIndexes).isEmpty();
+    assertThat(getNode("x").failureCount).isOne();
+  }
+
+  @Test
+  void refusesATieOfVotedStatesUpToALimit() {
+    startVotedCluster();
+    simulation.getNode("c").crash();
+    startDownload("x");
+    simulation.runFor(Duration.ofMinutes(3));
+    waitUntilComplete("x");
+
+    assertThat(getNode("x").failureCount).isEqualTo(SnapshotDownloader.MAX_TIE_COUNT);
+  }
+
+  @Test
+  void takesTheOnlyRemainingVotedState() {
+    startVotedCluster();
+    List.of("a", "c").forEach(name -> simulation.getNode(name).crash());
+    startDownload("x");
+    waitUntilComplete("x");
+
+    assertThat(getNode("x").failureCount).isZero();
+  }
+
+  @Test
   void readsNothingFromAWorkerWithADispute() {
     startSlowCluster();
     getNode("b").isDisputed = true;
@@ -179,6 +210,14 @@ class MultiSourceTransferTest {
     simulation.getNode("b").crash();
     DESTINATIONS.forEach(this::waitUntilComplete);
     return (simulation.getNowNs() - startNs) / 1_000_000;
+  }
+
+  /** The state has one block, which is wrong on the nearest source. */
+  private void startVotedCluster() {
+    startCluster(1, SnapshotImage.BLOCK_BYTES);
+    addRemoteDelay("b", "c");
+    getNode("a").corruptBlockIndexes.add(0L);
+    getNode("x").isVoted = true;
   }
 
   private void startSlowCluster() {

@@ -31,6 +31,7 @@ final class TransferNode implements Role, LiveStates, SnapshotSink {
 
   boolean isStepping = true;
   boolean isDisputed;
+  boolean isVoted;
   int openImageCount;
   long releasedBytes;
   long totalWrittenBytes;
@@ -63,7 +64,10 @@ final class TransferNode implements Role, LiveStates, SnapshotSink {
           service
               .getDownloader()
               .start(
-                  new SnapshotFinder.Source(offerer, STREAM_ID, getOffer(STREAM_ID)), hosts, this);
+                  new SnapshotFinder.Source(offerer, STREAM_ID, getOffer(STREAM_ID)),
+                  hosts,
+                  isVoted,
+                  this);
         };
     downloadAction.run();
   }
