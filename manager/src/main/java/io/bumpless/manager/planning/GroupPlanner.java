@@ -99,6 +99,7 @@ final class GroupPlanner {
     }
     List<GroupPlan> plans = new ArrayList<>();
     Timing timing = request.network().timing();
+    long firstTick = chooseFirstTick(timing);
     for (String name : groupNames) {
       List<DelayedLink> links =
           List.copyOf(linksByGroupAndProducer.getOrDefault(name, Map.of()).values());
@@ -115,14 +116,24 @@ final class GroupPlanner {
               ? new GroupPlan(
                   running.groupId(), name, running.gateways(), running.firstTick(), 0, revisions)
               : new GroupPlan(
-                  streamIds.allocate(),
-                  name,
-                  chooseGateways(),
-                  timing.getTickAt(request.unixUs()),
-                  0,
-                  revisions));
+                  streamIds.allocate(), name, chooseGateways(), firstTick, 0, revisions));
     }
     return plans;
+  }
+
+  /**
+   * Running groups ignore a forward step of the gateways' clocks. A new group that followed it
+   * would delay the committed change, and all later ones, by the whole offset.
+   */
+  private long chooseFirstTick(Timing timing) {
+    long unsealedTick =
+        request.observation().gateways().values().stream()
+            .flatMap(gateway -> gateway.groups().stream())
+            .filter(status -> request.desired().deployment().groups().containsKey(status.groupId()))
+            .mapToLong(status -> status.sealedTick() + 1)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return Math.min(timing.getTickAt(request.unixUs()), unsealedTick);
   }
 
   private DelayedLink createLink(String groupName, String producer) {
