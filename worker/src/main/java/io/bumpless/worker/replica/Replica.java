@@ -28,11 +28,6 @@ final class Replica extends Steppable {
   /** The next tick of a replica that does not know yet where it will start. */
   static final long UNKNOWN_TICK = StreamReader.LATEST;
 
-  /** Short overdue steps run in a row, which shares their cache misses. */
-  private static final int MAX_CATCH_UP_BATCH_STEPS = 16;
-
-  private static final long CATCH_UP_BATCH_US = 100;
-
   private final ReplicaServices services;
   private final EpochTable epochs;
   private final Runnable reconcileAction = this::reconcile;
@@ -68,30 +63,18 @@ final class Replica extends Steppable {
   @Override
   public void step() {
     isQueued = false;
-    for (int stepCount = 1; runStep(); stepCount++) {
-      if (!services.stepScheduler().isOverdue(nextTick)
-          || stepCount == MAX_CATCH_UP_BATCH_STEPS
-          || (stepCount + 1) * requireNonNull(current).getWcetUs() > CATCH_UP_BATCH_US) {
-        enqueueIfReady();
-        return;
-      }
-    }
-  }
-
-  /** Returns false if the next tick cannot be stepped yet. */
-  private boolean runStep() {
     if (current != null && nextTick >= current.getEndTick() && nextTick != UNKNOWN_TICK) {
       switchRevision();
     }
     if (state == null || current == null || !canStep(current)) {
-      return false;
+      return;
     }
     RevisionInputs inputs = requireNonNull(current.getInputs());
     StepEntries entries = services.stepEntries();
     Entry outputEntry = entries.output;
     if (!inputs.read(nextTick, current.getIdentity(), entries)
         || !epochs.isPlanned(outputEntry.epoch())) {
-      return false;
+      return;
     }
     requireNonNull(current.getInstance())
         .step(state, nextTick, entries.values, outputEntry.value());
@@ -103,7 +86,7 @@ final class Replica extends Steppable {
     if (handoff != null) {
       handoff.catchUp();
     }
-    return true;
+    enqueueIfReady();
   }
 
   @Override
