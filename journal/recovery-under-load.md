@@ -30,6 +30,9 @@ and one gateway unresponsive; the cause is unknown, and the run was stopped afte
 The wait for a reachable but silent publisher first took 3 s at each stage of a replay, which failed `GatewayRecoveryTest` for a wiped worker. It now applies
 only in the first 1.6 s of that silence.
 
+The wait for a lagging peer deadlocked until its 60 s timeout in simulator seeds 6254 and 11998: the waiting replica held its worker's shared subscription at an
+expired tick, which blocked another reader on which the peer depended. A replica now waits only while no reader of its inputs requires a tick after their first gap.
+
 ## Where the time goes
 
 A stalled cluster is no cheaper than a healthy one. In the second run, the event loops of the gateways, the four surviving workers and the rig used 113% of

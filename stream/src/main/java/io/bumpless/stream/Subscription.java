@@ -106,6 +106,21 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
   }
 
   /**
+   * Returns true if a reader requires a tick after the first missing one. The sequence is gapless,
+   * so that reader receives nothing while another reader requires the missing tick.
+   */
+  public boolean hasReaderAfterGap() {
+    long missingTick = getRequestTick();
+    for (StreamReader reader : readers) {
+      long requiredTick = reader.getRequiredTick(this);
+      if (requiredTick > missingTick && requiredTick != StreamReader.LATEST) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Asks one publisher to recompute the expired entries. That stalls it, so this is the last
    * resort.
    *

@@ -8,6 +8,7 @@ import io.bumpless.worker.snapshot.SnapshotFinder.Result;
 import io.bumpless.worker.snapshot.SnapshotFinder.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -281,6 +282,7 @@ final class StateRecovery {
   private boolean awaitLaggingPeer(Result result) {
     boolean isAwaited =
         stalledSweepCount < LAGGING_PEER_SWEEPS
+            && !mayBlockOtherReaders()
             && result
                 .source()
                 .map(Source::offer)
@@ -293,6 +295,19 @@ final class StateRecovery {
                 .isPresent();
     searchDelaySweeps = isAwaited ? LAGGING_PEER_POLL_SWEEPS : 0;
     return isAwaited;
+  }
+
+  /**
+   * Returns true if this replica may hold a shared subscription at a gap that another reader has
+   * passed. Waiting could then deadlock, because the lagging peer may depend on that reader.
+   */
+  private boolean mayBlockOtherReaders() {
+    return replica.getNextTick() != Replica.UNKNOWN_TICK
+        && replica.getRevisions().stream()
+            .map(ReplicaRevision::getInputs)
+            .filter(Objects::nonNull)
+            .flatMap(inputs -> inputs.getSubscriptions().stream())
+            .anyMatch(Subscription::hasReaderAfterGap);
   }
 
   private void loadFirstState(Result result) {
