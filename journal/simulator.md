@@ -83,3 +83,9 @@ Each load is now checked against the revisions at its completion. The first vers
 learned the old activation tick from a publisher's backlog. Later commits changed what this seed does.
 
 With that fix, seeds 0 to 99,999 passed at commit `5b1d998`, and again at `44e7528`.
+
+## A false alarm: seed 6908
+
+It reported a wrong command. All replicas agreed, and their steps showed three absent delayed inputs that the checker did not know. They were sealed in a group whose
+only substation was removed before the client had sent it an input, so the client never read that group's log. With those three added by hand, the unchanged run passed. The feed
+now locates every substation of an applied network.

@@ -14,6 +14,7 @@ import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,10 @@ final class SubstationFeed implements SubstationListener {
   private final SimulatedNode node;
   private final Map<CycleId, byte[]> sentPayloads = new LinkedHashMap<>();
   private final Map<CycleId, CycleResult> results = new LinkedHashMap<>();
+
+  /** The client reads absent links only from groups that it knows, also if it never fed them. */
+  private final Set<String> unregisteredSubstations = new LinkedHashSet<>();
+
   private @Nullable SubstationRole role;
   private List<String> substations = List.of();
   private long lastTick;
@@ -53,6 +58,7 @@ final class SubstationFeed implements SubstationListener {
   /** Feeds exactly {@code substations} from now on, each once the client has located it. */
   void setSubstations(List<String> substations) {
     this.substations = substations;
+    unregisteredSubstations.addAll(substations);
   }
 
   Map<CycleId, byte[]> getSentPayloads() {
@@ -130,5 +136,7 @@ final class SubstationFeed implements SubstationListener {
         lastTick = tick;
       }
     }
+    unregisteredSubstations.forEach(client::isLocated);
+    unregisteredSubstations.clear();
   }
 }
