@@ -43,7 +43,6 @@ public final class Worker implements Role {
   private final StatusReporter reporter;
   private final FlushPolicy flushPolicy;
   private boolean hasBacklog;
-  private boolean isWarm;
 
   public Worker(Environment environment, Topology topology) {
     artifacts = new ArtifactStore(environment, topology.getNames(NodeRole.MANAGER));
@@ -102,11 +101,9 @@ public final class Worker implements Role {
     return hasBacklog || steps.hasReadySteps() || !services.deferredWork().isEmpty();
   }
 
-  /** A cluster that starts with a backlog needs its compilers and gateways to come first. */
   @Override
   public boolean isWarm() {
-    isWarm |= services.hub().isWarm() && !services.stepScheduler().isCatchingUp();
-    return isWarm;
+    return services.hub().isWarm();
   }
 
   private void handleCommand(String manager, WorkerCommand command) {

@@ -28,7 +28,8 @@ final class InputCollector {
   private static final int MAX_SPARE_BUFFERS = 2;
   private static final int MAX_REPORT_TICKS = 256;
   private static final int MAX_REPORT_BYTES = 32 * 1024;
-  private static final int RETRANSMISSION_TICKS = 4;
+  private static final int MIN_RETRANSMISSION_TICKS = 4;
+  private static final int MAX_RETRANSMISSION_TICKS = 32;
 
   private final Members members;
   private final LongPredicate isComplete;
@@ -41,6 +42,7 @@ final class InputCollector {
   private long checkedFirstTick;
   private long checkedEndTick;
   private long reportedEndTick;
+  private int retransmissionTicks = MIN_RETRANSMISSION_TICKS;
 
   /** Most inputs are for the same tick as the one before, so they skip the map. */
   private long cachedTick = -1;
@@ -108,7 +110,11 @@ final class InputCollector {
     if (isWithdrawal
         || (firstTick < endTick
             && !isComplete.test(firstTick)
-            && (!isRepetition || endTick % RETRANSMISSION_TICKS == 0))) {
+            && (!isRepetition || endTick % retransmissionTicks == 0))) {
+      retransmissionTicks =
+          isRepetition
+              ? Math.min(2 * retransmissionTicks, MAX_RETRANSMISSION_TICKS)
+              : MIN_RETRANSMISSION_TICKS;
       List<SealRecord> records = createReport();
       reportedEndTick = firstTick + records.size();
       members.sendToPeers(new GroupMessage.InputsExpired(records));

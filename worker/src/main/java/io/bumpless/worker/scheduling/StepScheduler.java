@@ -27,7 +27,6 @@ public final class StepScheduler {
   /** Bounds a slice where the clock is virtual. */
   private static final int MAX_STEPS_PER_SLICE = 4096;
 
-  private static final long RECENT_OVERDUE_STEP_NS = 1_000_000_000;
   private static final int MAX_CONSECUTIVE_STEPS = 16;
   private static final long MAX_REPEATED_WCET_US = CostModel.SLICE_US / MAX_CONSECUTIVE_STEPS;
 
@@ -45,7 +44,6 @@ public final class StepScheduler {
   private final CatchUpLimiter catchUpLimiter;
   private @Nullable Timing timing;
   private long deadlineTicks;
-  private long lastOverdueStepNs;
   private @Nullable Steppable runningOverdueTarget;
   private boolean isRepeatDue;
 
@@ -53,7 +51,6 @@ public final class StepScheduler {
     this.clock = clock;
     this.newestTick = newestTick;
     this.pacer = pacer;
-    lastOverdueStepNs = clock.getMonotonicNs();
     catchUpLimiter = new CatchUpLimiter(scheduler, pacer::getDutyCycle);
   }
 
@@ -84,11 +81,6 @@ public final class StepScheduler {
     }
   }
 
-  /** Returns true if an overdue step has run recently. */
-  public boolean isCatchingUp() {
-    return clock.getMonotonicNs() - lastOverdueStepNs < RECENT_OVERDUE_STEP_NS;
-  }
-
   public boolean hasLiveSteps() {
     return !liveQueues.isEmpty();
   }
@@ -117,7 +109,6 @@ public final class StepScheduler {
 
   private void runOverdueSlice() {
     long startNs = clock.getMonotonicNs();
-    lastOverdueStepNs = startNs;
     int stepCount = 1;
     if (overdueQueue.isEmpty()) {
       idleWindow.recordLongStep();
