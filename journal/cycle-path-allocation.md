@@ -22,4 +22,10 @@ A flight recording of `jdk.ObjectAllocationInNewTLAB` shows why. It covers the e
 
 None of the worker's 15 largest sites runs per entry. A batch is one array, but its size is the sum of its entries, so bytes per
 message do not fall to zero. Messages own their arrays because the simulated transport and the codec treat them as immutable values.
-Removing the copies needs pooled buffers with a lifetime, in both transports. That was not tried.
+Removing the copies needs pooled buffers with a lifetime, in both transports.
+
+## Reused arrays
+
+`EntriesCodec` now writes a batch of up to 16 KiB straight into a TLS record, and reads it into one reused array. At 400 substations, workers
+went from 2.3 to 0.64 MB per tick and gateways from 1.7 to 1.39. Larger batches, the gateways' records and the TLS engine's result objects still
+allocate, so the target of nothing per message is missed. What remains was not profiled again.

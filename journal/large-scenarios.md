@@ -6,7 +6,9 @@ Three scenarios run 60 workers with three replicas on 32 cores, and should miss 
 worker sends to every other. The machine was virtual, and its host took cores away in some runs. *Steal* is the time that its CPUs
 waited for the host during a whole run, start-up included. Real-time scheduling was permitted. No verified run had a violation.
 
-## Every run of the unchanged scenarios
+dense-traffic.md continues this entry, with the designs and runs from `99f7bcc` on.
+
+## The first runs of the unchanged scenarios
 
 "Coalescing" is the design described below. The exit code is that of the independent checker; a dash means that only the rig verified the run.
 
@@ -59,7 +61,7 @@ their backlog. The next guess was a starved compiler. With real-time compiler th
 no command; in the one examined, every resolved input was refused. The suspected cause, not confirmed, is that the rig's event loop
 had lost its real-time priority and starved behind 69 others.
 
-`tenfold-large` is now limited by about 16 cores of messages beside about 14 of steps and gateways. Nothing is left for warm-up, and its first
+`tenfold-large` was then limited by about 16 cores of messages beside about 14 of steps and gateways. Nothing was left for warm-up, and its first
 change took 24 s. Not tried: routing through 8 × 8 relays, which makes one worker's failure affect more copies, and subscribing to two
 replicas of three, which needs a failover.
 
@@ -83,8 +85,8 @@ does not pay for that, so the default stays.
 
 | target | result | limit |
 | --- | --- | --- |
-| 20,000 cycles/s per core | 6,111 | The target leaves 4 cores for 1.44 million steps a second and all else. A step takes 6.1 µs of a worker's loop, or 4.9 µs with C2, and gateways take 2.7 cores. cycle-path-cpu.md has the profile and the designs |
-| p99.9 at most 1.5 times the floor | 17.1 ms over 1.94 ms is 8.8. Another machine's floor of 5.15 ms gives 3.3 | The median is 4.7 ms, and five of 70 seconds had a cycle over 9 ms. Workers' collections took up to 9 ms; the slow ticks were not attributed |
+| 20,000 cycles/s per core | 6,111, and 6,447 at `479f96d` | The target leaves 4 cores for 1.44 million steps a second and all else. A step takes 6.1 µs of a worker's loop, or 4.9 µs with C2, and gateways take 2.7 cores. cycle-path-cpu.md has the profile and the designs |
+| p99.9 at most 1.5 times the floor | 17.1 ms over 1.94 ms is 8.8. Another machine's floor of 5.15 ms gives 3.3. At `479f96d`, p99.9 was 9.7 ms, or 5.0 times the first floor | The median is 4.7 ms, and five of 70 seconds had a cycle over 9 ms. Workers' collections took up to 9 ms; the slow ticks were not attributed |
 | Under 200 MiB beyond state | Median peak of 354 to 371 MiB, with about 1 to 10 MiB of state | 192 MiB is the pre-touched heap and about 50 MiB the ahead-of-time cache. node-jvm-options.md has the pauses without them. A smaller heap was not tried |
 
 ## One replica cost more than two
@@ -92,4 +94,4 @@ does not pay for that, so the default stays.
 With one replica, an archive copies each snapshot. It created, synced and deleted a file for each: 240 files a second. With images of up
 to 16 KiB sharing a file, workers took 0.60 cores against 0.49 with two replicas, in one run each. An earlier version took 0.94 and 1.04 against 0.51 and 0.58.
 
-This change and write coalescing are on the branch `write-coalescing`, and not on `main`.
+This change is on `main`. Write coalescing is only on the branch `write-coalescing`.
