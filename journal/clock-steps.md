@@ -26,4 +26,5 @@ With no input at all, nothing confirms a correction, but `step_when_absent` comp
 | 2 s slow since their start, then corrected, with inputs | On time after 0.3 s |
 | The same without inputs | On time after 22 s |
 
-A gateway that starts with a fast clock has no earlier reading to compare with. A step smaller than the deadline is followed at once.
+A gateway that starts with a fast clock has no earlier reading to compare with. A step smaller than the deadline was followed at once, and refused every input.
+Confirmation now needs a tick within the input wait (promise-check-after-recovery-fixes.md, finding 3).

@@ -264,8 +264,9 @@ final class GroupMember implements Proposer.Host {
     return expiryClock.getTimeUs(unixUs, nowNs);
   }
 
+  /** A tick confirms no time at which its own input wait would already be over. */
   private static boolean isCurrent(Timing timing, long tick, long unixUs) {
-    return tick >= timing.getTickAt(unixUs - timing.deadlineUs())
+    return tick > timing.getTickAt(unixUs - timing.inputWaitUs())
         && tick <= timing.getTickAt(unixUs) + 1;
   }
 

@@ -3,6 +3,8 @@ package io.bumpless.gateway.sealing;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The wall clocks of a majority of gateways step, while a silent substation makes ticks expire. */
 class ClockStepTest {
@@ -12,13 +14,14 @@ class ClockStepTest {
   private final SealingCluster cluster = new SealingCluster(1, 3, 2);
   private final List<SimulatedNode> majority = cluster.gateways.subList(0, 2);
 
-  @Test
-  void aForwardStepRefusesNoInput() {
+  @ParameterizedTest
+  @ValueSource(longs = {45_000, 95_000, 145_000, 20_000_000})
+  void aForwardStepRefusesNoInput(long offsetUs) {
     cluster.feed.setSentMask(SENT_MASK);
     cluster.runForMs(200);
     long firstTick = cluster.getTick();
 
-    setClockOffsetUs(20_000_000);
+    setClockOffsetUs(offsetUs);
     cluster.runForMs(5_000);
     setClockOffsetUs(0);
     cluster.runForMs(1_000);
