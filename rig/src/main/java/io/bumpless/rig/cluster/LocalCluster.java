@@ -94,8 +94,13 @@ public final class LocalCluster {
     Map<NodeLog, Process> processes = new LinkedHashMap<>();
     try {
       for (Member member : members) {
+        List<Member> colocatedNodes =
+            directory.readCluster().members().stream()
+                .filter(other -> other.host().equals(member.host()))
+                .toList();
         ProcessBuilder builder =
-            NodeJvm.createBuilder(NodeJvm.createCommand(directory, member, List.of()));
+            NodeJvm.createBuilder(
+                NodeJvm.createCommand(directory, member, colocatedNodes, List.of()));
         processes.put(
             NodeLog.redirectOutput(builder, getLogDirectory(), member.name()), builder.start());
       }

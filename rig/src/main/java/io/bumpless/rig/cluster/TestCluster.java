@@ -92,7 +92,8 @@ public final class TestCluster implements TargetCluster, Closeable {
             "-Djdk.net.hosts.file=" + hostsFile,
             "-D" + SystemClock.OFFSET_FILE_PROPERTY + "=" + clockFile);
     ProcessBuilder builder =
-        NodeJvm.createBuilder(NodeJvm.createCommand(directory, member, options));
+        NodeJvm.createBuilder(
+            NodeJvm.createCommand(directory, member, directory.readCluster().members(), options));
     Files.deleteIfExists(logDirectory.resolve(name + ".log"));
     NodeLog log = NodeLog.redirectOutput(builder, logDirectory, name);
     nodes.put(

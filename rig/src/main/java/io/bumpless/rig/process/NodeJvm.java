@@ -19,6 +19,11 @@ public final class NodeJvm {
 
   private static final String EXTRA_OPTIONS_VARIABLE = "BUMPLESS_NODE_JAVA_OPTIONS";
 
+  private static final String SMALL_HEAP_OPTION = "-Xms192m";
+
+  /** Holds the outputs pinned after an outage. Growing the heap paused all replicas for 100 ms. */
+  private static final String WORKER_HEAP_OPTION = "-Xms512m";
+
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -40,8 +45,7 @@ public final class NodeJvm {
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
           "-XX:SurvivorRatio=4",
-          // Growing the old generation, code cache or metaspace would each take a full collection.
-          "-Xms192m",
+          // Growing the code cache or metaspace would each take a full collection.
           "-XX:ReservedCodeCacheSize=240m",
           "-XX:SweeperThreshold=50",
           "-XX:MetaspaceSize=192m");
@@ -50,6 +54,7 @@ public final class NodeJvm {
 
   public static List<String> getOptions(NodeRole role) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    options.add(role == NodeRole.WORKER ? WORKER_HEAP_OPTION : SMALL_HEAP_OPTION);
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it.
       options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
@@ -69,7 +74,10 @@ public final class NodeJvm {
 
   /** Returns the command that runs a node with this process's JDK and class path. */
   public static List<String> createCommand(
-      ClusterDirectory directory, Member node, List<String> extraOptions) {
+      ClusterDirectory directory,
+      Member node,
+      List<Member> colocatedNodes,
+      List<String> extraOptions) {
     List<String> command = new ArrayList<>();
     if (node.role() == NodeRole.MANAGER && !ThreadPriority.isRealTimePermitted()) {
       // A manager that plans or restarts must not take a shared machine's cores from cycles.
@@ -77,6 +85,12 @@ public final class NodeJvm {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getOptions(node.role()));
+    long workerCount =
+        colocatedNodes.stream().filter(member -> member.role() == NodeRole.WORKER).count();
+    if (workerCount > Runtime.getRuntime().availableProcessors()) {
+      // Touching a large heap at a restart would take a shared core from the other workers.
+      command.add(SMALL_HEAP_OPTION);
+    }
     String aotCache = System.getProperty("bumpless.aotCache");
     if (aotCache != null) {
       command.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));

@@ -1,0 +1,34 @@
+package io.bumpless.rig.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodeJvmTest {
+  @Test
+  void shrinksTheHeapOnlyOfWorkersThatShareCores() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+
+    assertThat(findHeapOption(coreCount)).isEqualTo("-Xms512m");
+    assertThat(findHeapOption(coreCount + 1)).isEqualTo("-Xms192m");
+  }
+
+  private static String findHeapOption(int workerCount) {
+    Member worker = new Member("worker", NodeRole.WORKER, "zone", 1 << 20, "host", 7000, 0, 0);
+    return NodeJvm.createCommand(
+            new ClusterDirectory(Path.of("cluster")),
+            worker,
+            Collections.nCopies(workerCount, worker),
+            List.of())
+        .stream()
+        .filter(option -> option.startsWith("-Xms"))
+        .toList()
+        .getLast();
+  }
+}
