@@ -111,7 +111,7 @@ busy workers are not measured. One pass each at 30 and 150 machines does not sho
 
 With a snapshot that any replica can continue, does the move of run 11 end before the load? And do cycles stay on time when a slow
 transfer also reads from the other two sites? The simulation cannot say: it has no TCP, and its links take no CPU time from the nodes.
-One run on 30 machines comes first, and then one on 600, with the scenario, links and faults of runs 8 and 11.
+One run on 30 machines comes first, and then one on 600, with the scenario, links and faults of runs 8 and 11. Neither has run yet.
 
 ## What is open
 

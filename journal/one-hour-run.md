@@ -41,3 +41,12 @@ the threshold. The next run was overloaded in the same way without any collectio
 At commit `00af4c4`, on 10 cores, none of 28,800,000 cycles was missed, and every command was confirmed. The history had 220 absent delayed inputs.
 The gateways' median resident memory was 333 MiB in the first ten minutes and 336 MiB in the last. The result logs again reached their limit, at no cost. So
 the guess of stalled fsyncs is not supported; a heap that grew into untouched pages would fit as well, but nothing proves it.
+
+## The third run
+
+At commit `99f7bcc`, workers kept outputs twice as long and pinned them after faults. On 8 cores, beside three other clusters and later the simulator, it missed 5,231 cycles; five change
+windows were over the limit. Every command was confirmed. The workers' live heap was 60 to 112 MiB, up from 46 to 74, so their old generations outgrew the initial 150 MiB again and again.
+That growth is the likely cause of the misses (recovery-under-load.md), but the neighbours were not excluded.
+
+For the last 25 minutes the machine was over 60% busy. Three collections then started at over 400 MiB, and the workers' median resident memory rose from 422 to 616 MiB.
+So the rule that defers collections has a measured cost and no measured gain. The hour has not been repeated with the larger initial heap.

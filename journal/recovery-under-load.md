@@ -59,3 +59,17 @@ cuts the power around the commit of a random change, and found two other causes:
 
 One of those four also asked the outdated worker for a replay, so the wait for a silent replay went from 5 to 3 s. Storing the cuts on each worker was rejected,
 because gateways can learn a cut first. The original run's logs were not examined, so its cause is inferred from the matching conditions.
+
+## Pinned outputs outgrew the heap
+
+After a 4 s total outage on 8 cores, cycles should be on time within 10 s of the last process being ready. Four runs took 9.6, 11.2, 31.7 and 25.6 s. They had caught up within about 5 s,
+and then single ticks were late. The first guess was a neighbour on the same disk, and one stall did hit two clusters in the same second. But the fourth run had no other cluster beside it, and
+its workers paused for 100 to 140 ms several times each: collections promoted the pinned rings into pages that had never been touched.
+
+With an initial heap of 512 MiB, the longest pause was 47 ms. That run still had one late tick after 22 s, beside another cluster. Workers now start with that size, unless they outnumber the cores.
+It adds 320 MiB of resident memory to each. Keeping the rings off the heap was not tried.
+
+## The whole scenario on two cores
+
+At `5f94840`, cycles were on time again after each of the first three faults, but not by the end of the load after the total outage; 677,436 were missed. At `491a2f4`, 476,167 were missed, and
+two changes ended after the load. In `single-faults`, a worker that resumed from a pause cost 12,306 cycles. `CatchUpLimiter` does not apply when all of a worker's replicas lag, which may be the cause.

@@ -83,6 +83,7 @@ Each load is now checked against the revisions at its completion. The first vers
 learned the old activation tick from a publisher's backlog. Later commits changed what this seed does.
 
 With that fix, seeds 0 to 99,999 passed at commit `5b1d998`, and again at `44e7528`.
+At `5f94840`, seven of the first 30,000 seeds did not recover (recovery-under-load.md), and one was the false alarm below. All 100,000 passed at `491a2f4`.
 
 ## A false alarm: seed 6908
 
