@@ -69,6 +69,9 @@ its workers paused for 100 to 140 ms several times each: collections promoted th
 With an initial heap of 512 MiB, the longest pause was 47 ms. That run still had one late tick after 22 s, beside another cluster. Workers now start with that size, unless they outnumber the cores.
 It adds 320 MiB of resident memory to each. Keeping the rings off the heap was not tried.
 
+Three runs alone with that heap had their last late cycle after 2.4, 27.7 and 24.7 s, so blaming the neighbour for the late tick was wrong. The third was on time after 5 s, except for one tick of 135 ms
+in all regions. An untested guess is that deleting the superseded 256 MiB snapshots stalls the gateways' fsyncs on the shared disk.
+
 ## The whole scenario on two cores
 
 At `5f94840`, cycles were on time again after each of the first three faults, but not by the end of the load after the total outage; 677,436 were missed. At `491a2f4`, 476,167 were missed, and
