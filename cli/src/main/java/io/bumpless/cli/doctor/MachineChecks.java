@@ -73,7 +73,7 @@ final class MachineChecks {
         nodes.stream()
             .mapToLong(
                 node ->
-                    NodeJvm.OVERHEAD_BYTES
+                    NodeJvm.getOverheadBytes(node.role())
                         + (node.role() == NodeRole.WORKER ? node.memoryBytes() : 0))
             .sum();
     return new Finding(

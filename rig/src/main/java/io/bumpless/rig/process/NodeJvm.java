@@ -14,15 +14,15 @@ import java.util.stream.Stream;
 public final class NodeJvm {
   public static final String MAIN_CLASS = "io.bumpless.node.NodeMain";
 
-  /** The memory of a node apart from component state. */
+  /** The memory of a node with the small heap, apart from component state. */
   public static final long OVERHEAD_BYTES = 256L << 20;
 
   private static final String EXTRA_OPTIONS_VARIABLE = "BUMPLESS_NODE_JAVA_OPTIONS";
 
-  private static final String SMALL_HEAP_OPTION = "-Xms192m";
+  private static final long SMALL_HEAP_MIB = 192;
 
   /** Holds the outputs pinned after an outage. Growing the heap paused all replicas for 100 ms. */
-  private static final String WORKER_HEAP_OPTION = "-Xms512m";
+  private static final long WORKER_HEAP_MIB = 512;
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -52,9 +52,17 @@ public final class NodeJvm {
 
   private NodeJvm() {}
 
+  /**
+   * Returns the memory to reserve for a node with a core of its own, apart from component state.
+   */
+  public static long getOverheadBytes(NodeRole role) {
+    return OVERHEAD_BYTES
+        + (role == NodeRole.WORKER ? (WORKER_HEAP_MIB - SMALL_HEAP_MIB) << 20 : 0);
+  }
+
   public static List<String> getOptions(NodeRole role) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    options.add(role == NodeRole.WORKER ? WORKER_HEAP_OPTION : SMALL_HEAP_OPTION);
+    options.add("-Xms" + (role == NodeRole.WORKER ? WORKER_HEAP_MIB : SMALL_HEAP_MIB) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it.
       options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
@@ -89,7 +97,7 @@ public final class NodeJvm {
         colocatedNodes.stream().filter(member -> member.role() == NodeRole.WORKER).count();
     if (workerCount > Runtime.getRuntime().availableProcessors()) {
       // Touching a large heap at a restart would take a shared core from the other workers.
-      command.add(SMALL_HEAP_OPTION);
+      command.add("-Xms" + SMALL_HEAP_MIB + "m");
     }
     String aotCache = System.getProperty("bumpless.aotCache");
     if (aotCache != null) {

@@ -19,6 +19,12 @@ class NodeJvmTest {
     assertThat(findHeapOption(coreCount + 1)).isEqualTo("-Xms192m");
   }
 
+  @Test
+  void reservesTheLargerHeapOfAWorker() {
+    assertThat(NodeJvm.getOverheadBytes(NodeRole.GATEWAY)).isEqualTo(256L << 20);
+    assertThat(NodeJvm.getOverheadBytes(NodeRole.WORKER)).isEqualTo(576L << 20);
+  }
+
   private static String findHeapOption(int workerCount) {
     Member worker = new Member("worker", NodeRole.WORKER, "zone", 1 << 20, "host", 7000, 0, 0);
     return NodeJvm.createCommand(
