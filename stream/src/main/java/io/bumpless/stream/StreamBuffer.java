@@ -64,6 +64,11 @@ public final class StreamBuffer implements StreamSource {
         + (largePayloads == null ? 0 : largePayloads.getSizeBytes());
   }
 
+  /** Returns true if the next entry would double the ring. */
+  public boolean isAtCapacity() {
+    return endTick - firstTick == capacity;
+  }
+
   @Override
   public boolean read(long tick, Entry target) {
     if (tick < firstTick || tick >= endTick) {
@@ -93,7 +98,7 @@ public final class StreamBuffer implements StreamSource {
     } else if (isClosed) {
       throw new IllegalStateException("the buffer is closed");
     }
-    if (endTick - firstTick == capacity) {
+    if (isAtCapacity()) {
       resize(2 * capacity);
     }
     Value value = entry.value();

@@ -13,6 +13,11 @@ final class EpochTable {
   private long latestEpoch;
   private long newestActivatedEpoch;
   private int[] uncutStreamIds = {};
+  private int rateHz;
+
+  int getRateHz() {
+    return rateHz;
+  }
 
   /** Returns the activation tick of {@code epoch}, or {@link Epoch#NOT_ACTIVATED}. */
   long getActivationTick(long epoch) {
@@ -47,6 +52,7 @@ final class EpochTable {
     Long2LongHashMap known = new Long2LongHashMap(activationTicks);
     activationTicks.clear();
     latestEpoch = assignment.latestEpoch();
+    rateHz = assignment.timing().rateHz();
     uncutStreamIds = assignment.uncutStreamIds();
     known.forEachLong(
         (epoch, tick) -> addActivation(epoch, epoch >= latestEpoch ? tick : Epoch.NOT_ACTIVATED));

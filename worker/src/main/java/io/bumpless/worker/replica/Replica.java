@@ -235,7 +235,7 @@ final class Replica extends Steppable {
   }
 
   void sweep() {
-    output.sweep(checkpoints.getCutTick());
+    output.sweep(checkpoints.getCutTick(), epochs.getRateHz());
     if (output.takeSubscriberChange()) {
       invalidateWorkingSet();
     }

@@ -18,7 +18,10 @@ import java.util.List;
  */
 final class ReplicaOutput {
   /** Exceeds the usual snapshot interval, so that a consumer can restart from its last one. */
-  private static final int RETENTION_SWEEPS = 60;
+  private static final int RETENTION_SECONDS = 12;
+
+  /** An older tick's output, as in a catch-up, is kept for this many sweeps after its step. */
+  private static final int RETENTION_SWEEPS = 30;
 
   private static final int USUAL_RETAINED_TICKS = 256;
   private static final long MAX_RETAINED_BYTES = 512L << 20;
@@ -31,6 +34,10 @@ final class ReplicaOutput {
   private final long[] endTicks = new long[RETENTION_SWEEPS];
 
   private int sweepIndex;
+  private long retainedTickCount;
+
+  /** The outputs from this tick on are pinned or were computed recently. */
+  private long protectedTick;
 
   /** The outputs after the cut are pinned until the cut reaches this tick. */
   private long pinEndTick;
@@ -57,6 +64,10 @@ final class ReplicaOutput {
   }
 
   void publish(Entry entry, int stage) {
+    // Otherwise a short delay would double the rings of all replicas at once.
+    if (buffer.isAtCapacity()) {
+      discardExpiredOutputs();
+    }
     buffer.append(entry);
     publication.setStage(stage);
     publication.publish(entry);
@@ -67,6 +78,7 @@ final class ReplicaOutput {
     if (tick != buffer.getEndTick()) {
       buffer.reset(tick);
       Arrays.fill(endTicks, 0);
+      protectedTick = 0;
       publication.resume();
     }
   }
@@ -74,9 +86,10 @@ final class ReplicaOutput {
   /** Retains every output after the cut, until the cut has reached {@code tick}. */
   void pinUntilCut(long tick) {
     pinEndTick = Math.max(pinEndTick, tick);
+    protectedTick = 0;
   }
 
-  void sweep(long cutTick) {
+  void sweep(long cutTick, int rateHz) {
     if (publication.mayHaveLostConsumer()) {
       pinUntilCut(buffer.getEndTick());
     }
@@ -87,8 +100,10 @@ final class ReplicaOutput {
     }
     if (buffer.getEndTick() != endTicks[sweepIndex] || isFull()) {
       sweepIndex = (sweepIndex + 1) % RETENTION_SWEEPS;
-      buffer.discardBefore(
-          Math.min(endTicks[sweepIndex], pinnedBytes > 0 ? cutTick + 1 : Long.MAX_VALUE));
+      protectedTick =
+          Math.min(endTicks[sweepIndex], pinnedBytes > 0 ? cutTick + 1 : Long.MAX_VALUE);
+      retainedTickCount = isFull() ? 0 : (long) RETENTION_SECONDS * rateHz;
+      discardExpiredOutputs();
       buffer.trimCapacity();
       endTicks[sweepIndex] = buffer.getEndTick();
     }
@@ -115,5 +130,9 @@ final class ReplicaOutput {
 
   int prefetchData() {
     return buffer.prefetchSlot(buffer.getEndTick());
+  }
+
+  private void discardExpiredOutputs() {
+    buffer.discardBefore(Math.min(protectedTick, buffer.getEndTick() - retainedTickCount));
   }
 }
