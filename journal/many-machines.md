@@ -42,9 +42,12 @@ the load ends.
 | 9, worse faults | 30 | 40 | 0 | 235,241 of 1,520,000 | | 56 s | No miss limit; no violation |
 | 10 | 150 | 40 | 0 | 0 | 27, 70 | 42 s | |
 | 11 | 600 | 40 | 3 | 0 | 26, 58 | 74 s | The move ended after the load |
+| 12 | 30 | 40 | 0 | 0 | 29, 66 | 28 s | |
+| 13 | 600 | 40 | 0 | 0 | 26, 57 | 54 s | |
 
 A request for 150 machines could not be met, so a later one was for 99 and a machine for the checker. That run did not pass, so 600
 were not requested then. Runs 8 to 11 share one build, with the pacing and admission changes below and real-time event loops.
+Runs 12 and 13 used `0e1d458`. The 150 machines and the worse faults were not repeated with it.
 
 Run 6 is weak evidence for the move. Its build reuses frame buffers, but 54 s is inside the range of runs 4 and 5.
 
@@ -100,21 +103,58 @@ source, and took 64 and 56 s. The third source had delivered 130 MB/s, and had f
 
 Each source opened its snapshot at its own current tick, so another source could not continue an image. multi-source-transfer.md has the fix.
 
-## The answer so far
+## The answer after run 11
 
 Safety held in every checked run, through power loss on all nodes and a site cut off in the middle of a change. From 30 to 600
 machines at the same load, the CPU of gateways and workers did not grow, and a worker kept 9 or 10 peers. The leader's CPU doubled, and a swap took 0.2 to
 0.6 s longer. But automatic placement uses about 60 workers, so most of the 600 only answered polls: stragglers among hundreds of
 busy workers are not measured. One pass each at 30 and 150 machines does not show that the scenario passes reliably.
 
+| | run 8, 30 machines | run 10, 150 | run 11, 600 |
+| --- | --- | --- | --- |
+| Submit to applied, each swap, s | 1.13, 1.44, 0.92 | 0.96, 1.82, 0.88 | 1.43, 2.04, 1.16 |
+| p99.9 inside and outside change windows, ms | 63, 59 | 66, 73 | 57, 62 |
+| Cores of the median gateway, the median worker with replicas, and the leader | 0.13, 0.07, 0.09 | 0.10, 0.04, 0.10 | 0.06, 0.04, 0.17 |
+| Their TCP connections | 50, 25, 57 | 79, 22, 300 | 31, 22, 1,198 |
+
 ## The question for runs 12 and 13
 
 With a snapshot that any replica can continue, does the move of run 11 end before the load? And do cycles stay on time when a slow
 transfer also reads from the other two sites? The simulation cannot say: it has no TCP, and its links take no CPU time from the nodes.
-One run on 30 machines comes first, and then one on 600, with the scenario, links and faults of runs 8 and 11. Neither has run yet.
+One run on 30 machines comes first, and then one on 600, with the scenario, links and faults of runs 8 and 11.
+
+## The answer of runs 12 and 13
+
+Yes to both. Each size ran once, and the independent checker and `rig verify` passed both. No cycle was missed, no input refused and no
+delayed input absent. During the move, p99.9 was 62 and 56 ms, against 64 and 59 ms outside change windows.
+
+| run | destination | MB from `worker-0`, `worker-1`, `worker-2` | duration, s | writing the state, s |
+| --- | --- | --- | --- | --- |
+| 12 | `worker-3` | 1,139, 300, 708 | 26.1 | 6.6 |
+| 12 | `worker-4` | 615, 645, 888 | 20.7 | 5.9 |
+| 12 | `worker-5` | 941, 0, 1,207 | 23.2 | 6.3 |
+| 13 | `worker-3` | 1,144, 176, 828 | 21.9 | 5.8 |
+| 13 | `worker-4` | 868, 135, 1,144 | 51.7 | 11.0 |
+| 13 | `worker-5` | 0, 0, 2,147 | 17.4 | 5.9 |
+
+`worker-1` lost power 6 s after the move was submitted. All four destinations that had read from it kept those bytes.
+The machines were not those of runs 8 and 11, so 39 to 28 s and 74 to 54 s do not measure that change alone.
+
+Run 13 passed with 10 s to spare, and one destination took most of the time. Pacing paused `worker-4` for only 0.15 s, and its sources served the
+other two at 98 and 124 MB/s. In a 5 s sample before the move, its machine had 0.56 cores of steal time, the most of any node, and writing the state took it
+almost twice as long. So the likely cause is contention on its physical host. Its links were not measured with plain TCP.
+
+The time to activate is not flat. The swaps took 0.93, 1.53 and 0.83 s on 30 machines, and 1.51, 2.85 and 1.46 s on 600, which is slower than run 11.
+For the two without a fault, submit to commit grew from 0.5 and 0.6 s to 0.8 and 1.0 s, and commit to applied from 0.35 s to 0.5 and 0.7 s.
+The leader's process used 0.06 and 0.19 cores, but its machine, with the tunnels, 0.26 and 1.10 of two. An untested guess: the faster polling during a change saturates that machine.
+
+In run 13 the gateway was restarted 9.5 s after its power loss instead of 5 s, because the command reached its machine late.
+Before the load, 45 connections to the leader timed out while the nodes were starting.
 
 ## What is open
 
+- **A swap takes 0.6 s longer on 600 machines than on 30**, and 1.3 s longer when a gateway loses power during it. The leader was not profiled.
+- **One pass at 600 machines** does not show that the scenario passes reliably: a destination 20% slower than `worker-4` would have ended the move after the load.
 - **A gateway's connections grow** with the workers of its groups and of their delayed inputs: up to 24, 45 and 67 peers at the three sizes. The leader
   has two connections per node.
 - **While the first site was cut off in run 9**, the other two missed about 2% of their cycles, in bursts. An untested guess: every tick

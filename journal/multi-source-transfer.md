@@ -34,6 +34,11 @@ The links allow 20 s. The simulation has no TCP, and sending takes no CPU time. 
 wrong blocks on random replicas always ended with the exact image of one replica, and with every snapshot freed. The cluster
 simulator's states are too small for this path.
 
+## Result on separate machines
+
+The move took 28 s on 30 machines and 54 s on 600, in one run each, and no cycle was missed. The four destinations that had read from the
+source that lost power kept its 135 to 645 MB. many-machines.md has each transfer of these runs, 12 and 13.
+
 ## What is open
 
 - Except for voted components (promise-check-after-recovery-fixes.md), the comparison is not a vote on the whole image. The destination does not wait for the standbys' checksums of its last 0.2 s, and two
