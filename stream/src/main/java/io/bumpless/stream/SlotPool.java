@@ -1,6 +1,9 @@
 package io.bumpless.stream;
 
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -40,10 +43,16 @@ final class SlotPool {
 
   private final Map<Integer, SequencedSet<Slab>> partialSlabsByRowCount = new HashMap<>();
 
+  /**
+   * Garbage that the next backlog reuses, unless a full collection comes first. Each backlog would
+   * otherwise grow the old generation, and touching new pages pauses the node.
+   */
+  private final Map<Integer, Deque<WeakReference<Slab>>> emptySlabsByRowCount = new HashMap<>();
+
   Column allocateColumn(int rowCount) {
     SequencedSet<Slab> partialSlabs = getPartialSlabs(rowCount);
     if (partialSlabs.isEmpty()) {
-      partialSlabs.add(new Slab(rowCount));
+      partialSlabs.add(allocateSlab(rowCount));
     }
     Slab slab = partialSlabs.getFirst();
     int index = slab.usedColumns.nextClearBit(0);
@@ -59,9 +68,25 @@ final class SlotPool {
     slab.usedColumns.clear(column.index());
     if (slab.usedColumns.isEmpty()) {
       getPartialSlabs(slab.rowCount).remove(slab);
+      getEmptySlabs(slab.rowCount).push(new WeakReference<>(slab));
     } else {
       getPartialSlabs(slab.rowCount).add(slab);
     }
+  }
+
+  private Slab allocateSlab(int rowCount) {
+    Deque<WeakReference<Slab>> emptySlabs = getEmptySlabs(rowCount);
+    while (!emptySlabs.isEmpty()) {
+      Slab slab = emptySlabs.pop().get();
+      if (slab != null) {
+        return slab;
+      }
+    }
+    return new Slab(rowCount);
+  }
+
+  private Deque<WeakReference<Slab>> getEmptySlabs(int rowCount) {
+    return emptySlabsByRowCount.computeIfAbsent(rowCount, _ -> new ArrayDeque<>());
   }
 
   private SequencedSet<Slab> getPartialSlabs(int rowCount) {

@@ -12,6 +12,17 @@ import org.junit.jupiter.api.Test;
 class StreamBufferTest {
 
   @Test
+  void reusesAnEmptySlabThatWasNotCollected() {
+    SlotPool pool = new SlotPool();
+    SlotPool.Column released = pool.allocateColumn(128);
+    pool.releaseColumn(released);
+
+    assertThat(pool.allocateColumn(64).slab()).isNotSameAs(released.slab());
+    assertThat(pool.allocateColumn(128)).isEqualTo(released);
+    assertThat(pool.allocateColumn(128)).isNotEqualTo(released);
+  }
+
+  @Test
   void agreesWithMapAfterRandomAppendsAndDiscards() {
     Random random = new Random(1);
     StreamBuffer buffer = new StreamBuffer(new SlotPool(), 2);
