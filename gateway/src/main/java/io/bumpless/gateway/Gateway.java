@@ -92,7 +92,7 @@ public final class Gateway implements Role {
   }
 
   @Override
-  public boolean isWarm() {
+  public boolean isRealTimeEligible() {
     return hub.isWarm();
   }
 

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** The threads of a {@link RoleHost} and its siblings, and the termination that ends them all. */
 record HostThreads(
     IoEventLoop cycleLoop,
+    LoopLoad cycleLoopLoad,
     IoEventLoop bulkLoop,
     ScheduledExecutorService connector,
     Executor resolver,
@@ -38,6 +39,7 @@ record HostThreads(
     HostThreads threads =
         new HostThreads(
             new LockFreeEventLoop(ThreadPriority.NORMAL.createFactory("cycle-loop")),
+            new LoopLoad(),
             new LockFreeEventLoop(ThreadPriority.LOW.createFactory("bulk-loop")),
             Executors.newSingleThreadScheduledExecutor(
                 ThreadPriority.MEDIUM.createFactory("connector")),
@@ -65,7 +67,7 @@ record HostThreads(
   }
 
   /** Does nothing after the first call, or unless real-time scheduling is turned on. */
-  void startRealTimeScheduling(BooleanSupplier isWarm, boolean isWorker) {
+  void startRealTimeScheduling(BooleanSupplier isEligible, boolean isWorker) throws IOException {
     if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
       return;
     }
@@ -78,10 +80,18 @@ record HostThreads(
       cycleLoop.execute(ThreadPriority.URGENT::applyToCurrentThread);
       return;
     }
+    // A worker's backlog fills its heap, and only its own loop waits for that collection.
+    List<Long> collectorThreadIds = isWorker ? ThreadPriority.findCollectorThreadIds() : List.of();
+    collectorThreadIds.forEach(ThreadPriority.NORMAL::applyTo);
     RealTimeGuard guard =
         new RealTimeGuard(
-            isWarm,
+            cycleLoopLoad,
+            isEligible,
             priority -> {
+              for (long threadId : collectorThreadIds) {
+                (priority == ThreadPriority.CYCLE ? ThreadPriority.URGENT : priority)
+                    .applyTo(threadId);
+              }
               priority.applyToCurrentThread();
               LOGGER.debug("The event loop has priority={}", priority);
             });

@@ -21,7 +21,8 @@ final class RealTimeGuard {
   /** Other programs can keep a loop saturated for as long as it has the normal priority. */
   private static final int MAX_DEMOTED_CHECK_COUNT = 50;
 
-  private final BooleanSupplier isWarm;
+  private final LoopLoad load;
+  private final BooleanSupplier isEligible;
   private final Consumer<ThreadPriority> prioritySetter;
   private long lastCheckNs;
   private LinuxScheduler.Usage lastUsage = LinuxScheduler.Usage.NONE;
@@ -30,12 +31,11 @@ final class RealTimeGuard {
   private int unsaturatedCheckCount;
   private int demotedCheckCount;
 
-  /**
-   * Until {@code isWarm}, the loop has the normal priority: interpreted loops would take every
-   * core.
-   */
-  RealTimeGuard(BooleanSupplier isWarm, Consumer<ThreadPriority> prioritySetter) {
-    this.isWarm = isWarm;
+  /** The loop has the normal priority whenever {@code isEligible} returns false. */
+  RealTimeGuard(
+      LoopLoad load, BooleanSupplier isEligible, Consumer<ThreadPriority> prioritySetter) {
+    this.load = load;
+    this.isEligible = isEligible;
     this.prioritySetter = prioritySetter;
   }
 
@@ -50,17 +50,19 @@ final class RealTimeGuard {
     boolean isSaturated = runningFraction + waitingFraction > SATURATED_RUNNABLE_FRACTION;
     saturatedCheckCount = isSaturated ? saturatedCheckCount + 1 : 0;
     unsaturatedCheckCount = isSaturated ? 0 : unsaturatedCheckCount + 1;
-    demotedCheckCount = isRealTime ? 0 : demotedCheckCount + 1;
+    boolean isEligibleNow = isEligible.getAsBoolean();
+    demotedCheckCount = isRealTime || !isEligibleNow ? 0 : demotedCheckCount + 1;
     boolean isDominant = isSaturated && runningFraction > DOMINANT_RUNNING_FRACTION;
     boolean isChangeDue =
         isRealTime
             ? isDominant || saturatedCheckCount >= MAX_SATURATED_CHECK_COUNT
             : unsaturatedCheckCount >= MIN_UNSATURATED_CHECK_COUNT
                 || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && isSaturated && !isDominant);
-    if (isChangeDue && isWarm.getAsBoolean()) {
+    if (isEligibleNow ? isChangeDue : isRealTime) {
       isRealTime = !isRealTime;
       saturatedCheckCount = 0;
       prioritySetter.accept(isRealTime ? ThreadPriority.CYCLE : ThreadPriority.NORMAL);
     }
+    load.recordUsage(runningFraction, waitingFraction, isRealTime);
   }
 }

@@ -39,7 +39,7 @@ public final class RoleHost implements Executor, AutoCloseable {
     this.credential = credential;
     this.threads = threads;
     termination = threads.termination();
-    roleLoop = new RoleLoop(threads.cycleLoop(), termination);
+    roleLoop = new RoleLoop(threads.cycleLoop(), threads.cycleLoopLoad(), termination);
     // A restarted process must never repeat a random identifier, whatever its clock says.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     var transportThreads =
@@ -126,7 +126,7 @@ public final class RoleHost implements Executor, AutoCloseable {
     }
     transport.start();
     threads.startRealTimeScheduling(
-        role::isWarm, credential.identity().kind() == Identity.Kind.WORKER);
+        role::isRealTimeEligible, credential.identity().kind() == Identity.Kind.WORKER);
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */

@@ -42,6 +42,7 @@ final class RoleLoop implements Scheduler {
   }
 
   private final EventLoop eventLoop;
+  private final LoopLoad load;
   private final CompletableFuture<Void> termination;
   private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
   private final Runnable turnFinisher = this::finishTurn;
@@ -51,8 +52,9 @@ final class RoleLoop implements Scheduler {
   private int consecutiveSliceCount;
 
   /** Nothing of the role runs once {@code termination} is complete. A failure completes it. */
-  RoleLoop(EventLoop eventLoop, CompletableFuture<Void> termination) {
+  RoleLoop(EventLoop eventLoop, LoopLoad load, CompletableFuture<Void> termination) {
     this.eventLoop = eventLoop;
+    this.load = load;
     this.termination = termination;
     for (Lane lane : Lane.values()) {
       ThreadPriority priority =
@@ -108,6 +110,11 @@ final class RoleLoop implements Scheduler {
   @Override
   public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
     requireNonNull(lanes.get(lane)).execute(() -> runTask(task, onCompletion));
+  }
+
+  @Override
+  public boolean isCoreContended() {
+    return load.isContended();
   }
 
   /** Waits for the running task of each lane. Call it after the event loop has stopped. */
@@ -171,10 +178,13 @@ final class RoleLoop implements Scheduler {
       flusher.run();
       logIfSlow(role, startNs);
       consecutiveSliceCount = hasWork ? consecutiveSliceCount + 1 : 0;
+      // Congested loops run one turn each, so that input accumulates and batches grow. Otherwise
+      // two running loops would exchange small batches while the others wait.
+      if (ThreadPriority.IS_REAL_TIME_ENABLED
+          && (load.isCongested() || (hasWork && consecutiveSliceCount % SLICES_PER_YIELD == 0))) {
+        Thread.yield();
+      }
       if (hasWork) {
-        if (ThreadPriority.IS_REAL_TIME_ENABLED && consecutiveSliceCount % SLICES_PER_YIELD == 0) {
-          Thread.yield();
-        }
         // Unlike a queued task, a timer runs only after the sockets were polled again. The turn
         // stays open, or completions that arrive during each slice would keep postponing that.
         isTurnOpen = true;

@@ -11,9 +11,10 @@ import org.junit.jupiter.api.Test;
 
 class RealTimeGuardTest {
   private ThreadPriority priority = NORMAL;
+  private final LoopLoad load = new LoopLoad();
   private final RealTimeGuard guard =
-      new RealTimeGuard(() -> this.isWarm, newPriority -> priority = newPriority);
-  private boolean isWarm;
+      new RealTimeGuard(load, () -> this.isEligible, newPriority -> priority = newPriority);
+  private boolean isEligible;
   private long nowNs;
   private long runningNs;
   private long waitingNs;
@@ -21,7 +22,7 @@ class RealTimeGuardTest {
   @BeforeEach
   void startIdleLoop() {
     assertThat(runChecks(100, 0, 0)).containsOnly(NORMAL);
-    isWarm = true;
+    isEligible = true;
     assertThat(runChecks(1, 0, 0)).containsOnly(CYCLE);
   }
 
@@ -47,6 +48,39 @@ class RealTimeGuardTest {
   @Test
   void triesTheRealTimePriorityAgainWhileOtherProgramsTakeTheCores() {
     assertThat(runChecks(600, 0.1, 0.9)).filteredOn(CYCLE::equals).hasSize(100);
+  }
+
+  @Test
+  void demotesAnIneligibleLoopAtOnceAndPromotesItOnlyAfterItsBacklog() {
+    isEligible = false;
+    assertThat(runChecks(100, 0, 0)).containsOnly(NORMAL);
+    assertThat(runChecks(1, 0.3, 0.7)).containsOnly(NORMAL);
+
+    isEligible = true;
+    assertThat(runChecks(20, 0.3, 0.7)).containsOnly(NORMAL);
+    assertThat(runChecks(5, 0.1, 0.3)).containsExactly(NORMAL, NORMAL, NORMAL, NORMAL, CYCLE);
+  }
+
+  @Test
+  void reportsNoContentionOnADedicatedCore() {
+    runChecks(1, 0.9, 0.01);
+
+    assertThat(load.isContended()).isFalse();
+    assertThat(load.isCongested()).isFalse();
+  }
+
+  @Test
+  void reportsCongestionOnlyForARealTimeLoopThatRarelySleeps() {
+    runChecks(1, 0.1, 0.3);
+    assertThat(load.isContended()).isTrue();
+    assertThat(load.isCongested()).isFalse();
+
+    runChecks(1, 0.15, 0.7);
+    assertThat(load.isCongested()).isTrue();
+
+    isEligible = false;
+    runChecks(1, 0.15, 0.7);
+    assertThat(load.isCongested()).isFalse();
   }
 
   private List<ThreadPriority> runChecks(

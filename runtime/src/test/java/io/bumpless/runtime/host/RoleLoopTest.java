@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class RoleLoopTest {
   private final EventLoop eventLoop =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()).next();
-  private final RoleLoop loop = new RoleLoop(eventLoop, new CompletableFuture<>());
+  private final RoleLoop loop = new RoleLoop(eventLoop, new LoopLoad(), new CompletableFuture<>());
   private final CompletableFuture<Integer> sliceCountAtTimer = new CompletableFuture<>();
 
   @AfterEach

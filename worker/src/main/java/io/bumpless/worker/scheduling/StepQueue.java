@@ -8,6 +8,9 @@ final class StepQueue {
   /** The tick of the steps, if they are live. */
   long tick;
 
+  /** Whether a live step that is not short was added for this tick. */
+  boolean hasLongStep;
+
   private final ArrayDeque<Steppable> waiting = new ArrayDeque<>();
   private final Prefetcher prefetcher = new Prefetcher();
   private final Steppable[] prefetched = new Steppable[Prefetcher.MAX_TARGET_COUNT];

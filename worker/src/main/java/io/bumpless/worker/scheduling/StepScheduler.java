@@ -28,9 +28,10 @@ public final class StepScheduler {
   private static final int MAX_STEPS_PER_SLICE = 4096;
 
   private static final int MAX_CONSECUTIVE_STEPS = 16;
-  private static final long MAX_REPEATED_WCET_US = CostModel.SLICE_US / MAX_CONSECUTIVE_STEPS;
+  private static final long MAX_SHORT_WCET_US = CostModel.SLICE_US / MAX_CONSECUTIVE_STEPS;
 
   private final Clock clock;
+  private final Scheduler scheduler;
   private final LongSupplier newestTick;
   private final Pacer pacer;
 
@@ -49,6 +50,7 @@ public final class StepScheduler {
 
   public StepScheduler(Clock clock, Scheduler scheduler, LongSupplier newestTick, Pacer pacer) {
     this.clock = clock;
+    this.scheduler = scheduler;
     this.newestTick = newestTick;
     this.pacer = pacer;
     catchUpLimiter = new CatchUpLimiter(scheduler, pacer::getDutyCycle);
@@ -73,8 +75,10 @@ public final class StepScheduler {
    */
   public void enqueue(Steppable target, long tick, long wcetUs) {
     if (!isOverdue(tick)) {
-      getLiveQueue(tick).add(target);
-    } else if (target == runningOverdueTarget && wcetUs <= MAX_REPEATED_WCET_US) {
+      StepQueue queue = getLiveQueue(tick);
+      queue.add(target);
+      queue.hasLongStep |= wcetUs > MAX_SHORT_WCET_US;
+    } else if (target == runningOverdueTarget && wcetUs <= MAX_SHORT_WCET_US) {
       isRepeatDue = true;
     } else {
       (wcetUs > CostModel.SLICE_US ? longOverdueQueue : overdueQueue).add(target);
@@ -89,12 +93,28 @@ public final class StepScheduler {
     return !liveQueues.isEmpty() || isOverdueStepReady();
   }
 
-  /** Runs ready steps for one slice. A step of a later tick would hold back the slice's outputs. */
+  /** Runs ready steps for one slice. */
   public void runSlice() {
     if (!liveQueues.isEmpty()) {
+      runLiveSlice();
+    } else if (isOverdueStepReady()) {
+      runOverdueSlice();
+    }
+  }
+
+  /**
+   * A step of a later tick holds back the slice's outputs, so the slice usually ends before it. On
+   * a contended core, short steps of all ticks share a slice. With batches for each tick, late
+   * cycles would cost more CPU time than punctual ones, and stay late
+   * (journal/recovery-under-load.md).
+   */
+  private void runLiveSlice() {
+    long nowNs = clock.getMonotonicNs();
+    long endNs = nowNs + SLICE_NS;
+    do {
       StepQueue queue = liveQueues.getFirst();
-      int stepCount = runSteps(queue);
-      long nowNs = clock.getMonotonicNs();
+      int stepCount = runSteps(queue, endNs);
+      nowNs = clock.getMonotonicNs();
       idleWindow.recordLiveSteps(queue.tick, stepCount, nowNs);
       catchUpLimiter.recordLiveSteps(queue.tick, stepCount, nowNs);
       pacer.recordStep(requireNonNull(timing), queue.tick, nowNs);
@@ -102,9 +122,10 @@ public final class StepScheduler {
         liveQueues.remove(queue);
         spareQueues.push(queue);
       }
-    } else if (isOverdueStepReady()) {
-      runOverdueSlice();
-    }
+    } while (nowNs < endNs
+        && !liveQueues.isEmpty()
+        && !liveQueues.getFirst().hasLongStep
+        && scheduler.isCoreContended());
   }
 
   private void runOverdueSlice() {
@@ -114,7 +135,7 @@ public final class StepScheduler {
       idleWindow.recordLongStep();
       longOverdueQueue.remove().step();
     } else {
-      stepCount = runSteps(overdueQueue);
+      stepCount = runSteps(overdueQueue, startNs + SLICE_NS);
     }
     int queuedCount = overdueQueue.getStepCount() + longOverdueQueue.getStepCount();
     catchUpLimiter.recordOverdueSteps(
@@ -136,8 +157,7 @@ public final class StepScheduler {
   }
 
   /** Returns the count of steps. */
-  private int runSteps(StepQueue queue) {
-    long endNs = clock.getMonotonicNs() + SLICE_NS;
+  private int runSteps(StepQueue queue, long endNs) {
     int stepCount = 0;
     do {
       if (queue == overdueQueue) {
@@ -171,6 +191,7 @@ public final class StepScheduler {
     }
     StepQueue queue = spareQueues.isEmpty() ? new StepQueue() : spareQueues.pop();
     queue.tick = tick;
+    queue.hasLongStep = false;
     liveQueues.add(index, queue);
     return queue;
   }

@@ -2,27 +2,21 @@ package io.bumpless.worker.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bumpless.runtime.Scheduler;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class CatchUpLimiterTest {
   private static final long PERIOD_NS = 50_000_000;
   private static final long STEP_NS = 2_000_000;
 
-  private final List<Long> timerDelaysNs = new ArrayList<>();
+  private final ManualLoop loop = new ManualLoop();
   private double backgroundDutyCycle = 1;
-  private final CatchUpLimiter limiter =
-      new CatchUpLimiter(new RecordingScheduler(), () -> backgroundDutyCycle);
+  private final CatchUpLimiter limiter = new CatchUpLimiter(loop, () -> backgroundDutyCycle);
 
   @Test
   void leavesAboutHalfOfThePeriodIdleAndSetsATimerForEachPause() {
     recordLiveTicks(100);
     assertThat(countOverdueSteps(1, 1, STEP_NS)).isEqualTo(13);
-    assertThat(timerDelaysNs).hasSize(12).containsOnly(STEP_NS);
+    assertThat(loop.timerDelaysNs).hasSize(12).containsOnly(STEP_NS);
   }
 
   @Test
@@ -74,17 +68,5 @@ class CatchUpLimiterTest {
       }
     }
     return stepCount;
-  }
-
-  private final class RecordingScheduler implements Scheduler {
-    @Override
-    public void schedule(long delayNs, Runnable action) {
-      timerDelaysNs.add(delayNs);
-    }
-
-    @Override
-    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
-      throw new AssertionError("unexpected task on lane=" + lane);
-    }
   }
 }
