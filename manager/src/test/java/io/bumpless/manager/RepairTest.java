@@ -110,6 +110,19 @@ class RepairTest {
   }
 
   @Test
+  void keepsTheTripledDelayWhenOneOfTheWorkersReturnsFirst() {
+    Deployment before = cluster.getDeployment();
+    cluster.crashNodes("worker-0", "worker-1");
+    cluster.runSeconds(REPAIR_SECONDS);
+    cluster.startNodes("worker-0");
+    cluster.runSeconds(REPAIR_SECONDS / 2);
+    assertThat(cluster.getDeployment()).isEqualTo(before);
+
+    cluster.runSeconds(REPAIR_SECONDS);
+    assertThat(cluster.getHosts("filter-0")).contains("worker-0").doesNotContain("worker-1");
+  }
+
+  @Test
   void postponesRepairOfAZoneAndReturnsReplicasToIt() {
     ManagerFixture large = new ManagerFixture(6);
     large.applyChange("initial");

@@ -49,6 +49,7 @@ public final class NodeMonitor {
     final AssignmentSender sender;
     long answeredPollNs = Long.MIN_VALUE / 2;
     long lastOutageNs;
+    long lastCorrelatedFailureNs = Long.MIN_VALUE / 2;
     long clockOffsetUs;
     long clusterRevision;
     WorkerReport.@Nullable Status workerStatus;
@@ -113,6 +114,9 @@ public final class NodeMonitor {
   public void pollWorkers(Map<String, List<WorkerCommand.Cut>> cutsByWorker) {
     List<NodeState> workers =
         nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
+    workers.stream()
+        .filter(state -> !isUp(state) && isCorrelatedFailure(state))
+        .forEach(state -> state.lastCorrelatedFailureNs = getMonotonicNs());
     recordOutage(workers, 1);
     workers.stream()
         .collect(Collectors.groupingBy(state -> state.node.zone()))
@@ -248,7 +252,8 @@ public final class NodeMonitor {
   /** The repair delay starts again after an outage, because its nodes return one by one. */
   private boolean isLost(NodeState state) {
     long silenceNs = getSilenceNs(state);
-    if (silenceNs <= CORRELATED_DELAY_FACTOR * repairDelayNs && isCorrelatedFailure(state)) {
+    if (silenceNs <= CORRELATED_DELAY_FACTOR * repairDelayNs
+        && getMonotonicNs() - state.lastCorrelatedFailureNs <= repairDelayNs) {
       return false;
     }
     return Math.min(silenceNs, getMonotonicNs() - state.lastOutageNs) > repairDelayNs
