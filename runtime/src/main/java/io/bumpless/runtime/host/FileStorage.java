@@ -26,6 +26,8 @@ public final class FileStorage implements Storage, Closeable {
   private final Path directory;
   private final FileChannel lockChannel;
   private final boolean hasDirectIo;
+  private final FileDeleter deleter;
+  private final Thread deleterThread;
 
   /** Creates {@code directory} if necessary, and locks it. */
   public FileStorage(Path directory) throws IOException {
@@ -37,13 +39,21 @@ public final class FileStorage implements Storage, Closeable {
       lockChannel.close();
       throw new IOException("another process uses the data directory " + directory);
     }
+    deleter = new FileDeleter(this.directory.toFile()::getUsableSpace);
+    deleterThread =
+        ThreadPriority.LOWEST
+            .createFactory("file-deleter")
+            .newThread(deleter::freeUntilInterrupted);
+    deleterThread.start();
   }
 
   @Override
   public StorageFile open(String name, AccessPattern accessPattern) throws IOException {
-    return accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo
-        ? new DirectFile(new ChannelFile(directory, openChannel(name, DIRECT)))
-        : new ChannelFile(directory, openChannel(name));
+    boolean isDirect = accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo;
+    ChannelFile file =
+        new ChannelFile(directory, isDirect ? openChannel(name, DIRECT) : openChannel(name));
+    deleter.addHandle(directory.resolve(name), file.getChannel());
+    return isDirect ? new DirectFile(file) : file;
   }
 
   @Override
@@ -68,17 +78,20 @@ public final class FileStorage implements Storage, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(directory.resolve(name));
+    deleter.deleteFile(directory.resolve(name));
   }
 
   @Override
   public Space getSpace() {
-    return new Space(directory.toFile().getTotalSpace(), directory.toFile().getUsableSpace());
+    return new Space(
+        directory.toFile().getTotalSpace(),
+        directory.toFile().getUsableSpace() + deleter.getBacklogBytes());
   }
 
   /** Releases the lock. */
   @Override
   public void close() throws IOException {
+    deleterThread.interrupt();
     lockChannel.close();
   }
 
