@@ -21,8 +21,8 @@ public final class NodeJvm {
 
   private static final long SMALL_HEAP_MIB = 192;
 
-  /** Holds the outputs pinned after an outage. Growing the heap paused all replicas for 100 ms. */
-  private static final long WORKER_HEAP_MIB = 512;
+  /** Holds the backlog of an outage. Growing the heap paused all replicas for 100 ms. */
+  private static final long LARGE_HEAP_MIB = 512;
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -56,13 +56,16 @@ public final class NodeJvm {
    * Returns the memory to reserve for a node with a core of its own, apart from component state.
    */
   public static long getOverheadBytes(NodeRole role) {
-    return OVERHEAD_BYTES
-        + (role == NodeRole.WORKER ? (WORKER_HEAP_MIB - SMALL_HEAP_MIB) << 20 : 0);
+    return OVERHEAD_BYTES + ((getHeapMib(role) - SMALL_HEAP_MIB) << 20);
+  }
+
+  private static long getHeapMib(NodeRole role) {
+    return role == NodeRole.MANAGER ? SMALL_HEAP_MIB : LARGE_HEAP_MIB;
   }
 
   public static List<String> getOptions(NodeRole role) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    options.add("-Xms" + (role == NodeRole.WORKER ? WORKER_HEAP_MIB : SMALL_HEAP_MIB) + "m");
+    options.add("-Xms" + getHeapMib(role) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it.
       options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
@@ -93,10 +96,10 @@ public final class NodeJvm {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getOptions(node.role()));
-    long workerCount =
-        colocatedNodes.stream().filter(member -> member.role() == NodeRole.WORKER).count();
-    if (workerCount > Runtime.getRuntime().availableProcessors()) {
-      // Touching a large heap at a restart would take a shared core from the other workers.
+    long sameRoleCount =
+        colocatedNodes.stream().filter(member -> member.role() == node.role()).count();
+    if (sameRoleCount > Runtime.getRuntime().availableProcessors()) {
+      // Touching a large heap at a restart would take a shared core from the other nodes.
       command.add("-Xms" + SMALL_HEAP_MIB + "m");
     }
     String aotCache = System.getProperty("bumpless.aotCache");

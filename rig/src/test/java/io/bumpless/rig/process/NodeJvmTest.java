@@ -20,8 +20,9 @@ class NodeJvmTest {
   }
 
   @Test
-  void reservesTheLargerHeapOfAWorker() {
-    assertThat(NodeJvm.getOverheadBytes(NodeRole.GATEWAY)).isEqualTo(256L << 20);
+  void reservesTheLargerHeapOfWorkersAndGateways() {
+    assertThat(NodeJvm.getOverheadBytes(NodeRole.MANAGER)).isEqualTo(256L << 20);
+    assertThat(NodeJvm.getOverheadBytes(NodeRole.GATEWAY)).isEqualTo(576L << 20);
     assertThat(NodeJvm.getOverheadBytes(NodeRole.WORKER)).isEqualTo(576L << 20);
   }
 
