@@ -20,6 +20,7 @@ public final class Leader {
   private long timerCount;
   private boolean isAdvanceRequested = true;
   private boolean isStopped;
+  private boolean wasLastLayoutUsable;
 
   Leader(LeaderContext context) {
     this.context = context;
@@ -52,7 +53,10 @@ public final class Leader {
   void finishTurn() {
     if (isAdvanceRequested) {
       isAdvanceRequested = false;
-      findCurrentLayout().ifPresent(driver::advance);
+      Optional<Layout> layout = findCurrentLayout();
+      if (wasLastLayoutUsable) {
+        driver.advance(layout.orElse(null));
+      }
     }
   }
 
@@ -81,8 +85,9 @@ public final class Leader {
   private Optional<Layout> findCurrentLayout() {
     Layout layout =
         context.monitor().updateLayout(context.getState().getDesired(), this::requestAdvance);
-    return context.monitor().isInGracePeriod()
-        ? Optional.empty()
-        : Optional.ofNullable(layout).filter(built -> !built.hasUnknownNodes());
+    wasLastLayoutUsable =
+        !context.monitor().isInGracePeriod()
+            && (layout == null ? wasLastLayoutUsable : !layout.hasUnknownNodes());
+    return wasLastLayoutUsable ? Optional.ofNullable(layout) : Optional.empty();
   }
 }

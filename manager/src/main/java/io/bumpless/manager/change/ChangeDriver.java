@@ -54,11 +54,17 @@ public final class ChangeDriver {
     this.planning = planning;
   }
 
-  /** Proposes the next step if it is due. {@code layout} is that of the current desired state. */
+  /**
+   * Proposes the next step if it is due. {@code layout} is that of the current desired state, or
+   * null while that is being built, during which only planning goes on.
+   */
   @SuppressWarnings(
       "ReferenceEquality") // The queue replaces the record of a change with each step.
-  public void advance(Layout layout) {
+  public void advance(@Nullable Layout layout) {
     Change head = context.getState().getChanges().getHead();
+    if (layout == null && (head == null || head.state() != ChangeState.QUEUED)) {
+      return;
+    }
     if (head != observedHead) {
       observedHead = head;
       stateStartNs = getMonotonicNs();
@@ -75,8 +81,9 @@ public final class ChangeDriver {
     }
     switch (head.state()) {
       case QUEUED -> startPlanning(head);
-      case PREPARING, HELD -> checkPreparation(head, layout);
-      case COMMITTED -> checkActivation(requireNonNull(layout.getDesired().transition()));
+      case PREPARING, HELD -> checkPreparation(head, requireNonNull(layout));
+      case COMMITTED ->
+          checkActivation(requireNonNull(context.getState().getDesired().transition()));
       case APPLIED, REFUSED, ROLLED_BACK -> {}
     }
   }

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
@@ -47,7 +48,7 @@ public final class Layout {
   private final SavedStateLayout savedStates;
   private final int requiredCopyCount;
   private final Map<Integer, Publishers> publishersByStream = new HashMap<>();
-  private final Map<String, byte[]> assignments = new HashMap<>();
+  private final Map<String, byte[]> assignments = new ConcurrentHashMap<>();
   private final Set<String> usedNodes = new HashSet<>();
   private final boolean hasUnknownNodes;
 
@@ -84,13 +85,16 @@ public final class Layout {
     Set<Integer> rehearsedIds =
         new HashSet<>(
             desired.transition() == null ? List.of() : desired.transition().rehearsedStreamIds());
-    for (String worker : topology.getNames(NodeRole.WORKER)) {
-      assignments.put(
-          worker,
-          WORKER_CODEC.encode(
-              createWorkerAssignment(
-                  worker, componentsByWorker.getOrDefault(worker, List.of()), rehearsedIds)));
-    }
+    topology.getNames(NodeRole.WORKER).parallelStream()
+        .forEach(
+            worker ->
+                assignments.put(
+                    worker,
+                    WORKER_CODEC.encode(
+                        createWorkerAssignment(
+                            worker,
+                            componentsByWorker.getOrDefault(worker, List.of()),
+                            rehearsedIds))));
     for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
       assignments.put(gateway, GATEWAY_CODEC.encode(createGatewayAssignment(gateway, directory)));
     }

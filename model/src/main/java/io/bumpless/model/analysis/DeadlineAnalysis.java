@@ -1,10 +1,12 @@
 package io.bumpless.model.analysis;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The response times before, during and after a change, and what they prove. */
 final class DeadlineAnalysis {
@@ -22,16 +24,22 @@ final class DeadlineAnalysis {
         hasSameJobs
             ? List.of(newMode)
             : List.of(oldMode.addHostsOf(newMode), newMode.addHostsOf(oldMode));
-    overlapLoad =
-        Workload.create(costs, overlap, findPreparingWorkers(oldMode, newMode), isVotingAllowed);
-    newLoad = Workload.create(costs, List.of(newMode), Set.of(), isVotingAllowed);
-    during = ResponseTimes.compute(overlapLoad);
-    after = ResponseTimes.compute(newLoad);
-    before =
-        hasSameJobs
-            ? after
-            : ResponseTimes.compute(
-                Workload.create(costs, List.of(oldMode), Set.of(), isVotingAllowed));
+    List<Supplier<Workload>> factories = new ArrayList<>();
+    factories.add(
+        () ->
+            Workload.create(
+                costs, overlap, findPreparingWorkers(oldMode, newMode), isVotingAllowed));
+    for (Mode mode : hasSameJobs ? List.of(newMode) : List.of(newMode, oldMode)) {
+      factories.add(() -> Workload.create(costs, List.of(mode), Set.of(), isVotingAllowed));
+    }
+    // The workloads share nothing mutable, and each takes about a second in a large network.
+    List<Workload> workloads = factories.parallelStream().map(Supplier::get).toList();
+    List<ResponseTimes> times = workloads.parallelStream().map(ResponseTimes::compute).toList();
+    overlapLoad = workloads.get(0);
+    newLoad = workloads.get(1);
+    during = times.get(0);
+    after = times.get(1);
+    before = times.getLast();
   }
 
   /**
