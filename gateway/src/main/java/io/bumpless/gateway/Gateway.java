@@ -115,6 +115,11 @@ public final class Gateway implements Role {
 
   private void applyAssignment(GatewayAssignment assignment) {
     groups = assignment.groups();
+    groups.stream()
+        .flatMap(group -> group.revisions().stream())
+        .mapToLong(revision -> revision.timing().deadlineUs())
+        .min()
+        .ifPresent(hub::setDeadlineUs);
     hub.setRoutes(assignment.routes());
     sealer.applyAssignment(assignment);
     delivery.applyAssignment(assignment, assignments.getAppliedVersion());

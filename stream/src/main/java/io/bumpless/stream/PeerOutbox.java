@@ -52,6 +52,7 @@ final class PeerOutbox extends Prefetcher.Target {
   private boolean isWritable = true;
   private boolean isFlushRequested;
   private long releaseNs = NOT_HELD;
+  private int timeoutDoublingCount;
 
   /** Whether there is a backlog or a control message. It saves a cache miss per collection. */
   private boolean hasRequests;
@@ -114,11 +115,15 @@ final class PeerOutbox extends Prefetcher.Target {
       sendBatch();
     }
     if (policy.isHoldingBatches() && !stageCounter.countEntry(stage, entry.tick())) {
-      holdBatch();
+      holdBatch(policy.getTimeoutDoublings(stage, entry.tick()));
     } else {
       requestFlush();
     }
     batch.addEntry(streamId, stage, entryAddress, entry);
+  }
+
+  void sweep() {
+    stageCounter.sweep();
   }
 
   /** Call it during {@link #flush}. */
@@ -192,17 +197,18 @@ final class PeerOutbox extends Prefetcher.Target {
     }
   }
 
-  private void holdBatch() {
+  private void holdBatch(int doublingCount) {
     if (!policy.isHoldingBatches() || isLocal) {
       requestFlush();
-    } else if (releaseNs == NOT_HELD) {
-      releaseNs = policy.startTimeout();
+    } else if (releaseNs == NOT_HELD || doublingCount < timeoutDoublingCount) {
+      timeoutDoublingCount = doublingCount;
+      releaseNs = Math.min(releaseNs, policy.startTimeout(this, doublingCount));
     }
   }
 
   private void scheduleRequests() {
     hasRequests = true;
-    holdBatch();
+    holdBatch(BatchingPolicy.MAX_TIMEOUT_DOUBLINGS);
   }
 
   private void sendRequests() {

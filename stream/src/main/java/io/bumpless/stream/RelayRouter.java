@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes a worker's live entries to other workers through gateways. Where dozens of workers on one
- * machine all send to each other, that takes a third of the messages (journal/large-scenarios.md).
+ * machine all send to each other, that takes a third of the messages (journal/dense-traffic.md).
  *
  * <p>The gateways form three disjoint lanes, and each replica of a component uses another lane. So
  * a gateway that fails or goes wrong affects one copy of an entry, as a worker does. Requests and

@@ -249,12 +249,14 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
         buffer.getEndTick() != 0
             || getRequiredTick() != StreamReader.LATEST
             || ++idleSweepCount % IDLE_RENEWAL_SWEEPS == 0;
+    // Among dozens of workers on one machine, silence means overload, to which renewals would add.
+    int firstRenewalSweeps = hub.isHoldingBatches() ? IDLE_RENEWAL_SWEEPS : 0;
     for (Upstream upstream : upstreams) {
       if (upstream.retainedTick != 0 && ++upstream.retainedTickAge > MAX_RETAINED_TICK_AGE) {
         upstream.retainedTick = 0;
       }
       upstream.renewalDelaySweeps =
-          upstream.isDelivering ? 0 : Math.max(0, upstream.renewalDelaySweeps - 1);
+          upstream.isDelivering ? firstRenewalSweeps : Math.max(0, upstream.renewalDelaySweeps - 1);
       boolean isSilent = !upstream.isDelivering && upstream.renewalDelaySweeps == 0;
       if (isRenewalDue && (isSilent || vote.isCopyOverdue(upstream))) {
         upstream.peer.addRenew(streamId, getRequestTick());

@@ -67,6 +67,24 @@ class DenseClusterTest {
   }
 
   @Test
+  void holdsAnIncompleteStageOfAnOlderTickLonger() {
+    startNodes(DIRECT_STREAM_COUNT);
+    publishStreams(1);
+    publishStreams(1);
+    simulation.runFor(Duration.ofMillis(10));
+
+    for (String name : PUBLISHERS) {
+      HubRole role = requireNonNull(roles.get(name));
+      simulation.getNode(name).execute(() -> role.publishEntry(1, endTick - 2));
+    }
+    simulation.runFor(Duration.ofNanos(BatchingPolicy.MAX_TIMEOUT_NS).plusMillis(1));
+    assertThat(readers.get(1).nextTick).isEqualTo(endTick - 2);
+    simulation.runFor(Duration.ofNanos(BatchingPolicy.MAX_TIMEOUT_NS));
+
+    assertThat(readers.get(1).nextTick).isEqualTo(endTick - 1);
+  }
+
+  @Test
   void neitherHoldsNorRelaysBetweenMachines() {
     isOneMachine = false;
     startNodes(RELAYED_STREAM_COUNT);
@@ -255,14 +273,15 @@ class DenseClusterTest {
     @Override
     public void start() {
       hub.start();
+      hub.setDeadlineUs(100_000);
       int[] streamIds = IntStream.range(0, streamCount).toArray();
       hub.setRoutes(List.of(new StreamRoute(PUBLISHERS, true, streamIds)));
       for (int streamId : streamIds) {
         if (PUBLISHERS.contains(name)) {
-          hub.setDeadlineUs(100_000);
           buffers.add(hub.createBuffer(16));
           buffers.getLast().reset(FIRST_TICK);
           publications.add(hub.publish(streamId, buffers.getLast()));
+          publications.getLast().setStage(1);
           publications.getLast().setReplicaIndex(PUBLISHERS.indexOf(name), PUBLISHERS.size());
         } else if (SUBSCRIBERS.contains(name)) {
           readers.add(new CheckingReader());
