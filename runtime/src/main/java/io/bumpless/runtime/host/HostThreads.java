@@ -82,7 +82,6 @@ record HostThreads(
     }
     // A worker's backlog fills its heap, and only its own loop waits for that collection.
     List<Long> collectorThreadIds = isWorker ? ThreadPriority.findCollectorThreadIds() : List.of();
-    collectorThreadIds.forEach(ThreadPriority.NORMAL::applyTo);
     RealTimeGuard guard =
         new RealTimeGuard(
             cycleLoopLoad,

@@ -63,6 +63,6 @@ final class RealTimeGuard {
       saturatedCheckCount = 0;
       prioritySetter.accept(isRealTime ? ThreadPriority.CYCLE : ThreadPriority.NORMAL);
     }
-    load.recordUsage(runningFraction, waitingFraction, isRealTime);
+    load.recordWaitingFraction(waitingFraction);
   }
 }

@@ -178,13 +178,10 @@ final class RoleLoop implements Scheduler {
       flusher.run();
       logIfSlow(role, startNs);
       consecutiveSliceCount = hasWork ? consecutiveSliceCount + 1 : 0;
-      // Congested loops run one turn each, so that input accumulates and batches grow. Otherwise
-      // two running loops would exchange small batches while the others wait.
-      if (ThreadPriority.IS_REAL_TIME_ENABLED
-          && (load.isCongested() || (hasWork && consecutiveSliceCount % SLICES_PER_YIELD == 0))) {
-        Thread.yield();
-      }
       if (hasWork) {
+        if (ThreadPriority.IS_REAL_TIME_ENABLED && consecutiveSliceCount % SLICES_PER_YIELD == 0) {
+          Thread.yield();
+        }
         // Unlike a queued task, a timer runs only after the sockets were polled again. The turn
         // stays open, or completions that arrive during each slice would keep postponing that.
         isTurnOpen = true;

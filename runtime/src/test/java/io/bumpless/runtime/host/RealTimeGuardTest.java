@@ -62,25 +62,12 @@ class RealTimeGuardTest {
   }
 
   @Test
-  void reportsNoContentionOnADedicatedCore() {
-    runChecks(1, 0.9, 0.01);
-
-    assertThat(load.isContended()).isFalse();
-    assertThat(load.isCongested()).isFalse();
-  }
-
-  @Test
-  void reportsCongestionOnlyForARealTimeLoopThatRarelySleeps() {
+  void reportsContentionOnlyWhileTheLoopWaitsForACore() {
     runChecks(1, 0.1, 0.3);
     assertThat(load.isContended()).isTrue();
-    assertThat(load.isCongested()).isFalse();
 
-    runChecks(1, 0.15, 0.7);
-    assertThat(load.isCongested()).isTrue();
-
-    isEligible = false;
-    runChecks(1, 0.15, 0.7);
-    assertThat(load.isCongested()).isFalse();
+    runChecks(1, 0.9, 0.01);
+    assertThat(load.isContended()).isFalse();
   }
 
   private List<ThreadPriority> runChecks(
