@@ -75,4 +75,4 @@ in all regions. An untested guess is that deleting the superseded 256 MiB snapsh
 ## The whole scenario on two cores
 
 At `5f94840`, cycles were on time again after each of the first three faults, but not by the end of the load after the total outage; 677,436 were missed. At `491a2f4`, 476,167 were missed, and
-two changes ended after the load. In `single-faults`, a worker that resumed from a pause cost 12,306 cycles. `CatchUpLimiter` does not apply when all of a worker's replicas lag, which may be the cause.
+two changes ended after the load. In `single-faults`, a worker that resumed from a pause cost 12,306 cycles. resuming-worker.md has its causes.
