@@ -27,10 +27,14 @@ Runs 4 to 6 pause two workers five times, each at a change's commit, and partiti
 | 5 | A worker's loop and collector have the normal priority after an outage | The same | 17,713. The resumptions were on time, but one worker was still growing its heap 6 s later, when its peer was paused |
 | 6 | Also: empty slabs are reused; overlapping ticks share a slice on a contended core; congested loops yield after each turn | The same | 0; the slowest took 45 ms |
 | 7 | Also: outages are detected by messages; output rings no longer double after a short delay | `single-faults`, seed 6 | 0 of 1,840,000; the slowest took 84 ms |
-| 8 | Final: without the yield, and a starting worker's collector is real-time as before | `single-faults`, seed 6 | RUN8 |
+| 8 | Final: without the yield, and a starting worker's collector is real-time as before | `single-faults`, seed 6 | **Failed**: cycles were over a minute late from 174 s on, and the run was stopped at 500 s without a count |
 
 The cost is time without redundancy: catching up takes 1 to 3 s instead of about 1 s. In run 7, a killed worker took 9 s to open its port, so its replicas were repaired and moved
 back, and one change took 17 s.
+
+Run 7 passed the history checker. In run 8, the median latency was often 25 to 30 ms, managers took up to 37 s to commit a change, and repairs started although
+each fault lasted only 3 s. The collapse began as a worker was killed, 5 s after a gateway's restart. Its cause is unknown: a slower machine, the removed yield and the
+slower catch-up are all possible. Its history was not checked. **So the final code has not passed `single-faults` on two cores.**
 
 ## Options that failed
 
