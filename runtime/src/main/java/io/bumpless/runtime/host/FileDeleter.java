@@ -1,22 +1,14 @@
 package io.bumpless.runtime.host;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Deletes a file's name at once, and frees its blocks in small steps. Where the file system
@@ -29,7 +21,6 @@ final class FileDeleter {
   /** Is far below a step, because all workers delete their snapshots at the same cut. */
   static final long MAX_UNPACED_BYTES = 256 << 10;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileDeleter.class);
   private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(1);
 
   /** Bounds the open file descriptors. Further files are freed at once. */
@@ -38,45 +29,24 @@ final class FileDeleter {
   /** The rate is the backlog divided by this time, so it keeps up with any rate of deletion. */
   private static final Duration BACKLOG_DURATION = Duration.ofSeconds(30);
 
-  private record UnlinkedFile(Object key, FileChannel channel, AtomicLong sizeBytes) {}
-
   private final LongSupplier usableBytes;
-  private final Map<FileChannel, Object> fileKeysByHandle = new ConcurrentHashMap<>();
   private final Queue<UnlinkedFile> unlinkedFiles = new ConcurrentLinkedQueue<>();
 
   FileDeleter(LongSupplier usableBytes) {
     this.usableBytes = usableBytes;
   }
 
-  /** Keeps the file at {@code path} whole until {@code handle} is closed. */
-  void addHandle(Path path, FileChannel handle) throws IOException {
-    try {
-      fileKeysByHandle.put(handle, Files.getAttribute(path, "fileKey"));
-    } catch (NoSuchFileException _) {
-      // The caller raced with a deletion, so it might as well have opened a new, empty file.
-    }
-  }
-
   void deleteFile(Path path) throws IOException {
-    long sizeBytes = path.toFile().length();
-    if (sizeBytes <= MAX_UNPACED_BYTES
-        || unlinkedFiles.size() >= MAX_FILE_COUNT
-        || hasOtherName(path)) {
+    if (path.toFile().length() <= MAX_UNPACED_BYTES || unlinkedFiles.size() >= MAX_FILE_COUNT) {
       Files.deleteIfExists(path);
-      return;
+    } else {
+      UnlinkedFile.unlinkFile(path).ifPresent(unlinkedFiles::add);
     }
-    UnlinkedFile file =
-        new UnlinkedFile(
-            Files.getAttribute(path, "fileKey"),
-            FileChannel.open(path, StandardOpenOption.WRITE),
-            new AtomicLong(sizeBytes));
-    Files.delete(path);
-    unlinkedFiles.add(file);
   }
 
   /** Returns the size of the deleted files whose blocks are not free yet. */
   long getBacklogBytes() {
-    return unlinkedFiles.stream().mapToLong(file -> file.sizeBytes().get()).sum();
+    return unlinkedFiles.stream().mapToLong(UnlinkedFile::getSizeBytes).sum();
   }
 
   /** Frees blocks until the calling thread is interrupted, and then all the rest. */
@@ -87,7 +57,7 @@ final class FileDeleter {
         freeStep();
       }
     } catch (InterruptedException _) {
-      unlinkedFiles.forEach(file -> shrinkFile(file, Long.MAX_VALUE));
+      unlinkedFiles.forEach(UnlinkedFile::close);
     }
   }
 
@@ -102,34 +72,13 @@ final class FileDeleter {
         List.of(MAX_STEP_INTERVAL, BACKLOG_DURATION.dividedBy(Math.max(1, stepCount))));
   }
 
-  /** Shrinks the oldest deleted file that has no open handle. */
+  /** Shrinks the oldest deleted file. Only one thread may call it. */
   void freeStep() {
-    fileKeysByHandle.keySet().removeIf(handle -> !handle.isOpen());
-    for (UnlinkedFile file : unlinkedFiles) {
-      if (!fileKeysByHandle.containsValue(file.key())) {
-        shrinkFile(file, STEP_BYTES);
-        return;
-      }
-    }
-  }
-
-  /** Truncating such a file would also empty its other name, which may be a backup. */
-  private static boolean hasOtherName(Path path) throws IOException {
-    return Files.isSymbolicLink(path) || (int) Files.getAttribute(path, "unix:nlink") > 1;
-  }
-
-  private void shrinkFile(UnlinkedFile file, long stepBytes) {
-    try {
-      long sizeBytes = file.sizeBytes().updateAndGet(bytes -> Math.max(0, bytes - stepBytes));
-      if (sizeBytes > 0) {
-        file.channel().truncate(sizeBytes);
-      } else {
-        unlinkedFiles.remove(file);
-        file.channel().close();
-      }
-    } catch (IOException e) {
-      // The last step closes the file, which frees its blocks in any case.
-      LOGGER.debug("Cannot shrink a deleted file: {}", e.toString());
+    UnlinkedFile file = unlinkedFiles.peek();
+    if (file != null && file.getSizeBytes() > STEP_BYTES) {
+      file.truncate(file.getSizeBytes() - STEP_BYTES);
+    } else if (file != null) {
+      unlinkedFiles.remove().close();
     }
   }
 }

@@ -49,11 +49,9 @@ public final class FileStorage implements Storage, Closeable {
 
   @Override
   public StorageFile open(String name, AccessPattern accessPattern) throws IOException {
-    boolean isDirect = accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo;
-    ChannelFile file =
-        new ChannelFile(directory, isDirect ? openChannel(name, DIRECT) : openChannel(name));
-    deleter.addHandle(directory.resolve(name), file.getChannel());
-    return isDirect ? new DirectFile(file) : file;
+    return accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo
+        ? new DirectFile(new ChannelFile(directory, openChannel(name, DIRECT)))
+        : new ChannelFile(directory, openChannel(name));
   }
 
   @Override

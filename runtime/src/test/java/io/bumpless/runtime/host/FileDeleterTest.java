@@ -38,18 +38,26 @@ class FileDeleterTest {
   }
 
   @Test
-  void keepsARenamedFileWholeUntilItsHandleIsClosed() throws IOException {
+  void keepsAnOpenFileWhole() throws IOException {
     Path path = createFile(SIZE_BYTES);
     try (FileChannel handle = FileChannel.open(path)) {
-      deleter.addHandle(path, handle);
-      deleter.deleteFile(Files.move(path, directory.resolve("renamed")));
+      deleter.deleteFile(path);
       deleter.freeStep();
 
+      assertThat(directory).isEmptyDirectory();
       assertThat(handle.size()).isEqualTo(SIZE_BYTES);
     }
+  }
+
+  @Test
+  void keepsAFileWholeThatAnotherProcessReads() throws IOException {
+    Path path = createFile(SIZE_BYTES);
+    Process reader = new ProcessBuilder("cat").redirectInput(path.toFile()).start();
+
+    deleter.deleteFile(path);
     deleter.freeStep();
 
-    assertThat(deleter.getBacklogBytes()).isEqualTo(SIZE_BYTES - FileDeleter.STEP_BYTES);
+    assertThat(reader.getInputStream().readAllBytes().length).isEqualTo(SIZE_BYTES);
   }
 
   @Test
