@@ -23,8 +23,8 @@ The branch `dense-traffic-switches` has them with switches that were changed eve
 | Timeouts of 3 and 2 ms, or 4 and 1.2 ms, at workers and relays instead of 6 and 3 | Both overloaded, at 30 cores | no |
 
 Relays among the workers were rejected, because a worker can then be one copy's publisher and another's relay. With gateways, one failure
-still affects one copy. A dead gateway beside a dead worker can affect two, until its publishers notice. So relays are used only from 1,000
-entries per worker and tick, about 1,100 substations here. That threshold was not tuned. Shared memory was not tried, because nodes should use real sockets.
+still affects one copy. A dead gateway beside a dead worker can affect two, until its publishers notice. So relays were first used only from 1,000
+entries per worker and tick, about 1,100 substations here; see the last section. Shared memory was not tried, because nodes should use real sockets.
 
 ## Every run of pinned `tenfold-large`
 
@@ -56,7 +56,7 @@ Probably the kernel woke those workers on cores that real-time loops held; no sc
 The same count showed the collapse that followed. Gateways exchanged 250 MB/s instead of 70, with 5,000 input reports a second and few proposals. Reports
 now back off, and a proposer's backoff decays instead of being reset. Neither was measured apart.
 
-## The limit now
+## The limit at `491a2f4`
 
 At 22 of 32 cores, a tick that starts 20 to 30 ms late makes the next 3 to 7 late. Collections took under 25 ms then and the disk's mean
 latency was about 1 ms, so the cause of the first delay is unknown. The likely amplifier is that ticks overlap, stages stay incomplete, and batches leave by timeout: later, and
@@ -79,3 +79,57 @@ their output buffers outgrow 128 ticks together. Changes take 4.6 s or more, pro
 
 In the failed run, the rig sent inputs 8 s late twice, and reported 85,743 cycles late only afterwards; the checker calls those silent, and found no other violation.
 It ran just before the suspect run above, on the same machine. That the whole machine stalled is a guess.
+
+## Triggers and the amplifier
+
+A probe of the disk, the collectors' logs and counters of messages explained the bursts.
+
+| finding | change |
+| --- | --- |
+| Snapshots that were deleted together stalled fsyncs | file-deletion.md |
+| 13 s after the activation, each worker allocated 60 MiB within 0.2 s, because all its output rings doubled. Its heap then grew, with pauses of up to 320 ms | Outputs expire by tick age, so a short delay fits the ring |
+| Gateways' heaps grew too, with pauses of up to 445 ms | They start at 512 MiB |
+| When ticks overlapped, `StageCounter` expected a partial count, and flushed at every further entry | It counts each tick apart |
+| Overlapping ticks leave some stage incomplete, so timeouts sent 4,800 batches a tick instead of 1,300 | Older ticks wait two or four times as long, and the base timeouts are longer |
+| Renewals added to an overload | The first one waits 1 s |
+| The leader took 5 to 12 s to plan each change | The deadline analysis and the layout use several cores, and planning no longer waits for the layout |
+
+Only the timeouts were measured by themselves. One run with 165 regions switched them every 20 s, and stopped all gateways for 150 ms in each phase:
+
+| relay, worker timeout, ms | doubled for older ticks | event loops, cores | batches a tick, and those sent by timeout | after the stop |
+| --- | --- | --- | --- | --- |
+| 3, 6 | yes | 22 to 24 | 7,600; 1,350 | On time within about 1 s; an earlier stall took 4 s |
+| 6, 12 | yes | 21 to 22 | 6,850; 55 | On time within 1 to 3 s |
+| 3, 6 | no | 29 | 9,700; 4,800 | Stayed late |
+| 1.5, 6 | once | | 10,000; 6,600 | Did not recover from the phase before |
+
+| option that failed | result |
+| --- | --- |
+| Three times the timeout while most entries are 4 ticks late | The delay settled at about 300 ms, near that threshold |
+| The normal or batch policy at nice -10, to save the 19% of a worker's time that was in context switches and wake-ups | Late by 1 s within 2 s of the switch, and growing |
+
+### Further runs of pinned `tenfold-large`
+
+None passed, and none was given to the independent checker. The rig verified the first, and found no violation. The hosts differed: the same load took from 23 to over 28 cores of event loops.
+
+| code | host | steal, core-s | result |
+| --- | --- | --- | --- |
+| `79813bd` | A | 16 | p50 47 ms; 1,774,175 missed; overloaded from second 65 |
+| The same | A | | Overloaded from the start, until the machine ran out of memory |
+| Rings, counter and paced deletion | A | | The same twice; stopped before that |
+| Also the threshold option, later renewals and the gateway heap | B | 194 in both | Overloaded from second 16; in another run, from 33 to 45 and from 53 on |
+| Doubling instead of the threshold | C | 1,755 in both | Overloaded twice |
+| The same | D | 14 | p50 63 ms; overloaded from second 12 |
+| Timeouts of 6 and 12 ms | D | 34 | p50 68 ms; recovered from four bursts, but not from one at second 69. Two changes applied |
+| 9 and 18 ms | D | 14 | p50 64 ms; **recovered from every burst**, about 14. Four changes applied; the move was still preparing |
+| 8.4 and 16.8 ms (chosen), `d8f57ac` | E | 33 | Overloaded from the start, at 28.7 cores |
+| `8712ed5` | F | 1,463 | Overloaded from the start |
+
+What limits it now is CPU time. A tick's 1.2 core-seconds take 38 of its 50 ms even on 32 free cores. The profile is flat: TLS is about a tenth, and no Java method has over 5%.
+Managers get what is left, so five changes and the move do not fit the load's 70 s. While cycles are late by seconds, each gateway's heap grows by about 60 MiB a second
+and each worker's by about 6, so a lasting overload exhausts the machine's memory. Not tried: sending the third copy as a digest, or only on demand.
+
+### The relay threshold
+
+The promise check ran 34 workers with 1,200 to 1,950 subscriptions each under single faults (promise-check-after-load-fixes.md). The longer timeouts missed 640 cycles, the old ones 87, and
+no relays 10, with a fifth less CPU time. Relays now start at 2,500 subscriptions, which only pinned `tenfold-large` reaches.

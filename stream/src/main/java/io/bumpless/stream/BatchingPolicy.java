@@ -17,9 +17,9 @@ final class BatchingPolicy {
   static final int MIN_COLOCATED_SUBSCRIBER_COUNT = 32;
 
   /**
-   * With fewer entries per tick, many stages have none for a given peer, and relays save little.
+   * With fewer entries per tick, many stages have none for a given peer, and relays cost more than they save.
    */
-  static final int MIN_RELAYED_SUBSCRIPTION_COUNT = 1000;
+  static final int MIN_RELAYED_SUBSCRIPTION_COUNT = 2500;
 
   static final long MAX_TIMEOUT_NS = 6_000_000;
 

@@ -32,7 +32,7 @@ class DenseClusterTest {
   private static final List<String> PUBLISHERS = WORKERS.subList(0, 3);
   private static final List<String> SUBSCRIBERS = WORKERS.subList(3, WORKERS.size());
   private static final int DIRECT_STREAM_COUNT = 4;
-  private static final int RELAYED_STREAM_COUNT = 30;
+  private static final int RELAYED_STREAM_COUNT = 70;
 
   private final Simulation simulation = new Simulation(1);
   private final Map<String, HubRole> roles = new TreeMap<>();
