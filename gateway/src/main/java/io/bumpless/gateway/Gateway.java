@@ -92,7 +92,7 @@ public final class Gateway implements Role {
   }
 
   @Override
-  public boolean isRealTimeEligible() {
+  public boolean isWarm() {
     return hub.isWarm();
   }
 

@@ -24,11 +24,8 @@ public interface Role {
    */
   boolean finishTurn();
 
-  /**
-   * Returns false while the role would take shared cores from other nodes' cycles: until the JVM
-   * has compiled its code, and when it has missed ticks that it must catch up on.
-   */
-  default boolean isRealTimeEligible() {
+  /** Returns false until the role has run enough cycles for the JVM to compile their code. */
+  default boolean isWarm() {
     return true;
   }
 }

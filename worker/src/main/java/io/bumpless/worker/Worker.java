@@ -20,7 +20,6 @@ import io.bumpless.worker.code.Inspector;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaSet;
 import io.bumpless.worker.scheduling.FlushPolicy;
-import io.bumpless.worker.scheduling.OutageDetector;
 import io.bumpless.worker.scheduling.StepScheduler;
 import io.bumpless.worker.snapshot.SnapshotService;
 import java.io.IOException;
@@ -43,7 +42,6 @@ public final class Worker implements Role {
   private final AssignmentStore<AssignmentUpdate> assignments;
   private final StatusReporter reporter;
   private final FlushPolicy flushPolicy;
-  private final OutageDetector outageDetector;
   private boolean hasBacklog;
 
   public Worker(Environment environment, Topology topology) {
@@ -58,7 +56,6 @@ public final class Worker implements Role {
             new AssignmentDecoder(environment.nodeName(), artifacts)::decode,
             this::applyAssignment);
     flushPolicy = new FlushPolicy(environment.scheduler());
-    outageDetector = new OutageDetector(environment.clock());
     reporter = new StatusReporter(environment, replicas, assignments::getAppliedVersion);
   }
 
@@ -75,7 +72,6 @@ public final class Worker implements Role {
 
   @Override
   public void handleMessage(String sender, Message message) {
-    outageDetector.recordMessage();
     switch (message) {
       case StreamMessage streamMessage -> services.hub().handleMessage(sender, streamMessage);
       case WorkerCommand command -> handleCommand(sender, command);
@@ -106,8 +102,8 @@ public final class Worker implements Role {
   }
 
   @Override
-  public boolean isRealTimeEligible() {
-    return services.hub().isWarm() && !outageDetector.hasRecentOutage();
+  public boolean isWarm() {
+    return services.hub().isWarm();
   }
 
   private void handleCommand(String manager, WorkerCommand command) {

@@ -67,7 +67,7 @@ record HostThreads(
   }
 
   /** Does nothing after the first call, or unless real-time scheduling is turned on. */
-  void startRealTimeScheduling(BooleanSupplier isEligible, boolean isWorker) throws IOException {
+  void startRealTimeScheduling(BooleanSupplier isWarm, boolean isWorker) {
     if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
       return;
     }
@@ -80,17 +80,11 @@ record HostThreads(
       cycleLoop.execute(ThreadPriority.URGENT::applyToCurrentThread);
       return;
     }
-    // A worker's backlog fills its heap, and only its own loop waits for that collection.
-    List<Long> collectorThreadIds = isWorker ? ThreadPriority.findCollectorThreadIds() : List.of();
     RealTimeGuard guard =
         new RealTimeGuard(
             cycleLoopLoad,
-            isEligible,
+            isWarm,
             priority -> {
-              for (long threadId : collectorThreadIds) {
-                (priority == ThreadPriority.CYCLE ? ThreadPriority.URGENT : priority)
-                    .applyTo(threadId);
-              }
               priority.applyToCurrentThread();
               LOGGER.debug("The event loop has priority={}", priority);
             });

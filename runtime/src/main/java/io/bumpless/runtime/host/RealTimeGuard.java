@@ -22,7 +22,7 @@ final class RealTimeGuard {
   private static final int MAX_DEMOTED_CHECK_COUNT = 50;
 
   private final LoopLoad load;
-  private final BooleanSupplier isEligible;
+  private final BooleanSupplier isWarm;
   private final Consumer<ThreadPriority> prioritySetter;
   private long lastCheckNs;
   private LinuxScheduler.Usage lastUsage = LinuxScheduler.Usage.NONE;
@@ -31,11 +31,13 @@ final class RealTimeGuard {
   private int unsaturatedCheckCount;
   private int demotedCheckCount;
 
-  /** The loop has the normal priority whenever {@code isEligible} returns false. */
-  RealTimeGuard(
-      LoopLoad load, BooleanSupplier isEligible, Consumer<ThreadPriority> prioritySetter) {
+  /**
+   * Until {@code isWarm}, the loop has the normal priority: interpreted loops would take every
+   * core.
+   */
+  RealTimeGuard(LoopLoad load, BooleanSupplier isWarm, Consumer<ThreadPriority> prioritySetter) {
     this.load = load;
-    this.isEligible = isEligible;
+    this.isWarm = isWarm;
     this.prioritySetter = prioritySetter;
   }
 
@@ -46,23 +48,22 @@ final class RealTimeGuard {
     double waitingFraction = (usage.waitingNs() - lastUsage.waitingNs()) / elapsedNs;
     lastCheckNs = nowNs;
     lastUsage = usage;
+    load.recordWaitingFraction(waitingFraction);
 
     boolean isSaturated = runningFraction + waitingFraction > SATURATED_RUNNABLE_FRACTION;
     saturatedCheckCount = isSaturated ? saturatedCheckCount + 1 : 0;
     unsaturatedCheckCount = isSaturated ? 0 : unsaturatedCheckCount + 1;
-    boolean isEligibleNow = isEligible.getAsBoolean();
-    demotedCheckCount = isRealTime || !isEligibleNow ? 0 : demotedCheckCount + 1;
+    demotedCheckCount = isRealTime ? 0 : demotedCheckCount + 1;
     boolean isDominant = isSaturated && runningFraction > DOMINANT_RUNNING_FRACTION;
     boolean isChangeDue =
         isRealTime
             ? isDominant || saturatedCheckCount >= MAX_SATURATED_CHECK_COUNT
             : unsaturatedCheckCount >= MIN_UNSATURATED_CHECK_COUNT
                 || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && isSaturated && !isDominant);
-    if (isEligibleNow ? isChangeDue : isRealTime) {
+    if (isChangeDue && isWarm.getAsBoolean()) {
       isRealTime = !isRealTime;
       saturatedCheckCount = 0;
       prioritySetter.accept(isRealTime ? ThreadPriority.CYCLE : ThreadPriority.NORMAL);
     }
-    load.recordWaitingFraction(waitingFraction);
   }
 }

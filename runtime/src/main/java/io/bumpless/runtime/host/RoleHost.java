@@ -126,7 +126,7 @@ public final class RoleHost implements Executor, AutoCloseable {
     }
     transport.start();
     threads.startRealTimeScheduling(
-        role::isRealTimeEligible, credential.identity().kind() == Identity.Kind.WORKER);
+        role::isWarm, credential.identity().kind() == Identity.Kind.WORKER);
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */

@@ -2,7 +2,6 @@ package io.bumpless.runtime.host;
 
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
@@ -67,20 +66,11 @@ public enum ThreadPriority {
       String name = thread.getValue();
       if (name.contains("Compiler")) {
         (name.startsWith("C1") ? MEDIUM : LOWEST).applyTo(thread.getKey());
-      } else if (IS_REAL_TIME_ENABLED && isCollectorThread(name)) {
+      } else if (IS_REAL_TIME_ENABLED
+          && (name.startsWith("VM Thread") || name.startsWith("GC Thread"))) {
         URGENT.applyTo(thread.getKey());
       }
     }
-  }
-
-  static List<Long> findCollectorThreadIds() throws IOException {
-    Map<Long, String> namesById = LinuxScheduler.readThreadNames();
-    namesById.values().removeIf(name -> !isCollectorThread(name));
-    return List.copyOf(namesById.keySet());
-  }
-
-  private static boolean isCollectorThread(String name) {
-    return name.startsWith("VM Thread") || name.startsWith("GC Thread");
   }
 
   /** Returns a factory of daemon threads with this priority. */
@@ -102,7 +92,7 @@ public enum ThreadPriority {
     applyTo(LinuxScheduler.CALLING_THREAD);
   }
 
-  void applyTo(long threadId) {
+  private void applyTo(long threadId) {
     if (!setPolicy(threadId)) {
       LOGGER.debug("The kernel refused priority={} for threadId={}", this, threadId);
     }

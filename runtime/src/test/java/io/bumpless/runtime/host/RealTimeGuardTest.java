@@ -13,8 +13,8 @@ class RealTimeGuardTest {
   private ThreadPriority priority = NORMAL;
   private final LoopLoad load = new LoopLoad();
   private final RealTimeGuard guard =
-      new RealTimeGuard(load, () -> this.isEligible, newPriority -> priority = newPriority);
-  private boolean isEligible;
+      new RealTimeGuard(load, () -> this.isWarm, newPriority -> priority = newPriority);
+  private boolean isWarm;
   private long nowNs;
   private long runningNs;
   private long waitingNs;
@@ -22,7 +22,7 @@ class RealTimeGuardTest {
   @BeforeEach
   void startIdleLoop() {
     assertThat(runChecks(100, 0, 0)).containsOnly(NORMAL);
-    isEligible = true;
+    isWarm = true;
     assertThat(runChecks(1, 0, 0)).containsOnly(CYCLE);
   }
 
@@ -48,17 +48,6 @@ class RealTimeGuardTest {
   @Test
   void triesTheRealTimePriorityAgainWhileOtherProgramsTakeTheCores() {
     assertThat(runChecks(600, 0.1, 0.9)).filteredOn(CYCLE::equals).hasSize(100);
-  }
-
-  @Test
-  void demotesAnIneligibleLoopAtOnceAndPromotesItOnlyAfterItsBacklog() {
-    isEligible = false;
-    assertThat(runChecks(100, 0, 0)).containsOnly(NORMAL);
-    assertThat(runChecks(1, 0.3, 0.7)).containsOnly(NORMAL);
-
-    isEligible = true;
-    assertThat(runChecks(20, 0.3, 0.7)).containsOnly(NORMAL);
-    assertThat(runChecks(5, 0.1, 0.3)).containsExactly(NORMAL, NORMAL, NORMAL, NORMAL, CYCLE);
   }
 
   @Test
