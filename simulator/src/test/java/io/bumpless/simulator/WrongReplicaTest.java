@@ -10,6 +10,7 @@ import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -69,6 +70,44 @@ class WrongReplicaTest {
                 .count())
         .as("missed cycles")
         .isZero();
+  }
+
+  @Test
+  void aReplicaReturnsDuringASeriesOfDisputesAndEndsIt() {
+    Simulation simulation = new Simulation(1);
+    simulation.getNetwork().addFilter(this::inspectMessage);
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 3);
+    SubstationFeed feed =
+        new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
+    SimulatedOperator operator =
+        new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
+    operator.applyNetwork(
+        new RegionalNetwork(2, 1, 0)
+            .createNetwork(definition -> new ComponentSpec(definition, 3, List.of())));
+    simulation.runFor(Duration.ofSeconds(2));
+    Runnable heal = simulation.getNetwork().partitionNodes(List.of("worker-1"), false);
+    simulation.runFor(Duration.ofSeconds(25));
+
+    corruptEachSecond(simulation, 3);
+    heal.run();
+    corruptEachSecond(simulation, 10);
+    long recoveredTick = feed.getLastTick();
+    corruptEachSecond(simulation, 10);
+
+    new HistoryChecker(feed).checkHistory(operator.getActivations());
+    assertThat(
+            feed.getResults().values().stream()
+                .filter(result -> result.tick() > recoveredTick)
+                .map(SubstationFeed::isMissed)
+                .distinct())
+        .containsExactly(false);
+  }
+
+  private void corruptEachSecond(Simulation simulation, int secondCount) {
+    for (int index = 0; index < secondCount; index++) {
+      isCorruptionDue = true;
+      simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   private boolean inspectMessage(String sender, String receiver, Message message) {

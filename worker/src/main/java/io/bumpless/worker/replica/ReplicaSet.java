@@ -163,8 +163,13 @@ public final class ReplicaSet implements StreamListener, LiveStates {
 
   @Override
   public long getFirstReplayableTick(int streamId, long firstTick) {
+    return getCutTick(streamId) + 1;
+  }
+
+  @Override
+  public long getCutTick(int streamId) {
     Replica replica = replicas.get(streamId);
-    return replica == null ? 0 : replica.getCheckpoints().getCutTick() + 1;
+    return replica == null ? -1 : replica.getCheckpoints().getCutTick();
   }
 
   @Override

@@ -12,6 +12,9 @@ public interface LiveStates {
   /** Returns true while any state newer than the last cut may be wrong, and must not be copied. */
   boolean isDisputed();
 
+  /** Returns the tick of the last cut of a replica, or a lower one if that is unknown. */
+  long getCutTick(int streamId);
+
   /** Opens a snapshot of the state that {@link #getOffer} has just described. */
   SnapshotImage openImage(int streamId);
 

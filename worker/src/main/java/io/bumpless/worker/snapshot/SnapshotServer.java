@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,9 @@ public final class SnapshotServer {
     for (SnapshotQuery query : queries) {
       if (!isDisputed || query.maximumTick() != Long.MAX_VALUE) {
         answers.add(new SnapshotAnswer(query.queryId(), findOffer(query)));
+      } else {
+        findCutOffer(query)
+            .ifPresent(offer -> answers.add(new SnapshotAnswer(query.queryId(), offer)));
       }
     }
     environment.transport().send(sender, new WorkerPeerMessage.SnapshotsFound(answers));
@@ -123,6 +127,17 @@ public final class SnapshotServer {
         closeUpload(transferId);
       }
     }
+  }
+
+  /**
+   * The snapshot of the cut has passed the vote. Without it, a third replica could not return to
+   * end a series of disputes.
+   */
+  private Optional<SnapshotOffer> findCutOffer(SnapshotQuery query) {
+    long cutTick = liveStates.getCutTick(query.streamId());
+    return Optional.ofNullable(store.findImage(query.streamId(), cutTick))
+        .filter(image -> image.getTick() == cutTick && cutTick >= query.minimumTick())
+        .map(image -> new SnapshotOffer(cutTick, image.getSizeBytes(), false));
   }
 
   private @Nullable SnapshotOffer findOffer(SnapshotQuery query) {

@@ -60,6 +60,11 @@ class SnapshotServerTest {
     public void handleMessage(String sender, Message message) {}
 
     @Override
+    public long getCutTick(int streamId) {
+      return 0;
+    }
+
+    @Override
     public boolean isDisputed() {
       return false;
     }

@@ -105,6 +105,11 @@ final class TransferNode implements Role, LiveStates, SnapshotSink {
   }
 
   @Override
+  public long getCutTick(int streamId) {
+    return 0;
+  }
+
+  @Override
   public boolean isDisputed() {
     return isDisputed;
   }
