@@ -106,3 +106,9 @@ per tick, it cannot detect finding 2. `NodeJvmTest` is new, and its gateway figu
 
 Real disks, and so the effect of paced deletion and leases on their file systems; real power loss; P2 at full load; faults with relays at 2,500 or more subscriptions; 34 workers with default heaps;
 recovery on two cores; planning of thousands of components; rates other than 20 Hz; five managers; the Python client; and every commit after d98cf38.
+
+## The fix of the series of disputes
+
+Since 70bb0a0, a worker offers the cut's snapshot during a dispute, because that one has passed the vote. Withholding only the disputed stream's state was rejected: the wrong state can be
+upstream of it. Run 312 with the long pause then missed 321 of 40,561 cycles, all before the pause ended. A new case in `WrongReplicaTest` fails without the fix.
+That run and this section are by the fix's author, so they are not independent.

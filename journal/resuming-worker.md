@@ -27,14 +27,14 @@ Runs 4 to 6 pause two workers five times, each at a change's commit, and partiti
 | 5 | A worker's loop and collector have the normal priority after an outage | The same | 17,713. The resumptions were on time, but one worker was still growing its heap 6 s later, when its peer was paused |
 | 6 | Also: empty slabs are reused; overlapping ticks share a slice on a contended core; congested loops yield after each turn | The same | 0; the slowest took 45 ms |
 | 7 | Also: outages are detected by messages; output rings no longer double after a short delay | `single-faults`, seed 6 | 0 of 1,840,000; the slowest took 84 ms |
-| 8 | Final: without the yield, and a starting worker's collector is real-time as before | `single-faults`, seed 6 | **Failed**: cycles were over a minute late from 174 s on, and the run was stopped at 500 s without a count |
+| 8 | Without the yield, and a starting worker's collector is real-time as before | `single-faults`, seed 6 | **Failed**: cycles were over a minute late from 174 s on, and the run was stopped at 500 s without a count |
 
 The cost is time without redundancy: catching up takes 1 to 3 s instead of about 1 s. In run 7, a killed worker took 9 s to open its port, so its replicas were repaired and moved
 back, and one change took 17 s.
 
 Run 7 passed the history checker. In run 8, the median latency was often 25 to 30 ms, managers took up to 37 s to commit a change, and repairs started although
 each fault lasted only 3 s. The collapse began as a worker was killed, 5 s after a gateway's restart. Its cause is unknown: a slower machine, the removed yield and the
-slower catch-up are all possible. Its history was not checked. **So the final code has not passed `single-faults` on two cores.**
+slower catch-up are all possible. Its history was not checked.
 
 ## Options that failed
 
@@ -56,9 +56,26 @@ The rig's relay then took 23 to 32% of a core, and demoted nodes got almost noth
 | Run 7 | 56 s | Not in 21 s |
 | Unchanged | 43 s | Not in 21 s |
 | Run 7, started beside a build | 67 s | After 13 s |
-| Final | 52 s | After 13 s |
+| Run 8 | 52 s | After 13 s |
 
 The logs of the run at `491a2f4` showed two avoidable delays:
 
 - When the first of two failed workers returned, the second no longer counted as a correlated failure, and was repaired 1 s before it opened its port. It now gets up to 10 s more. Only `RepairTest` shows that.
 - The 256 MiB snapshot of a component without a running replica took 27 s to load, of which the `Pacer` paused 12 s. Exempting such loads was not tried.
+
+## The demotion was removed
+
+Further runs of `single-faults` on the same two cores, in this order. Each saturated them, at about 4,900 cycles a second per core, and none passed.
+
+| code | seed | missed of 1,840,000 |
+| --- | --- | --- |
+| Run 8, with the changes of dense-traffic.md (`8712ed5`) | 7 | 475,606 |
+| The same with the yield | 6 | 900,060; changes were so late that 11 faults never started |
+| `491a2f4`, which had missed 12,306 | 6 | 286,924; 2 faults never started, and the rig reported 800 cycles late only afterwards |
+| Without the demotion after an outage | 7 | 955,577 |
+
+In the first, a worker answered nobody for 5 s during the warm-up. A demoted worker that starves reads no message, which `OutageDetector` took for another outage. Run 5 had shown no gain from
+the demotion either, so it is now only on the branch `demote-after-outage`. Shared slices and the reuse of slabs remain. The guess that the demotion caused these failures was wrong, as the last row shows.
+
+The old code had become 23 times worse too, so runs in sequence mostly measured the machine. Four clusters then ran the first six faults at the same time, each on two cores of a larger machine, with
+their data in memory. `491a2f4` missed 0 and 1,442 of 800,000 cycles, and the code without the demotion 0 and 0. That is no sign of a regression, but it does not exclude one under saturation.
