@@ -17,7 +17,8 @@ final class BatchingPolicy {
   static final int MIN_COLOCATED_SUBSCRIBER_COUNT = 32;
 
   /**
-   * With fewer entries per tick, many stages have none for a given peer, and relays cost more than they save.
+   * With fewer entries per tick, many stages have none for a given peer, and relays cost more than
+   * they save.
    */
   static final int MIN_RELAYED_SUBSCRIPTION_COUNT = 2500;
 
