@@ -34,3 +34,13 @@ The next run missed 12,668, so that was not the main cause.
 Even the fastest cycle of some ticks was 100 to 170 ms late, so the worker was not reading its sockets. Netty empties its task queue before it polls.
 A completion that arrived during a slice queued the next slice, and a transfer keeps completions arriving. `RoleLoop` now keeps the turn open until
 after the poll. The next run missed none. The gain of `IdleWindow` on top of that fix has not been measured.
+
+## Four clusters on 8 cores each, at `8712ed5`
+
+Eighteen fault runs took 765 s from one work queue, with 388 core-seconds of steal. Sixteen passed. The recoveries from an empty and an old disk
+missed 41,152 and 26,059 of 440,000 cycles, evenly over all regions, with no wrong command. Both ran from about 460 to 580 s. The third multiple-faults
+run, from 402 to 566 s, also missed more outside changes than the other two: 11,652 against 200 and 1,757. That suggests a common cause, but the run with five
+managers, from 501 to 604 s, missed none. Steal was not recorded over time, and the histories were not kept.
+
+In a second batch, with 1 core-second of steal, `scripts/load-test replace` reached the batch's time limit after 139 s and gave no result.
+The swaps of 1 MiB in `scripts/benchmark state` took 2.7, 3.7, 5.3, 6.7, 7.0, 10.5, 11.9, 14.8 and 18.0 s, and those of 2 GiB as long.
