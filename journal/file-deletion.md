@@ -26,3 +26,5 @@ No run with sixty workers and the final threshold stayed on time for long enough
 Truncating empties a file for everyone who has it open. The first version tracked the node's own handles and skipped hard links. The promise check then held a 64 MiB
 snapshot open in another process, as a backup would, and saw it shrink to nothing. The kernel grants a write lease only on a file without other handles, so
 that test replaced the tracking. A file that fails it is left to the kernel, which frees it all at once after its last reader.
+
+With that version, three more total outages passed the history checker, and were on time after 3.5, 4.0 and 4.9 s. The three above had taken 2.4, 2.0 and 2.1 s, but a wrong path kept the checker from running.

@@ -50,3 +50,8 @@ That growth is the likely cause of the misses (recovery-under-load.md), but the 
 
 For the last 25 minutes the machine was over 60% busy. Three collections then started at over 400 MiB, and the workers' median resident memory rose from 422 to 616 MiB.
 So the rule that defers collections has a measured cost and no measured gain. The hour has not been repeated with the larger initial heap.
+
+## The fourth run
+
+At commit `8712ed5`, with heaps of 512 MiB, memory and disk were flat and every command was confirmed. But it missed 148,822 cycles, and 15 change windows were over the limit, seven of them in one minute.
+Clusters of 34 workers and the simulator used the other cores, and the host took about 1,250 core-seconds. Neither was recorded by the second, so the misses are not attributed. Sharing the machine again was a mistake.

@@ -79,3 +79,15 @@ the demotion either, so it is now only on the branch `demote-after-outage`. Shar
 
 The old code had become 23 times worse too, so runs in sequence mostly measured the machine. Four clusters then ran the first six faults at the same time, each on two cores of a larger machine, with
 their data in memory. `491a2f4` missed 0 and 1,442 of 800,000 cycles, and the code without the demotion 0 and 0. That is no sign of a regression, but it does not exclude one under saturation.
+
+`degraded-nodes` was compared in the same way: `491a2f4` missed 32,149 cycles, and `70bb0a0` 3,190. Minutes earlier, beside the simulator, `70bb0a0` had missed 480,197.
+
+The other runs on the 2-core machine, all with seed 7:
+
+| scenario | `8712ed5` | without the demotion |
+| --- | --- | --- |
+| `smoke` | 0 missed | 0 missed |
+| `larkmoor` | 0 missed; the move took 45 s, and ended after the load | 0 missed; 36 s |
+| `hot-state` | 66,020 missed | |
+| `degraded-nodes` | | 27,828 missed |
+| `multiple-faults` | 657,629 missed | |
