@@ -1,13 +1,12 @@
 package io.bumpless.runtime.host;
 
+import static io.bumpless.runtime.host.SystemCalls.invokeSyscall;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,17 +37,6 @@ final class LinuxScheduler {
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_RR = 2;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
-  private static final MethodHandle SYSCALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.ADDRESS,
-                  ValueLayout.JAVA_LONG),
-              Linker.Option.firstVariadicArg(1));
 
   /** How long a thread has run, and how long it has waited for a core. */
   record Usage(long runningNs, long waitingNs) {
@@ -126,10 +114,7 @@ final class LinuxScheduler {
       attributes.set(ValueLayout.JAVA_INT, PRIORITY_OFFSET, priority);
       attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, niceness);
       attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNs);
-      return (long) SYSCALL.invokeExact(SYS_SCHED_SETATTR, threadId, attributes, 0L) == 0;
-    } catch (Throwable e) {
-      LOGGER.warn("Cannot set policy={} for threadId={}", policy, threadId, e);
-      return false;
+      return invokeSyscall(SYS_SCHED_SETATTR, threadId, attributes.address(), 0) == 0;
     }
   }
 }

@@ -1,14 +1,11 @@
 package io.bumpless.runtime.host;
 
+import static io.bumpless.runtime.host.SystemCalls.invokeSyscall;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.Optional;
 
 /**
@@ -28,14 +25,6 @@ final class UnlinkedFile {
   private static final long F_WRLCK = 1;
   private static final long F_UNLCK = 2;
   private static final long SIGURG = 23;
-  private static final MethodHandle SYSCALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(
-                  ValueLayout.JAVA_LONG,
-                  Collections.nCopies(4, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new)),
-              Linker.Option.firstVariadicArg(1));
 
   private final long descriptor;
   private volatile long sizeBytes;
@@ -93,13 +82,5 @@ final class UnlinkedFile {
     return invokeSyscall(SYS_FCNTL, descriptor, F_SETSIG, SIGURG) == 0
         && invokeSyscall(SYS_FCNTL, descriptor, F_SETLEASE, F_WRLCK) == 0
         && invokeSyscall(SYS_FCNTL, descriptor, F_SETLEASE, F_UNLCK) == 0;
-  }
-
-  private static long invokeSyscall(long number, long first, long second, long third) {
-    try {
-      return (long) SYSCALL.invokeExact(number, first, second, third);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot invoke the system call with number=" + number, e);
-    }
   }
 }
