@@ -105,8 +105,7 @@ public final class StepScheduler {
   /**
    * A step of a later tick holds back the slice's outputs, so the slice usually ends before it. On
    * a contended core, short steps of all ticks share a slice. With batches for each tick, late
-   * cycles would cost more CPU time than punctual ones, and stay late
-   * (journal/recovery-under-load.md).
+   * cycles would cost more CPU time than punctual ones, and stay late (journal/resuming-worker.md).
    */
   private void runLiveSlice() {
     long nowNs = clock.getMonotonicNs();
