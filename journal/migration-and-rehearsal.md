@@ -39,3 +39,21 @@ repeated, and its fastest run counts. Thread CPU time in one new JVM, one run:
 | `busy_us: 70000` with `wcet_us: 25`, stopped by the execution budget | 75 ms |
 
 The cost is a wide margin: an overrun below twice `wcet_us` plus 0.2 ms passes.
+
+## Rehearsing beside many live writes
+
+With 4,000 scattered writes in each step, swaps took about 2.5 s instead of 0.6 s. Pacing was suspected, but rehearsals are not paced.
+Three forks load about 48,000 blocks of 64 bytes from a snapshot, and each load traversed its chunk's whole overwrite log. In 1 MiB,
+live steps add 250 entries to each log in every tick, up to 2,048, so a slow rehearsal became slower still.
+
+Each fork now indexes the log by 512-byte bucket, and traverses an entry once. Caching whole chunks was rejected, because scattered reads would copy most of the state.
+
+One run each on two cores, of `scripts/benchmark state --writes-per-tick 4000 --substations 40 --workers 3 --largest-state-mib 16 --swaps 3 --moves 1`.
+Swaps are submitted 1.5 s apart, so the first row includes time in the queue.
+
+| reads | swaps of 1 MiB, s | swaps of 16 MiB, s |
+| --- | --- | --- |
+| Traverse the log | 8.7, 11.6, 10.7 | 11.5, 11.2, 10.4 |
+| Indexed (chosen) | 1.4, 1.1, 1.2 | 1.3, 1.4, 1.0 |
+
+A further run under a profiler took 1.3 to 1.9 s. What remains is proportional to the writes of a step.

@@ -7,6 +7,7 @@ import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.FrozenTable;
 import io.bumpless.engine.state.FrozenTables;
+import io.bumpless.engine.state.IndexedTableReader;
 import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableLayout;
@@ -100,7 +101,8 @@ public final class Fork implements AutoCloseable {
 
   private StoredTable forkTable(TableOrigin origin, @Nullable FrozenTable source) {
     TableLayout layout = origin.getLayout();
-    RecordSource records = origin.openRecords(source);
+    RecordSource records =
+        origin.openRecords(source == null ? null : new IndexedTableReader(source));
     long sourceRecordCount = source == null ? 0 : source.getRecordCount();
     long recordCount = Math.min(origin.getRecordCount(sourceRecordCount), layout.maxRecordCount());
     if (recordCount * layout.recordBytes() > MAX_COPIED_BYTES) {

@@ -19,13 +19,16 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * preserves the whole chunk, which bounds memory and the reader's work. A run of consecutive writes
  * is preserved ahead in doubling entries, so a rewritten range costs little more than its size.
  */
-public final class FrozenTable implements RecordSource {
+public final class FrozenTable {
   // The head of a chunk is the position of its newest entry, then its count of logged words.
   // The header of an entry is the position of the previous one, its start, then its word count - 1.
   private static final int FIELD_BITS = 13;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
   private static final int POSITION_SHIFT = 2 * FIELD_BITS;
   private static final int COPIED = FIELD_MASK;
+
+  /** An entry is identified by its position in the log, which is never this. */
+  static final long NO_ENTRY = 0;
 
   private final MemorySegment live;
   private final int recordBytes;
@@ -67,20 +70,60 @@ public final class FrozenTable implements RecordSource {
 
   /** Fills {@code target} with the bytes at {@code offset}. Any thread may call it. */
   public void read(long offset, MemorySegment target) {
-    MemorySegment.copy(live, offset, target, 0, target.byteSize());
-    VarHandle.loadLoadFence();
+    copyLiveBytes(offset, target);
     long endWord = Words.countWords(offset + target.byteSize());
-    for (long chunk = (offset / Long.BYTES) >>> chunkShift;
-        chunk << chunkShift < endWord;
-        chunk++) {
+    for (long chunk = getChunk(offset); chunk << chunkShift < endWord; chunk++) {
       applyEntries((int) chunk, offset, target);
     }
   }
 
-  @Override
-  public void readRecords(long firstIndex, int count, byte[] target) {
-    long sizeBytes = (long) count * recordBytes;
-    read(firstIndex * recordBytes, MemorySegment.ofArray(target).asSlice(0, sizeBytes));
+  int getRecordBytes() {
+    return recordBytes;
+  }
+
+  int getChunk(long offset) {
+    return (int) ((offset / Long.BYTES) >>> chunkShift);
+  }
+
+  /** Must precede {@link #getNewestEntry} in each read. */
+  void copyLiveBytes(long offset, MemorySegment target) {
+    MemorySegment.copy(live, offset, target, 0, target.byteSize());
+    VarHandle.loadLoadFence();
+  }
+
+  long getNewestEntry(int chunk) {
+    return heads.get(chunk) >>> POSITION_SHIFT;
+  }
+
+  long readHeader(long entry) {
+    return log.getSlab(entry).get(NativeWords.WORD, log.getOffset(entry));
+  }
+
+  static long getPreviousEntry(long header) {
+    return header >>> POSITION_SHIFT;
+  }
+
+  /** Returns the offset in the table of the bytes that an entry preserves. */
+  long getEntryOffset(int chunk, long header) {
+    return (((long) chunk << chunkShift) + ((header >>> FIELD_BITS) & FIELD_MASK)) * Long.BYTES;
+  }
+
+  static long getEntryBytes(long header) {
+    return ((header & FIELD_MASK) + 1) * Long.BYTES;
+  }
+
+  /** Copies the bytes of {@code entry} that overlap {@code target}. Returns the previous entry. */
+  long applyEntry(int chunk, long entry, long targetStart, MemorySegment target) {
+    long header = readHeader(entry);
+    long entryStart = getEntryOffset(chunk, header);
+    long start = Math.max(entryStart, targetStart);
+    long end = Math.min(entryStart + getEntryBytes(header), targetStart + target.byteSize());
+    if (start < end) {
+      long sourceOffset = log.getOffset(entry) + Long.BYTES + start - entryStart;
+      MemorySegment.copy(
+          log.getSlab(entry), sourceOffset, target, start - targetStart, end - start);
+    }
+    return getPreviousEntry(header);
   }
 
   void preserve(long wordIndex, long count) {
@@ -123,7 +166,7 @@ public final class FrozenTable implements RecordSource {
     long position = log.allocate(1 + count);
     MemorySegment slab = log.getSlab(position);
     long slabOffset = log.getOffset(position);
-    long previous = heads.get(chunk) >>> POSITION_SHIFT;
+    long previous = getNewestEntry(chunk);
     long start = startWord - ((long) chunk << chunkShift);
     long header = (previous << POSITION_SHIFT) | (start << FIELD_BITS) | (count - 1);
     slab.set(NativeWords.WORD, slabOffset, header);
@@ -134,21 +177,9 @@ public final class FrozenTable implements RecordSource {
   }
 
   private void applyEntries(int chunk, long targetStart, MemorySegment target) {
-    long position = heads.get(chunk) >>> POSITION_SHIFT;
-    while (position != 0) {
-      MemorySegment slab = log.getSlab(position);
-      long slabOffset = log.getOffset(position);
-      long header = slab.get(NativeWords.WORD, slabOffset);
-      long startWord = ((long) chunk << chunkShift) + ((header >>> FIELD_BITS) & FIELD_MASK);
-      long entryStart = startWord * Long.BYTES;
-      long entryEnd = entryStart + ((header & FIELD_MASK) + 1) * Long.BYTES;
-      long start = Math.max(entryStart, targetStart);
-      long end = Math.min(entryEnd, targetStart + target.byteSize());
-      if (start < end) {
-        long sourceOffset = slabOffset + Long.BYTES + start - entryStart;
-        MemorySegment.copy(slab, sourceOffset, target, start - targetStart, end - start);
-      }
-      position = header >>> POSITION_SHIFT;
+    long entry = getNewestEntry(chunk);
+    while (entry != NO_ENTRY) {
+      entry = applyEntry(chunk, entry, targetStart, target);
     }
   }
 }

@@ -57,6 +57,30 @@ class FrozenTableTest {
     }
   }
 
+  @RepeatedTest(4)
+  void indexedReadsStayExactWhileTheLogGrows(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    // The last three chunks, whose logs reach their limit and end with a copy of the chunk.
+    int firstWord = WORD_COUNT - 20_000;
+    try (FrozenTables snapshot = tables.freeze(SnapshotPolicy.OVERWRITE_LOG)) {
+      RecordSource reader = new IndexedTableReader(snapshot.getTable(0));
+      for (int step = 0; step < 3_000; step++) {
+        int startWord = random.nextInt(firstWord, WORD_COUNT);
+        int length = 1 + random.nextInt(1 << random.nextInt(8));
+        overwriteRange(startWord, Math.min(WORD_COUNT, startWord + length), 1 + random.nextInt(99));
+
+        int readWord = random.nextBoolean() ? startWord - 3 : random.nextInt(firstWord, WORD_COUNT);
+        int count = Math.min(1 + random.nextInt(200), WORD_COUNT - readWord);
+        byte[] actual = new byte[count * Long.BYTES];
+        reader.readRecords(readWord, count, actual);
+        MemorySegment expected =
+            MemorySegment.ofArray(initialWords)
+                .asSlice((long) readWord * Long.BYTES, actual.length);
+        assertThat(MemorySegment.ofArray(actual).mismatch(expected)).isEqualTo(-1);
+      }
+    }
+  }
+
   private void overwriteRange(int startWord, int endWord, int wordsPerWrite) {
     tables.beginStep();
     for (int word = startWord; word < endWord; word += wordsPerWrite) {
