@@ -35,13 +35,18 @@ public final class LocalCluster {
   /** Writes the cluster file and credentials of a new cluster that listens on loopback only. */
   public static void createDirectory(ClusterDirectory directory, ClusterSize size)
       throws IOException {
-    // Any network may be applied later, so the workers together must not promise more than there
-    // is.
-    long stateBytes =
-        Math.max(
-            getTotalMemoryBytes() / 8,
-            getTotalMemoryBytes() * 3 / 4 - size.getNames().size() * NodeJvm.OVERHEAD_BYTES);
-    createDirectory(directory, size, stateBytes / size.workerCount());
+    createDirectory(directory, size, computeWorkerMemoryBytes(size, getTotalMemoryBytes()));
+  }
+
+  /** Any network may be applied later, so the workers together must not exceed the machine. */
+  static long computeWorkerMemoryBytes(ClusterSize size, long totalMemoryBytes) {
+    long overheadBytes = 0;
+    for (NodeRole role : NodeRole.values()) {
+      int nodeCount = size.getNames(role).size();
+      overheadBytes += nodeCount * NodeJvm.getOverheadBytes(role, nodeCount);
+    }
+    return Math.max(totalMemoryBytes / 8, totalMemoryBytes * 3 / 4 - overheadBytes)
+        / size.workerCount();
   }
 
   /** Gives each worker {@code memoryBytes} for component state, in place of an equal share. */

@@ -15,7 +15,7 @@ public final class NodeJvm {
   public static final String MAIN_CLASS = "io.bumpless.node.NodeMain";
 
   /** The memory of a node with the small heap, apart from component state. */
-  public static final long OVERHEAD_BYTES = 256L << 20;
+  private static final long OVERHEAD_BYTES = 256L << 20;
 
   private static final String EXTRA_OPTIONS_VARIABLE = "BUMPLESS_NODE_JAVA_OPTIONS";
 
@@ -56,16 +56,28 @@ public final class NodeJvm {
    * Returns the memory to reserve for a node with a core of its own, apart from component state.
    */
   public static long getOverheadBytes(NodeRole role) {
-    return OVERHEAD_BYTES + ((getHeapMib(role) - SMALL_HEAP_MIB) << 20);
+    return getOverheadBytes(role, 1);
   }
 
-  private static long getHeapMib(NodeRole role) {
-    return role == NodeRole.MANAGER ? SMALL_HEAP_MIB : LARGE_HEAP_MIB;
+  /** Like the other overload, for each of {@code sameRoleCount} nodes on this machine. */
+  public static long getOverheadBytes(NodeRole role, long sameRoleCount) {
+    return OVERHEAD_BYTES + ((getHeapMib(role, sameRoleCount) - SMALL_HEAP_MIB) << 20);
   }
 
+  private static long getHeapMib(NodeRole role, long sameRoleCount) {
+    // Touching a large heap at a restart would take a shared core from the other nodes.
+    boolean isSharingCores = sameRoleCount > Runtime.getRuntime().availableProcessors();
+    return role == NodeRole.MANAGER || isSharingCores ? SMALL_HEAP_MIB : LARGE_HEAP_MIB;
+  }
+
+  /** Returns the options of a node with a core of its own. */
   public static List<String> getOptions(NodeRole role) {
+    return getOptions(role, 1);
+  }
+
+  private static List<String> getOptions(NodeRole role, long sameRoleCount) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    options.add("-Xms" + getHeapMib(role) + "m");
+    options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it.
       options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
@@ -95,13 +107,9 @@ public final class NodeJvm {
       command.addAll(List.of("nice", "-n", "12"));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(getOptions(node.role()));
     long sameRoleCount =
         colocatedNodes.stream().filter(member -> member.role() == node.role()).count();
-    if (sameRoleCount > Runtime.getRuntime().availableProcessors()) {
-      // Touching a large heap at a restart would take a shared core from the other nodes.
-      command.add("-Xms" + SMALL_HEAP_MIB + "m");
-    }
+    command.addAll(getOptions(node.role(), sameRoleCount));
     String aotCache = System.getProperty("bumpless.aotCache");
     if (aotCache != null) {
       command.addAll(List.of("-XX:AOTCache=" + aotCache, "-Xlog:aot=off"));
