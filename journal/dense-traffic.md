@@ -133,3 +133,17 @@ and each worker's by about 6, so a lasting overload exhausts the machine's memor
 
 The promise check ran 34 workers with 1,200 to 1,950 subscriptions each under single faults (promise-check-after-load-fixes.md). The longer timeouts missed 640 cycles, the old ones 87, and
 no relays 10, with a fifth less CPU time. Relays now start at 2,500 subscriptions, which only pinned `tenfold-large` reaches.
+
+### What grows under overload
+
+Pausing all workers for 25 s at 400 substations took a gateway's live heap only from 16 to 26 MB, and to 70 MB during the recovery. So the
+queues were not the cause. Then 1,600 substations with three replicas overloaded two cores for 160 s:
+
+| node | heap before and after a full collection, MiB | largest part |
+| --- | --- | --- |
+| Gateway | 256, 71 | Seal records that were reloaded for lagging workers: 306,000, of which 43,000 were live. Their cache is bounded, but outlives the young generation |
+| Worker | 1,569, 1,035 | Not examined. After the pause above, it was byte and long arrays in about the proportion of stream buffers |
+
+A gateway's growth is therefore mostly garbage. No full collection ran in a node's first two minutes, and then at most one a minute; nine gateways at
+60 MiB a second take 63 GiB in two minutes. A node now also checks every second, and collects above both 1 GiB and three times its last live size. A lower limit would
+pause healthy replicas during an ordinary outage. A test program that promoted 3 GiB in 15 s peaked at 1,114 MiB. Sixty workers were not run again.

@@ -28,8 +28,12 @@ final class FullCollectionPolicy {
 
   private static final int MAX_DEFERRAL_FACTOR = 3;
 
+  /** Twice the largest initial heap, which holds the backlog of an outage. */
+  private static final long MIN_URGENT_BYTES = 1L << 30;
+
   private final long slotOffsetMs;
   private long thresholdBytes = MIN_THRESHOLD_BYTES;
+  private long urgentThresholdBytes = MIN_URGENT_BYTES;
 
   /** Creates the policy of the node at {@code nodeIndex} in the cluster file. */
   FullCollectionPolicy(int nodeIndex) {
@@ -52,7 +56,16 @@ final class FullCollectionPolicy {
     return usedBytes > (isPauseMasked ? 1 : MAX_DEFERRAL_FACTOR) * thresholdBytes;
   }
 
+  /**
+   * Returns true if the node must not wait for its slot. An overloaded node promotes gigabytes of
+   * garbage in one period.
+   */
+  boolean isCollectionUrgent(long usedBytes) {
+    return usedBytes > urgentThresholdBytes;
+  }
+
   void recordCollection(long liveBytes) {
     thresholdBytes = Math.max(MIN_THRESHOLD_BYTES, 2 * liveBytes);
+    urgentThresholdBytes = Math.max(MIN_URGENT_BYTES, 3 * liveBytes);
   }
 }

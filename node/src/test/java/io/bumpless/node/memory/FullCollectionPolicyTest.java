@@ -20,6 +20,16 @@ class FullCollectionPolicyTest {
   }
 
   @Test
+  void collectsOutsideItsSlotOnlyIfALargeOldGenerationIsMostlyGarbage() {
+    assertThat(policy.isCollectionUrgent(1_000 * MIB)).isFalse();
+    assertThat(policy.isCollectionUrgent(1_100 * MIB)).isTrue();
+    policy.recordCollection(600 * MIB);
+
+    assertThat(policy.isCollectionUrgent(1_700 * MIB)).isFalse();
+    assertThat(policy.isCollectionUrgent(1_900 * MIB)).isTrue();
+  }
+
+  @Test
   void collectsOnceTheGarbageExceedsTheLiveSize() {
     assertThat(policy.isCollectionDue(70 * MIB, 0, 0.1)).isFalse();
     assertThat(policy.isCollectionDue(400 * MIB, 0, 0.1)).isTrue();
