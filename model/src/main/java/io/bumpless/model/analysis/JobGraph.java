@@ -9,8 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +21,8 @@ final class JobGraph {
   private final CostModel costs;
   private final Map<String, Replicas> components = new LinkedHashMap<>();
   private final Map<WorkerDemand, List<Job>> jobsByWorker = new LinkedHashMap<>();
-  private final Queue<Job> releasedJobs =
-      new PriorityQueue<>((first, second) -> Long.compare(first.releaseUs, second.releaseUs));
-  private final Queue<Arrival> arrivals =
-      new PriorityQueue<>((first, second) -> Long.compare(first.timeUs(), second.timeUs()));
+  private final TimeQueue<Job> releasedJobs = new TimeQueue<>();
+  private final TimeQueue<Arrival> arrivals = new TimeQueue<>();
 
   JobGraph(
       Mode mode, CostModel costs, Function<String, WorkerDemand> workers, boolean isVotingAllowed) {
@@ -90,13 +86,13 @@ final class JobGraph {
     }
     long lastFinishUs = 0;
     while (!releasedJobs.isEmpty() || !arrivals.isEmpty()) {
-      if (isArrivalNext()) {
-        Arrival arrival = arrivals.remove();
+      if (arrivals.getFirstTimeUs() < releasedJobs.getFirstTimeUs()) {
+        Arrival arrival = arrivals.removeFirst();
         if (arrival.input().addCopy(faultyZones.test(arrival.sender().worker.zoneIndex))) {
           addInput(arrival.input().receiver, arrival.timeUs(), arrival.sender());
         }
       } else {
-        Job job = releasedJobs.remove();
+        Job job = releasedJobs.removeFirst();
         job.finishUs = job.worker.computeFinishUs(job);
         lastFinishUs = Math.max(lastFinishUs, job.finishUs);
         propagateOutput(job);
@@ -147,13 +143,9 @@ final class JobGraph {
     }
     for (RemoteInput input : job.replicas.remoteInputs) {
       long hopUs = costs.getHopUs(job.worker.zoneIndex, input.receiver.worker.zoneIndex);
-      arrivals.add(new Arrival(job.finishUs + hopUs, job, input));
+      Arrival arrival = new Arrival(job.finishUs + hopUs, job, input);
+      arrivals.add(arrival.timeUs(), arrival);
     }
-  }
-
-  private boolean isArrivalNext() {
-    return releasedJobs.isEmpty()
-        || (!arrivals.isEmpty() && arrivals.element().timeUs() < releasedJobs.element().releaseUs);
   }
 
   /** Returns the last copy of a command that its substation may have to wait for. */
@@ -180,7 +172,7 @@ final class JobGraph {
 
   private void addInput(Job job, long arrivalUs, @Nullable Job producer) {
     if (job.addInput(arrivalUs, producer)) {
-      releasedJobs.add(job);
+      releasedJobs.add(job.releaseUs, job);
     }
   }
 
