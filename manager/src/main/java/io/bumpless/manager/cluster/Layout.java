@@ -15,19 +15,20 @@ import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each node's part of one version of the desired state. It is a pure function of committed entries,
@@ -40,40 +41,42 @@ public final class Layout {
   private static final Codec<WorkerAssignment> WORKER_CODEC = Codec.of(WorkerAssignment.class);
   private static final Codec<GatewayAssignment> GATEWAY_CODEC = Codec.of(GatewayAssignment.class);
 
-  private record Publishers(List<String> nodes, boolean isVoted) {}
-
   private final DesiredState desired;
   private final Deployment overlap;
   private final List<Region> regions;
   private final SavedStateLayout savedStates;
   private final int requiredCopyCount;
-  private final Map<Integer, Publishers> publishersByStream = new HashMap<>();
+  private final RouteTable routes = new RouteTable();
+  private final Int2ObjectHashMap<EncodedPlan> plansByStream = new Int2ObjectHashMap<>();
+  private final IntHashSet uncutStreamIds = new IntHashSet();
   private final Map<String, byte[]> assignments = new ConcurrentHashMap<>();
   private final Set<String> usedNodes = new HashSet<>();
   private final boolean hasUnknownNodes;
 
-  /** Takes time in proportion to the network, so it runs off the event loop. */
-  Layout(DesiredState desired, Topology topology) {
+  /**
+   * Takes time in proportion to the network, so it runs off the event loop.
+   *
+   * @param previous a layout whose encodings are reused; it does not affect the result
+   */
+  Layout(DesiredState desired, Topology topology, @Nullable Layout previous) {
     this.desired = desired;
     overlap = desired.createOverlap();
     savedStates = new SavedStateLayout(desired, overlap);
     requiredCopyCount = Math.min(COPY_COUNT, topology.getNames(NodeRole.WORKER).size());
     regions = Region.findAll(overlap);
-    Map<String, List<DeployedComponent>> componentsByWorker = new HashMap<>();
+    Map<String, List<EncodedPlan>> componentsByWorker = new HashMap<>();
     for (DeployedComponent component : overlap.components().values()) {
-      publishersByStream.put(
-          component.streamId(), new Publishers(component.hosting().hosts(), isVoted(component)));
+      EncodedPlan plan = addComponent(component, previous);
       for (String worker : component.hosting().getHolders()) {
-        componentsByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(component);
+        componentsByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(plan);
       }
     }
     List<GroupLocation> directory = new ArrayList<>();
     for (GroupPlan group : overlap.groups().values()) {
-      Publishers gateways = new Publishers(group.gateways(), false);
       for (GroupRevision revision : group.revisions()) {
         revision
             .getSealedStreamIds()
-            .forEach(streamId -> publishersByStream.put(streamId, gateways));
+            .forEach(streamId -> routes.addStream(streamId, group.gateways(), false));
       }
       directory.add(locateGroup(group));
       usedNodes.addAll(group.gateways());
@@ -147,28 +150,51 @@ public final class Layout {
         && applied.hosting().targets().size() >= CostModel.MIN_VOTING_REPLICAS;
   }
 
-  private WorkerAssignment createWorkerAssignment(
-      String worker, List<DeployedComponent> components, Set<Integer> rehearsedIds) {
-    List<WorkerAssignment.ComponentPlan> plans = new ArrayList<>();
-    Set<Integer> inputIds = new LinkedHashSet<>();
-    for (DeployedComponent component : components) {
-      Hosting hosting = component.hosting();
-      plans.add(
-          new WorkerAssignment.ComponentPlan(
-              component.streamId(),
-              hosting.hosts(),
-              hosting.archives(),
-              isVoted(component),
-              component.creationEpoch(),
-              component.revisions()));
-      component.revisions().forEach(revision -> inputIds.addAll(revision.inputStreamIds()));
+  private EncodedPlan addComponent(DeployedComponent component, @Nullable Layout previous) {
+    int streamId = component.streamId();
+    Hosting hosting = component.hosting();
+    WorkerAssignment.ComponentPlan plan =
+        new WorkerAssignment.ComponentPlan(
+            streamId,
+            hosting.hosts(),
+            hosting.archives(),
+            isVoted(component),
+            component.creationEpoch(),
+            component.revisions());
+    EncodedPlan encoded = previous == null ? null : previous.plansByStream.get(streamId);
+    if (encoded == null || !encoded.plan.equals(plan)) {
+      encoded = new EncodedPlan(plan);
     }
+    plansByStream.put(streamId, encoded);
+    routes.addStream(streamId, plan.hosts(), plan.isVoted());
+    if (overlap.isUncut(component)) {
+      uncutStreamIds.add(streamId);
+    }
+    return encoded;
+  }
+
+  private static int[] findInputStreamIds(List<EncodedPlan> components) {
+    IntHashSet visitedIds = new IntHashSet(2 * components.size());
+    IntArrayList inputIds = new IntArrayList();
+    for (EncodedPlan component : components) {
+      for (int streamId : component.inputStreamIds) {
+        if (visitedIds.add(streamId)) {
+          inputIds.addInt(streamId);
+        }
+      }
+    }
+    return inputIds.toIntArray();
+  }
+
+  private WorkerAssignment createWorkerAssignment(
+      String worker, List<EncodedPlan> components, Set<Integer> rehearsedIds) {
+    int[] inputIds = findInputStreamIds(components);
+    int[] heldIds = components.stream().mapToInt(component -> component.plan.streamId()).toArray();
     WorkerAssignment.Preparation preparation = null;
     if (!rehearsedIds.isEmpty()) {
       int[] streamIds =
-          Stream.concat(inputIds.stream(), components.stream().map(DeployedComponent::streamId))
+          IntStream.concat(IntStream.of(inputIds), IntStream.of(heldIds))
               .filter(rehearsedIds::contains)
-              .mapToInt(Integer::intValue)
               .toArray();
       preparation = new WorkerAssignment.Preparation(desired.lastEpoch(), streamIds);
     }
@@ -176,13 +202,9 @@ public final class Layout {
         desired.getTiming(),
         desired.lastEpoch(),
         overlap.epochs(),
-        plans,
-        components.stream()
-            .filter(overlap::isUncut)
-            .mapToInt(DeployedComponent::streamId)
-            .sorted()
-            .toArray(),
-        createRoutes(inputIds),
+        EncodedPlan.createList(components),
+        IntStream.of(heldIds).filter(uncutStreamIds::contains).sorted().toArray(),
+        routes.createRoutes(inputIds),
         preparation,
         savedStates.createPlan(worker));
   }
@@ -202,7 +224,11 @@ public final class Layout {
     List<GatewayAssignment.EndedGroup> endedGroups =
         desired.endedGroups().stream().filter(group -> group.gateways().contains(gateway)).toList();
     return new GatewayAssignment(
-        desired.lastEpoch(), groups, endedGroups, directory, createRoutes(inputIds));
+        desired.lastEpoch(),
+        groups,
+        endedGroups,
+        directory,
+        routes.createRoutes(inputIds.stream().mapToInt(Integer::intValue).toArray()));
   }
 
   /** Lists the substations of the running revision and of the prepared one. */
@@ -215,21 +241,5 @@ public final class Layout {
       }
     }
     return new GroupLocation(group.groupId(), group.gateways(), List.copyOf(substations));
-  }
-
-  private List<StreamRoute> createRoutes(Set<Integer> streamIds) {
-    Map<Publishers, IntArrayList> streamIdsByPublishers = new LinkedHashMap<>();
-    for (int streamId : streamIds) {
-      Publishers publishers = publishersByStream.get(streamId);
-      if (publishers != null) {
-        streamIdsByPublishers.computeIfAbsent(publishers, _ -> new IntArrayList()).addInt(streamId);
-      }
-    }
-    List<StreamRoute> routes = new ArrayList<>();
-    streamIdsByPublishers.forEach(
-        (publishers, ids) ->
-            routes.add(
-                new StreamRoute(publishers.nodes(), publishers.isVoted(), ids.toIntArray())));
-    return routes;
   }
 }

@@ -96,11 +96,12 @@ public final class NodeMonitor {
     }
     if (!isBuildingLayout) {
       isBuildingLayout = true;
+      Layout previous = layout;
       environment
           .scheduler()
           .submit(
               Scheduler.Lane.CONTROL,
-              () -> new Layout(desired, topology),
+              () -> new Layout(desired, topology, previous),
               built -> {
                 isBuildingLayout = false;
                 installLayout(built);

@@ -52,6 +52,10 @@ public final class ByteSink {
 
   void writeBytes(byte[] value) {
     writeLong(value.length);
+    writeRawBytes(value);
+  }
+
+  void writeRawBytes(byte[] value) {
     reserve(value.length);
     System.arraycopy(value, 0, bytes, size, value.length);
     size += value.length;

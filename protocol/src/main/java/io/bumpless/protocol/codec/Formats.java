@@ -86,6 +86,10 @@ public final class Formats {
     @Override
     public void write(Object value, ByteSink sink) {
       sink.writeLong(((List<?>) value).size());
+      if (value instanceof EncodedList<?> encoded) {
+        encoded.writeElements(sink);
+        return;
+      }
       for (Object item : (List<?>) value) {
         element.write(item, sink);
       }
