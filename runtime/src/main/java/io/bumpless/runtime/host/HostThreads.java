@@ -1,6 +1,7 @@
 package io.bumpless.runtime.host;
 
 import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.security.Identity;
 import io.netty.channel.IoEventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,10 +29,10 @@ record HostThreads(
   private static final long FILE_RELOAD_SECONDS = 1;
 
   /**
-   * With this many cores, the few gateways and clients of a machine cannot starve other threads, so
-   * they always come first. Once demoted, they would starve behind dozens of workers.
+   * With this many cores, no saturated loop is demoted: it would starve behind dozens of others,
+   * and the 5% that the kernel reserves for normal threads are most of a core.
    */
-  private static final int MIN_UNGUARDED_CORE_COUNT = 16;
+  private static final int MIN_UNDEMOTED_CORE_COUNT = 16;
 
   /** Creates threads that also keep {@code credential} up to date with its files. */
   static HostThreads create(Credential credential) throws IOException {
@@ -67,7 +68,7 @@ record HostThreads(
   }
 
   /** Does nothing after the first call, or unless real-time scheduling is turned on. */
-  void startRealTimeScheduling(BooleanSupplier isWarm, boolean isWorker) {
+  void startRealTimeScheduling(BooleanSupplier isWarm, Identity.Kind kind) {
     if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
       return;
     }
@@ -76,14 +77,18 @@ record HostThreads(
           "Real-time scheduling is not permitted, so busy cores can delay cycles. Set `ulimit -r 2`");
       return;
     }
-    if (!isWorker && Runtime.getRuntime().availableProcessors() >= MIN_UNGUARDED_CORE_COUNT) {
-      cycleLoop.execute(ThreadPriority.URGENT::applyToCurrentThread);
-      return;
+    ThreadPriority saturatedPriority = getSaturatedPriority(kind);
+    if (saturatedPriority == ThreadPriority.URGENT) {
+      cycleLoop.execute(saturatedPriority::applyToCurrentThread);
+      if (!kind.isNode()) {
+        return;
+      }
     }
     RealTimeGuard guard =
         new RealTimeGuard(
             cycleLoopLoad,
             isWarm,
+            saturatedPriority,
             priority -> {
               priority.applyToCurrentThread();
               LOGGER.debug("The event loop has priority={}", priority);
@@ -94,5 +99,13 @@ record HostThreads(
             RealTimeGuard.CHECK_INTERVAL_NS,
             RealTimeGuard.CHECK_INTERVAL_NS,
             TimeUnit.NANOSECONDS);
+  }
+
+  /** A gateway preempts workers only while it must, because they resume on a cold core. */
+  private static ThreadPriority getSaturatedPriority(Identity.Kind kind) {
+    if (Runtime.getRuntime().availableProcessors() < MIN_UNDEMOTED_CORE_COUNT) {
+      return ThreadPriority.NORMAL;
+    }
+    return kind == Identity.Kind.WORKER ? ThreadPriority.CYCLE : ThreadPriority.URGENT;
   }
 }

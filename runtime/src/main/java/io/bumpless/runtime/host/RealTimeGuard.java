@@ -6,7 +6,8 @@ import java.util.function.Consumer;
 /**
  * Keeps a real-time event loop from starving other threads. A loop that never sleeps is cold,
  * overloaded or catching up. Its cycles are late already, and it depends on the compiler and on
- * background lanes, so it has the normal priority until it keeps up. It is confined to that loop.
+ * background lanes, so it has another priority until it keeps up: the normal one, unless the
+ * machine has many cores. It is confined to that loop.
  */
 final class RealTimeGuard {
   static final long CHECK_INTERVAL_NS = 100_000_000;
@@ -23,21 +24,27 @@ final class RealTimeGuard {
 
   private final LoopLoad load;
   private final BooleanSupplier isWarm;
+  private final ThreadPriority saturatedPriority;
   private final Consumer<ThreadPriority> prioritySetter;
   private long lastCheckNs;
   private LinuxScheduler.Usage lastUsage = LinuxScheduler.Usage.NONE;
-  private boolean isRealTime;
+  private boolean hasCyclePriority;
   private int saturatedCheckCount;
   private int unsaturatedCheckCount;
   private int demotedCheckCount;
 
   /**
-   * Until {@code isWarm}, the loop has the normal priority: interpreted loops would take every
+   * Until {@code isWarm}, the loop keeps its initial priority: interpreted loops would take every
    * core.
    */
-  RealTimeGuard(LoopLoad load, BooleanSupplier isWarm, Consumer<ThreadPriority> prioritySetter) {
+  RealTimeGuard(
+      LoopLoad load,
+      BooleanSupplier isWarm,
+      ThreadPriority saturatedPriority,
+      Consumer<ThreadPriority> prioritySetter) {
     this.load = load;
     this.isWarm = isWarm;
+    this.saturatedPriority = saturatedPriority;
     this.prioritySetter = prioritySetter;
   }
 
@@ -53,17 +60,17 @@ final class RealTimeGuard {
     boolean isSaturated = runningFraction + waitingFraction > SATURATED_RUNNABLE_FRACTION;
     saturatedCheckCount = isSaturated ? saturatedCheckCount + 1 : 0;
     unsaturatedCheckCount = isSaturated ? 0 : unsaturatedCheckCount + 1;
-    demotedCheckCount = isRealTime ? 0 : demotedCheckCount + 1;
+    demotedCheckCount = hasCyclePriority ? 0 : demotedCheckCount + 1;
     boolean isDominant = isSaturated && runningFraction > DOMINANT_RUNNING_FRACTION;
     boolean isChangeDue =
-        isRealTime
+        hasCyclePriority
             ? isDominant || saturatedCheckCount >= MAX_SATURATED_CHECK_COUNT
             : unsaturatedCheckCount >= MIN_UNSATURATED_CHECK_COUNT
                 || (demotedCheckCount >= MAX_DEMOTED_CHECK_COUNT && isSaturated && !isDominant);
     if (isChangeDue && isWarm.getAsBoolean()) {
-      isRealTime = !isRealTime;
+      hasCyclePriority = !hasCyclePriority;
       saturatedCheckCount = 0;
-      prioritySetter.accept(isRealTime ? ThreadPriority.CYCLE : ThreadPriority.NORMAL);
+      prioritySetter.accept(hasCyclePriority ? ThreadPriority.CYCLE : saturatedPriority);
     }
   }
 }

@@ -125,8 +125,7 @@ public final class RoleHost implements Executor, AutoCloseable {
           startup.cause());
     }
     transport.start();
-    threads.startRealTimeScheduling(
-        role::isWarm, credential.identity().kind() == Identity.Kind.WORKER);
+    threads.startRealTimeScheduling(role::isWarm, credential.identity().kind());
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class RealTimeGuardTest {
   private ThreadPriority priority = NORMAL;
   private final LoopLoad load = new LoopLoad();
-  private final RealTimeGuard guard =
-      new RealTimeGuard(load, () -> this.isWarm, newPriority -> priority = newPriority);
+  private RealTimeGuard guard =
+      new RealTimeGuard(load, () -> this.isWarm, NORMAL, newPriority -> priority = newPriority);
   private boolean isWarm;
   private long nowNs;
   private long runningNs;
@@ -48,6 +48,14 @@ class RealTimeGuardTest {
   @Test
   void triesTheRealTimePriorityAgainWhileOtherProgramsTakeTheCores() {
     assertThat(runChecks(600, 0.1, 0.9)).filteredOn(CYCLE::equals).hasSize(100);
+  }
+
+  @Test
+  void givesASaturatedLoopTheConfiguredPriority() {
+    guard = new RealTimeGuard(load, () -> true, ThreadPriority.URGENT, next -> priority = next);
+    assertThat(runChecks(5, 0.5, 0.2)).endsWith(CYCLE);
+    assertThat(runChecks(100, 0.9, 0.1)).containsOnly(ThreadPriority.URGENT);
+    assertThat(runChecks(5, 0.5, 0)).endsWith(CYCLE);
   }
 
   @Test
