@@ -5,11 +5,11 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Output;
 import io.bumpless.sdk.WritableBytes;
-import java.util.Arrays;
 
 /** A reusable payload that a component writes. */
 final class OutputBuffer implements Output {
   private static final int INITIAL_CAPACITY_BYTES = 64;
+  private static final byte[] ZEROS = new byte[1024];
 
   private final WritableByteView view = new WritableByteView();
   private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
@@ -24,7 +24,10 @@ final class OutputBuffer implements Output {
     if (sizeBytes > array.length) {
       array = new byte[Math.clamp(2L * array.length, sizeBytes, Value.MAX_PAYLOAD_BYTES)];
     } else {
-      Arrays.fill(array, 0, sizeBytes, (byte) 0);
+      // Without the optimizing compiler, Arrays.fill writes one byte at a time.
+      for (int offset = 0; offset < sizeBytes; offset += ZEROS.length) {
+        System.arraycopy(ZEROS, 0, array, offset, Math.min(ZEROS.length, sizeBytes - offset));
+      }
     }
     view.wrap(array, 0, sizeBytes);
     return view;
