@@ -14,6 +14,7 @@ final class BatchReceiver {
   private final int[] endOffsets = new int[Prefetcher.MAX_TARGET_COUNT];
   private final int[] streamIds = new int[endOffsets.length];
   private final @Nullable Subscription[] receivers = new Subscription[endOffsets.length];
+  private final @Nullable Subscription[] prefetchTargets = new Subscription[endOffsets.length];
   private long newestTick;
 
   BatchReceiver(
@@ -43,7 +44,7 @@ final class BatchReceiver {
     for (int offset = 0; offset < sizeBytes; ) {
       offset =
           isForwarded(batch, offset)
-              ? forwardEntry(peer, batch, offset)
+              ? forwardEntry(peer, batch, offset, sizeBytes)
               : deliverEntries(peer, batch, offset, prefetchEntries(batch, offset, sizeBytes));
     }
   }
@@ -52,17 +53,23 @@ final class BatchReceiver {
     return router.isGateway() && EntryBatch.hasAddress(batch, offset);
   }
 
-  /** Returns the offset of the next entry. */
-  private int forwardEntry(PeerOutbox peer, byte[] batch, int offset) {
+  /** Forwards one entry to each of its destinations, and returns the offset of the next entry. */
+  private int forwardEntry(PeerOutbox peer, byte[] batch, int offset, int sizeBytes) {
+    int streamId = EntryBatch.readStreamId(batch, offset);
+    int stage = EntryBatch.readStage(batch, offset);
     int endOffset = EntryBatch.skipEntry(batch, offset);
     EntryBatch.readEntry(batch, offset, endOffset, entry);
-    router.forwardEntry(
-        peer,
-        EntryBatch.readAddress(batch, endOffset),
-        EntryBatch.readStreamId(batch, offset),
-        EntryBatch.readStage(batch, offset),
-        entry);
-    return endOffset;
+    while (true) {
+      router.forwardEntry(peer, EntryBatch.readAddress(batch, endOffset), streamId, stage, entry);
+      if (endOffset >= sizeBytes || !EntryBatch.isDestination(batch, endOffset)) {
+        return endOffset;
+      }
+      endOffset += EntryBatch.DESTINATION_BYTES;
+    }
+  }
+
+  private boolean isSurplusCopy(@Nullable Subscription subscription) {
+    return subscription != null && subscription.isSettled(entry.tick());
   }
 
   /** Delivers the prefetched entries, and returns the offset of the next one. */
@@ -71,6 +78,9 @@ final class BatchReceiver {
     int offset = firstOffset;
     for (int index = 0; index < entryCount; offset = endOffsets[index++]) {
       EntryBatch.readEntry(batch, offset, endOffsets[index], entry);
+      if (isSurplusCopy(receivers[index])) {
+        continue;
+      }
       newestTick = Math.max(newestTick, entry.tick());
       if (entry.epoch() != epoch) {
         epoch = entry.epoch();
@@ -104,7 +114,10 @@ final class BatchReceiver {
       receivers[index] = subscriptions.get(streamIds[index]);
     }
     EntryBatch.readEntry(batch, firstOffset, endOffsets[0], entry);
-    prefetcher.prefetch(receivers, entryCount);
+    for (int index = 0; index < entryCount; index++) {
+      prefetchTargets[index] = isSurplusCopy(receivers[index]) ? null : receivers[index];
+    }
+    prefetcher.prefetch(prefetchTargets, entryCount);
     return entryCount;
   }
 }

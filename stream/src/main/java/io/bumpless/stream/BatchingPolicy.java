@@ -43,6 +43,7 @@ final class BatchingPolicy {
   private long timeoutNs;
   private long timerNs = PeerOutbox.NOT_HELD;
   private long newestTick;
+  private boolean isUsingRelays;
 
   BatchingPolicy(Environment environment, RelayRouter router) {
     this.environment = environment;
@@ -59,6 +60,11 @@ final class BatchingPolicy {
 
   boolean isHoldingBatches() {
     return timeoutNs > 0;
+  }
+
+  /** Returns true if this node forwards or receives relayed entries. */
+  boolean isUsingRelays() {
+    return isUsingRelays;
   }
 
   /** Adapts to the current subscribers. */
@@ -82,7 +88,8 @@ final class BatchingPolicy {
     boolean isHeavilyLoaded = isDense && subscriptionCount >= MIN_RELAYED_SUBSCRIPTION_COUNT;
     router.updateNextHops(outboxes, isHeavilyLoaded);
     long relayTimeoutNs = (long) (RELAY_TIMEOUT_FACTOR * (double) maxTimeoutNs);
-    if (router.takeForwardingActivity()) {
+    isUsingRelays = router.takeRelayActivity();
+    if (isUsingRelays && router.isGateway()) {
       timeoutNs = relayTimeoutNs;
     } else if (isHeavilyLoaded) {
       timeoutNs = 2 * relayTimeoutNs;

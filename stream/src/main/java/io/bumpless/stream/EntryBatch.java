@@ -15,19 +15,24 @@ import java.util.Objects;
  * byte, the stream identifier, the payload length and the provenance; the tick, epoch and
  * activation tick if they differ from the previous entry's; then the payload. A relayed entry ends
  * with an address: that of its destination on the way to the gateway, and that of its publisher
- * after it.
+ * after it. Each further destination of the same entry takes only a marker byte and an address.
  */
 final class EntryBatch {
   /** Stands for all later stages too, because a stage takes four bits of the flags. */
   static final int MAX_STAGE = 15;
 
   static final int NO_ADDRESS = 0;
+  static final int DESTINATION_BYTES = 1 + Integer.BYTES;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int KIND_MASK = 3;
+
+  /** No {@link ValueKind} has this ordinal. */
+  private static final byte DESTINATION_MARKER = KIND_MASK;
+
   private static final int HAS_TICK = 4;
   private static final int HAS_ADDRESS = 8;
   private static final int STAGE_SHIFT = 4;
@@ -44,6 +49,13 @@ final class EntryBatch {
   private int sizeBytes;
   private long lastTick;
   private long lastEpoch;
+  private int lastStreamId;
+  private boolean endsWithAddress;
+
+  /** Returns true if {@code offset} has a further destination of the entry before it. */
+  static boolean isDestination(byte[] batch, int offset) {
+    return batch[offset] == DESTINATION_MARKER;
+  }
 
   static int readStreamId(byte[] batch, int offset) {
     return (int) INTS.get(batch, offset + STREAM_ID_OFFSET);
@@ -100,9 +112,7 @@ final class EntryBatch {
 
   void addEntry(int streamId, int stage, int address, Entry entry) {
     Value value = entry.value();
-    if (bytes.length - sizeBytes < MAX_HEADER_BYTES + Integer.BYTES + value.length()) {
-      bytes = Arrays.copyOf(bytes, bytes.length * 2 + value.length());
-    }
+    reserveBytes(MAX_HEADER_BYTES + Integer.BYTES + value.length());
     int flags =
         value.kind().ordinal() | (stage << STAGE_SHIFT) | (address == NO_ADDRESS ? 0 : HAS_ADDRESS);
     int payloadOffset = sizeBytes + TICK_OFFSET;
@@ -121,9 +131,21 @@ final class EntryBatch {
     writeLong(PROVENANCE_OFFSET, entry.provenance());
     System.arraycopy(value.array(), value.offset(), bytes, payloadOffset, value.length());
     sizeBytes = payloadOffset + value.length();
-    if (address != NO_ADDRESS) {
-      INTS.set(bytes, sizeBytes, address);
-      sizeBytes += Integer.BYTES;
+    lastStreamId = streamId;
+    endsWithAddress = address != NO_ADDRESS;
+    if (endsWithAddress) {
+      appendAddress(address);
+    }
+  }
+
+  /** Adds an entry of this node for a gateway to forward. Consecutive copies share their bytes. */
+  void addEntryForRelay(int streamId, int stage, int destination, Entry entry) {
+    if (sizeBytes > 0 && endsWithAddress && streamId == lastStreamId && entry.tick() == lastTick) {
+      reserveBytes(DESTINATION_BYTES);
+      bytes[sizeBytes++] = DESTINATION_MARKER;
+      appendAddress(destination);
+    } else {
+      addEntry(streamId, stage, destination, entry);
     }
   }
 
@@ -144,6 +166,17 @@ final class EntryBatch {
 
   private static long readLong(byte[] batch, int offset) {
     return (long) LONGS.get(batch, offset);
+  }
+
+  private void reserveBytes(int extraBytes) {
+    if (bytes.length - sizeBytes < extraBytes) {
+      bytes = Arrays.copyOf(bytes, bytes.length * 2 + extraBytes);
+    }
+  }
+
+  private void appendAddress(int address) {
+    INTS.set(bytes, sizeBytes, address);
+    sizeBytes += Integer.BYTES;
   }
 
   private void writeLong(int fieldOffset, long value) {

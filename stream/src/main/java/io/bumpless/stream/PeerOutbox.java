@@ -108,18 +108,21 @@ final class PeerOutbox extends Prefetcher.Target {
   }
 
   /** Adds a new entry. It goes with this turn, or with the last one of its stage. */
-  void addLiveEntry(int streamId, int stage, int entryAddress, Entry entry) {
-    int maxBytes =
-        entryAddress == EntryBatch.NO_ADDRESS ? MAX_BATCH_BYTES : MAX_RELAYED_BATCH_BYTES;
-    if (batch.getSizeBytes() > 0 && batch.getSizeBytes() + entry.value().length() > maxBytes) {
-      sendBatch();
-    }
-    if (policy.isHoldingBatches() && !stageCounter.countEntry(stage, entry.tick())) {
-      holdBatch(policy.getTimeoutDoublings(stage, entry.tick()));
-    } else {
-      requestFlush();
-    }
-    batch.addEntry(streamId, stage, entryAddress, entry);
+  void addLiveEntry(int streamId, int stage, Entry entry) {
+    scheduleEntry(stage, entry, MAX_BATCH_BYTES);
+    batch.addEntry(streamId, stage, EntryBatch.NO_ADDRESS, entry);
+  }
+
+  /** Adds a new entry that the peer, a gateway, forwards to {@code destination}. */
+  void addEntryForRelay(int streamId, int stage, PeerOutbox destination, Entry entry) {
+    scheduleEntry(stage, entry, MAX_RELAYED_BATCH_BYTES);
+    batch.addEntryForRelay(streamId, stage, destination.address, entry);
+  }
+
+  /** Adds a new entry that this node, a gateway, has received from {@code publisher}. */
+  void addForwardedEntry(int streamId, int stage, PeerOutbox publisher, Entry entry) {
+    scheduleEntry(stage, entry, MAX_RELAYED_BATCH_BYTES);
+    batch.addEntry(streamId, stage, publisher.address, entry);
   }
 
   void sweep() {
@@ -194,6 +197,17 @@ final class PeerOutbox extends Prefetcher.Target {
     if (!isFlushRequested) {
       isFlushRequested = true;
       unflushedOutboxes.add(this);
+    }
+  }
+
+  private void scheduleEntry(int stage, Entry entry, int maxBatchBytes) {
+    if (batch.getSizeBytes() > 0 && batch.getSizeBytes() + entry.value().length() > maxBatchBytes) {
+      sendBatch();
+    }
+    if (policy.isHoldingBatches() && !stageCounter.countEntry(stage, entry.tick())) {
+      holdBatch(policy.getTimeoutDoublings(stage, entry.tick()));
+    } else {
+      requestFlush();
     }
   }
 

@@ -207,9 +207,9 @@ public final class Publication {
         nextTick++;
         PeerOutbox nextHop = lane == NO_LANE ? peer : peer.nextHops[lane];
         if (nextHop != peer && nextHop.isWritable()) {
-          nextHop.addLiveEntry(streamId, stage, peer.address, entry);
+          nextHop.addEntryForRelay(streamId, stage, peer, entry);
         } else {
-          peer.addLiveEntry(streamId, stage, EntryBatch.NO_ADDRESS, entry);
+          peer.addLiveEntry(streamId, stage, entry);
         }
       }
     }

@@ -33,7 +33,7 @@ final class RelayRouter {
   private long clusterRevision = -1;
   private boolean hasDistinctAddresses;
   private boolean isGateway;
-  private boolean hasForwardedEntry;
+  private boolean hasRelayedEntry;
 
   RelayRouter(Environment environment, Function<String, PeerOutbox> outboxFinder) {
     this.environment = environment;
@@ -85,22 +85,23 @@ final class RelayRouter {
 
   /** Passes {@code entry} from {@code source} on to the worker at {@code address}, or drops it. */
   void forwardEntry(PeerOutbox source, int address, int streamId, int stage, Entry entry) {
-    hasForwardedEntry = true;
+    hasRelayedEntry = true;
     PeerOutbox destination = findWorker(address);
     if (destination != null && destination.isWritable()) {
-      destination.addLiveEntry(streamId, stage, source.address, entry);
+      destination.addForwardedEntry(streamId, stage, source, entry);
     }
   }
 
-  /** Returns true if an entry was forwarded since the last call. */
-  boolean takeForwardingActivity() {
-    boolean hadForwardedEntry = hasForwardedEntry;
-    hasForwardedEntry = false;
-    return hadForwardedEntry;
+  /** Returns true if a relayed entry has arrived since the last call. */
+  boolean takeRelayActivity() {
+    boolean hadRelayedEntry = hasRelayedEntry;
+    hasRelayedEntry = false;
+    return hadRelayedEntry;
   }
 
   /** Returns null unless {@code relay} is a gateway, or one worker could cast several votes. */
   @Nullable PeerOutbox findPublisher(PeerOutbox relay, int address) {
+    hasRelayedEntry = true;
     return gatewayAddresses.contains(relay.address) ? findWorker(address) : null;
   }
 

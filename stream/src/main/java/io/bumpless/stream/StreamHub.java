@@ -216,6 +216,10 @@ public final class StreamHub {
     BatchReceiver.deliverEntry(peer, streamId, stage, entry, subscriptions.get(streamId));
   }
 
+  boolean isUsingRelays() {
+    return batchingPolicy.isUsingRelays();
+  }
+
   void reportDivergence(int streamId, long tick) {
     if (Long.bitCount(++divergenceCount) == 1) {
       LOGGER.error(

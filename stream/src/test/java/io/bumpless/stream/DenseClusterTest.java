@@ -39,6 +39,7 @@ class DenseClusterTest {
   private final List<CheckingReader> readers = new ArrayList<>();
   private final Set<String> outvotedNodes = new TreeSet<>();
   private boolean isOneMachine = true;
+  private String wrongPublisher = "";
   private int streamCount;
   private int directBatchCount;
   private long endTick = FIRST_TICK;
@@ -137,6 +138,37 @@ class DenseClusterTest {
   }
 
   @Test
+  void sendsEachRelayOneCopyOfAnEntryForAllItsDestinations() {
+    startNodes(RELAYED_STREAM_COUNT);
+    Map<Boolean, Integer> bytesByIsForwarded = new TreeMap<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) -> {
+              if (message instanceof StreamMessage.Entries(_, int sizeBytes)) {
+                bytesByIsForwarded.merge(GATEWAYS.contains(sender), sizeBytes, Integer::sum);
+              }
+              return true;
+            });
+    publishTicks(1);
+    assertThat(bytesByIsForwarded.get(false)).isLessThan(bytesByIsForwarded.get(true) / 3);
+  }
+
+  @Test
+  void outvotesTheLastOfThreeCopiesOncePerSweep() {
+    startNodes(RELAYED_STREAM_COUNT);
+    wrongPublisher = PUBLISHERS.getLast();
+    assertThat(countTicksWithOutvote(16)).isBetween(4, 5);
+  }
+
+  @Test
+  void masksAndOutvotesAWrongFirstCopyAtEveryTick() {
+    startNodes(RELAYED_STREAM_COUNT);
+    wrongPublisher = PUBLISHERS.getFirst();
+    assertThat(countTicksWithOutvote(8)).isEqualTo(8);
+  }
+
+  @Test
   void acceptsRelayedCopiesOnlyFromGateways() {
     startNodes(DIRECT_STREAM_COUNT);
     Entry entry = new Entry();
@@ -177,6 +209,16 @@ class DenseClusterTest {
             });
   }
 
+  private int countTicksWithOutvote(int tickCount) {
+    int outvoteCount = 0;
+    for (int index = 0; index < tickCount; index++) {
+      publishTicks(1);
+      outvoteCount += outvotedNodes.remove(wrongPublisher) ? 1 : 0;
+      assertThat(outvotedNodes).isEmpty();
+    }
+    return outvoteCount;
+  }
+
   /** Each tick must arrive within its period. */
   private void publishTicks(int tickCount) {
     for (int index = 0; index < tickCount; index++) {
@@ -194,6 +236,8 @@ class DenseClusterTest {
       for (String name : PUBLISHERS) {
         HubRole role = requireNonNull(roles.get(name));
         simulation.getNode(name).execute(() -> role.publishEntry(streamId, tick));
+        // Makes the copies arrive in the order of PUBLISHERS.
+        simulation.runFor(Duration.ofNanos(100));
       }
       simulation.runFor(Duration.ofNanos(100_000));
     }
@@ -265,7 +309,8 @@ class DenseClusterTest {
     void publishEntry(int streamId, long tick) {
       Entry entry = new Entry();
       entry.setHeader(tick, 1, FIRST_TICK, 0);
-      entry.value().wrap(ValueKind.PRESENT, new byte[] {(byte) tick}, 0, 1);
+      byte[] payload = {(byte) (name.equals(wrongPublisher) ? ~tick : tick)};
+      entry.value().wrap(ValueKind.PRESENT, payload, 0, 1);
       buffers.get(streamId).append(entry);
       publications.get(streamId).publish(entry);
     }
