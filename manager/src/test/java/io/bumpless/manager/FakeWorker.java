@@ -30,6 +30,7 @@ final class FakeWorker implements Role {
   boolean answersInspections = true;
   long checkpointTick;
   long clusterRevision;
+  long assignedUnixUs;
   WorkerAssignment assignment;
 
   private Environment environment;
@@ -58,6 +59,7 @@ final class FakeWorker implements Role {
     switch (message) {
       case WorkerCommand.Assign assign when storesAssignments && assign.version() > version -> {
         version = assign.version();
+        assignedUnixUs = environment.clock().getUnixUs();
         assignment = CODEC.decode(assign.assignment());
       }
       case WorkerCommand.Poll poll ->

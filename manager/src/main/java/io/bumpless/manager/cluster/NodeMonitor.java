@@ -44,6 +44,9 @@ public final class NodeMonitor {
   /** Fewer workers down in one zone are machine failures, and cheap to repair. */
   private static final int MIN_ZONE_OUTAGE_WORKERS = 3;
 
+  /** Covers all nodes of a usual local cluster. */
+  private static final long UNSTAGGERED_DECODING_TIME_NS = 100_000_000;
+
   private static final class NodeState {
     final Topology.Node node;
     final AssignmentSender sender;
@@ -235,11 +238,15 @@ public final class NodeMonitor {
     return state;
   }
 
+  /** Nodes of this machine get large assignments in turn, or all would collect garbage at once. */
   private void installLayout(Layout built) {
     layout = built;
+    long delayNs = -UNSTAGGERED_DECODING_TIME_NS;
     for (NodeState state : nodes.values()) {
       if (state.sender.updateAssignment(built) && isUp(state)) {
-        state.sender.sendIfDue();
+        boolean isColocated = environment.transport().isColocated(state.node.name());
+        state.sender.sendAfter(isColocated ? delayNs : 0);
+        delayNs += isColocated ? state.sender.getDecodingTimeNs() : 0;
       }
     }
   }
