@@ -7,6 +7,7 @@ import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.protocol.http.ErrorResponse;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -26,6 +27,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,9 @@ final class ManagerConnections implements AutoCloseable {
 
   /** A follower reads a whole body before it names the leader, so a small request asks first. */
   private static final int MAX_BODY_BYTES_WITHOUT_LEADER = 256 * 1024;
+
+  /** Compressing a network takes less time than encrypting and decrypting it uncompressed. */
+  private static final int MIN_COMPRESSED_JSON_BYTES = 64 * 1024;
 
   private final Map<String, URI> managerUris;
   private final List<String> managerNames;
@@ -157,11 +163,7 @@ final class ManagerConnections implements AutoCloseable {
       throws IOException {
     URI uri =
         requireNonNull(managerUris.get(manager)).resolve(ApiLimits.VERSION_PATH + call.path());
-    HttpRequest request =
-        HttpRequest.newBuilder(uri)
-            .header("Content-Type", call.contentType())
-            .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
-            .build();
+    HttpRequest request = createRequest(uri, call);
     // The request's own timeout would not cover a manager that stops within the response body.
     Future<HttpResponse<byte[]>> response =
         httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
@@ -178,6 +180,22 @@ final class ManagerConnections implements AutoCloseable {
         response.cancel(true);
       }
     }
+  }
+
+  private static HttpRequest createRequest(URI uri, Call call) throws IOException {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(uri).header("Content-Type", call.contentType());
+    byte[] body = call.body();
+    if (body.length >= MIN_COMPRESSED_JSON_BYTES && call.contentType().equals(Call.JSON_TYPE)) {
+      ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+      try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+          DeflaterOutputStream stream = new DeflaterOutputStream(compressed, deflater)) {
+        stream.write(body);
+      }
+      body = compressed.toByteArray();
+      builder.header("Content-Encoding", "deflate");
+    }
+    return builder.method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body)).build();
   }
 
   private String describeFailures(Map<String, String> lastFailures) {

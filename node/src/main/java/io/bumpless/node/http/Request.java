@@ -5,6 +5,7 @@ import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.MatchResult;
+import java.util.zip.InflaterInputStream;
 
 /**
  * An authorized request. A getter throws {@link ApiException} for a malformed value.
@@ -57,7 +59,12 @@ record Request(String user, HttpExchange exchange, MatchResult path) {
     }
     byte[] body = exchange.getRequestBody().readNBytes(ApiLimits.MAX_BODY_BYTES + 1);
     checkBodySize(body.length);
-    return body;
+    String encoding = exchange.getRequestHeaders().getFirst("Content-Encoding");
+    if (encoding != null && !encoding.equalsIgnoreCase("deflate")) {
+      throw new ApiException(
+          Code.INVALID, "Content-Encoding is " + encoding + "; expected deflate or none");
+    }
+    return encoding == null ? body : inflateBody(body);
   }
 
   <T> T readJson(Class<T> type) throws IOException {
@@ -65,6 +72,18 @@ record Request(String user, HttpExchange exchange, MatchResult path) {
       return ApiJson.readRequest(readBody(), type);
     } catch (IllegalArgumentException e) {
       throw new ApiException(Code.INVALID, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static byte[] inflateBody(byte[] compressed) {
+    try (InflaterInputStream stream =
+        new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+      byte[] body = stream.readNBytes(ApiLimits.MAX_BODY_BYTES + 1);
+      checkBodySize(body.length);
+      return body;
+    } catch (IOException e) {
+      throw new ApiException(
+          Code.INVALID, "the request body is not a zlib stream: " + e.getMessage());
     }
   }
 

@@ -19,6 +19,7 @@ import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -243,6 +245,24 @@ class ApiServerTest {
     assertThat(sendRequest(administrator, request).body())
         .contains("bumpless_manager_leader 0.0")
         .doesNotContain("bumpless_node_up");
+  }
+
+  @Test
+  void refusesACompressedBodyThatIsMalformedOrTooLarge() throws IOException {
+    ByteArrayOutputStream oversized = new ByteArrayOutputStream();
+    try (DeflaterOutputStream stream = new DeflaterOutputStream(oversized)) {
+      stream.write(new byte[ApiLimits.MAX_BODY_BYTES + 1]);
+    }
+
+    assertRefused(createEncodedPost("deflate", oversized.toByteArray()), 413, "exceeds");
+    assertRefused(createEncodedPost("deflate", new byte[9]), 400, "not a zlib stream");
+    assertRefused(createEncodedPost("br", new byte[9]), 400, "Content-Encoding is br");
+  }
+
+  private HttpRequest.Builder createEncodedPost(String encoding, byte[] body) {
+    return api.createRequest("POST", "/v1/changes", "")
+        .header("Content-Encoding", encoding)
+        .POST(HttpRequest.BodyPublishers.ofByteArray(body));
   }
 
   private void assertRefused(
