@@ -109,13 +109,19 @@ public final class ManagerOperatorService implements OperatorService {
 
   @Override
   public CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request) {
-    return requests.runRequest(
-        context ->
-            enqueueChange(
-                context,
-                request.id(),
-                new LogEntry.Submit(request, context.createOrigin(user)),
-                known -> known.hasSameContent(request)));
+    CompletableFuture<StoredChange> result =
+        requests.runRequest(
+            context ->
+                enqueueChange(
+                    context,
+                    request.id(),
+                    new LogEntry.Submit(request, context.createOrigin(user))));
+    // The caller's thread hashes a large network while the managers store it.
+    String contentSha256 = Change.computeContentSha256(request);
+    return result.thenApply(
+        stored ->
+            stored.requireSameContent(
+                known -> known.submission().contentSha256().equals(contentSha256)));
   }
 
   @Override
@@ -124,10 +130,9 @@ public final class ManagerOperatorService implements OperatorService {
         context -> {
           getChange(context, request.revertedId());
           return enqueueChange(
-              context,
-              request.id(),
-              new LogEntry.Revert(request, context.createOrigin(user)),
-              known -> known.hasSameContent(request));
+                  context, request.id(), new LogEntry.Revert(request, context.createOrigin(user)))
+              .thenApply(
+                  stored -> stored.requireSameContent(known -> known.hasSameContent(request)));
         });
   }
 
@@ -258,8 +263,18 @@ public final class ManagerOperatorService implements OperatorService {
     }
   }
 
-  private CompletableFuture<ChangeStatus> enqueueChange(
-      LeaderContext context, String id, LogEntry entry, Predicate<Change> hasSameContent) {
+  /** The change that has a request's id. An earlier request may have submitted it. */
+  private record StoredChange(Change change, ChangeStatus status) {
+    ChangeStatus requireSameContent(Predicate<Change> hasSameContent) {
+      return requireState(
+          status,
+          hasSameContent.test(change),
+          "this request has other content, so it needs another id");
+    }
+  }
+
+  private CompletableFuture<StoredChange> enqueueChange(
+      LeaderContext context, String id, LogEntry entry) {
     ChangeQueue changes = context.getState().getChanges();
     if (changes.find(id) == null) {
       if (!changes.hasCapacity(entry instanceof LogEntry.Revert)) {
@@ -270,12 +285,7 @@ public final class ManagerOperatorService implements OperatorService {
       context.propose(entry);
     }
     return waitForChange(context, id, _ -> true)
-        .thenApply(
-            status ->
-                requireState(
-                    status,
-                    hasSameContent.test(getChange(context, id)),
-                    "this request has other content, so it needs another id"));
+        .thenApply(status -> new StoredChange(getChange(context, id), status));
   }
 
   private CompletableFuture<ChangeStatus> waitForChange(

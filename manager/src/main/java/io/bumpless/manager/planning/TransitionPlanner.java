@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Turns the difference between two valid networks into a {@link Transition}: scope, hosts and
@@ -64,7 +65,15 @@ final class TransitionPlanner {
       profiles.put(name, component.profile());
     }
     profiles.putAll(request.profiles());
-    for (Network network : getNetworks()) {
+    // An unchanged component adds no edge to those of the running network.
+    Network edited =
+        new Network(
+            request.network().timing(),
+            request.network().substations(),
+            request.diff().components().stream()
+                .flatMap(edit -> Stream.ofNullable(edit.after()))
+                .toList());
+    for (Network network : List.of(request.desired().deployment().network(), edited)) {
       regions.addNetwork(network, substation -> groups.getGroupName(substation.name()));
     }
   }
@@ -130,8 +139,15 @@ final class TransitionPlanner {
   }
 
   private List<Transition.Edit> createEdits(Set<String> scopeKeys) {
-    List<Placement.Request> placements =
+    List<ComponentSpec> scope =
         graph.getTopologicalOrder().stream()
+            .filter(spec -> scopeKeys.contains(regions.getKey(spec.name())))
+            .toList();
+    // Other regions matter only as the load that a new placement balances.
+    List<ComponentSpec> specs =
+        scope.stream().anyMatch(this::isPlaced) ? graph.getTopologicalOrder() : scope;
+    List<Placement.Request> placements =
+        specs.stream()
             .map(this::createPlacementRequest)
             .sorted(Comparator.comparing(Placement.Request::regionKey))
             .toList();
@@ -165,10 +181,7 @@ final class TransitionPlanner {
         old == null
             || request.profiles().containsKey(spec.name())
             || !inputIds.equals(old.revisions().getLast().inputStreamIds());
-    boolean isPlaced =
-        old == null
-            || old.spec().replicas() != spec.replicas()
-            || !old.spec().nodes().equals(spec.nodes());
+    boolean isPlaced = isPlaced(spec);
     if (!isRevised && !isPlaced) {
       return Optional.empty();
     }
@@ -184,6 +197,13 @@ final class TransitionPlanner {
             requireNonNull(profiles.get(spec.name())),
             isPlaced ? hosts : List.of(),
             revision));
+  }
+
+  private boolean isPlaced(ComponentSpec spec) {
+    DeployedComponent old = running.get(spec.name());
+    return old == null
+        || old.spec().replicas() != spec.replicas()
+        || !old.spec().nodes().equals(spec.nodes());
   }
 
   private Placement.Request createPlacementRequest(ComponentSpec spec) {

@@ -103,11 +103,6 @@ public record Change(
     return !submission.revertedId().isEmpty();
   }
 
-  /** Returns true if {@code other} asks for the same network and imported states. */
-  public boolean hasSameContent(ChangeRequest other) {
-    return submission.contentSha256().equals(computeContentSha256(other));
-  }
-
   public boolean hasSameContent(RevertRequest other) {
     return submission.revertedId().equals(other.revertedId())
         && submission.stateMode() == getStateMode(other);
@@ -155,8 +150,11 @@ public record Change(
     return new Change(submission, null, state, decision, newResult);
   }
 
-  /** Omits the base epoch, which differs when {@code apply} is repeated after its change. */
-  private static String computeContentSha256(ChangeRequest request) {
+  /**
+   * Hashes the network and imported states, but not the base epoch, which differs when {@code
+   * apply} is repeated after its change.
+   */
+  public static String computeContentSha256(ChangeRequest request) {
     return Sha256.computeHex(
         REQUEST_CODEC.encode(
             new ChangeRequest(

@@ -112,7 +112,9 @@ public final class ClusterState {
   public void applyEntry(long index, LogEntry entry) {
     switch (entry) {
       case LogEntry.Submit(ChangeRequest request, Origin origin) ->
-          enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
+          enqueue(
+              index,
+              Change.createQueued(shareComponents(request), changes.getLastSequence() + 1, origin));
       case LogEntry.Revert(RevertRequest request, Origin origin) ->
           enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
       case LogEntry.Prepare prepare -> prepare(index, prepare);
@@ -198,6 +200,17 @@ public final class ClusterState {
       administration.addAction(
           origin, "restored the state from before change " + submission.revertedId(), comment);
     }
+  }
+
+  private ChangeRequest shareComponents(ChangeRequest request) {
+    return new ChangeRequest(
+        request.id(),
+        NetworkDiff.shareComponents(desired.deployment().network(), request.network()),
+        request.baseEpoch(),
+        request.hold(),
+        request.comment(),
+        request.importedStates(),
+        request.saveState());
   }
 
   private void enqueue(long index, Change change) {

@@ -27,7 +27,7 @@ public final class CostModel {
   private static final long STEP_OVERHEAD_US = 1;
 
   /** Sending a batch from one process to another, beyond the declared link delay. */
-  private static final long HOP_US = 200;
+  static final long HOP_US = 200;
 
   /** Agreeing on a seal record and fsyncing it, beyond the declared link delays. */
   private static final long SEALING_US = 5_000;
@@ -64,8 +64,8 @@ public final class CostModel {
       Integer first = zoneIndexes.get(link.firstZone());
       Integer second = zoneIndexes.get(link.secondZone());
       if (first != null && second != null) {
-        zoneDelaysUs[first][second] = link.delayUs();
-        zoneDelaysUs[second][first] = link.delayUs();
+        zoneDelaysUs[first][second] = Math.max(0, link.delayUs());
+        zoneDelaysUs[second][first] = zoneDelaysUs[first][second];
       }
     }
     gatewayDelaysUs = new long[zoneIndexes.size()];

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The jobs of one tick in one mode, and the propagation of their bounds along the edges. */
 final class JobGraph {
-  private record Arrival(long timeUs, Job sender, RemoteInput input) {}
-
   private final Mode mode;
   private final CostModel costs;
   private final Map<String, Replicas> components = new LinkedHashMap<>();
   private final Map<WorkerDemand, List<Job>> jobsByWorker = new LinkedHashMap<>();
   private final TimeQueue<Job> releasedJobs = new TimeQueue<>();
-  private final TimeQueue<Arrival> arrivals = new TimeQueue<>();
+
+  /** Each sender, at the next time at which its output may reach another worker. */
+  private final TimeQueue<Job> arrivals = new TimeQueue<>();
 
   JobGraph(
       Mode mode, CostModel costs, Function<String, WorkerDemand> workers, boolean isVotingAllowed) {
@@ -87,10 +87,8 @@ final class JobGraph {
     long lastFinishUs = 0;
     while (!releasedJobs.isEmpty() || !arrivals.isEmpty()) {
       if (arrivals.getFirstTimeUs() < releasedJobs.getFirstTimeUs()) {
-        Arrival arrival = arrivals.removeFirst();
-        if (arrival.input().addCopy(faultyZones.test(arrival.sender().worker.zoneIndex))) {
-          addInput(arrival.input().receiver, arrival.timeUs(), arrival.sender());
-        }
+        long timeUs = arrivals.getFirstTimeUs();
+        deliverCopies(arrivals.removeFirst(), timeUs, faultyZones);
       } else {
         Job job = releasedJobs.removeFirst();
         job.finishUs = job.worker.computeFinishUs(job);
@@ -141,10 +139,26 @@ final class JobGraph {
         addInput(receiver, job.releaseUs, job);
       }
     }
-    for (RemoteInput input : job.replicas.remoteInputs) {
-      long hopUs = costs.getHopUs(job.worker.zoneIndex, input.receiver.worker.zoneIndex);
-      Arrival arrival = new Arrival(job.finishUs + hopUs, job, input);
-      arrivals.add(arrival.timeUs(), arrival);
+    if (!job.replicas.remoteInputs.isEmpty()) {
+      arrivals.add(job.finishUs + CostModel.HOP_US, job);
+    }
+  }
+
+  /** Delivers the copies of {@code sender} that arrive at {@code timeUs}, and enqueues the rest. */
+  private void deliverCopies(Job sender, long timeUs, IntPredicate faultyZones) {
+    int zoneIndex = sender.worker.zoneIndex;
+    boolean mayBeLost = faultyZones.test(zoneIndex);
+    long nextArrivalUs = Long.MAX_VALUE;
+    for (RemoteInput input : sender.replicas.remoteInputs) {
+      long arrivalUs = sender.finishUs + costs.getHopUs(zoneIndex, input.zoneIndex);
+      if (arrivalUs > timeUs) {
+        nextArrivalUs = Math.min(nextArrivalUs, arrivalUs);
+      } else if (arrivalUs == timeUs && input.addCopy(mayBeLost)) {
+        addInput(input.receiver, timeUs, sender);
+      }
+    }
+    if (nextArrivalUs != Long.MAX_VALUE) {
+      arrivals.add(nextArrivalUs, sender);
     }
   }
 

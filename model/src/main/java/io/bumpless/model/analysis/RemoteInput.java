@@ -3,6 +3,7 @@ package io.bumpless.model.analysis;
 /** A job's input from a producer that has no replica on the job's worker. */
 final class RemoteInput {
   final Job receiver;
+  final int zoneIndex;
 
   private final Replicas producer;
   private int arrivedCount;
@@ -12,6 +13,7 @@ final class RemoteInput {
   RemoteInput(Replicas producer, Job receiver) {
     this.producer = producer;
     this.receiver = receiver;
+    zoneIndex = receiver.worker.zoneIndex;
   }
 
   void clearCopies() {

@@ -76,6 +76,21 @@ public record NetworkDiff(
         List.copyOf(revertedComponents.values()));
   }
 
+  /**
+   * Returns a network equal to {@code after} that shares its unchanged components with {@code
+   * before}. It then takes little memory of its own, and later comparisons end at their identity.
+   */
+  public static Network shareComponents(Network before, Network after) {
+    Map<String, ComponentSpec> previousByName =
+        indexByName(before.components(), ComponentSpec::name);
+    List<ComponentSpec> components = new ArrayList<>(after.components().size());
+    for (ComponentSpec component : after.components()) {
+      ComponentSpec previous = previousByName.getOrDefault(component.name(), component);
+      components.add(previous.equals(component) ? previous : component);
+    }
+    return new Network(after.timing(), after.substations(), List.copyOf(components));
+  }
+
   private static @Nullable ComponentSpec revertComponent(
       ComponentEdit edit, @Nullable ComponentSpec current) {
     ComponentSpec before = edit.before();
@@ -101,7 +116,7 @@ public record NetworkDiff(
   }
 
   private static <T> Map<String, T> indexByName(List<T> entries, Function<T, String> names) {
-    Map<String, T> entriesByName = new LinkedHashMap<>();
+    Map<String, T> entriesByName = LinkedHashMap.newLinkedHashMap(entries.size());
     entries.forEach(entry -> entriesByName.put(names.apply(entry), entry));
     return entriesByName;
   }

@@ -6,14 +6,16 @@ import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.validation.NetworkError.Section;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jgrapht.Graph;
@@ -23,8 +25,7 @@ import org.jgrapht.graph.DefaultEdge;
 
 /** Checks everything about a network that needs neither the cluster nor component code. */
 public final class NetworkValidator {
-  private static final Pattern NAME =
-      Pattern.compile("[^\\p{Cntrl}\\s](\\P{Cntrl}*[^\\p{Cntrl}\\s])?");
+  private static final char ASCII_DELETE = 0x7F;
   private static final int MAX_LISTED_LOOP_MEMBERS = 10;
 
   private final Network network;
@@ -132,13 +133,13 @@ public final class NetworkValidator {
 
   private void checkLoops(List<ComponentSpec> components) {
     Graph<Integer, DefaultEdge> graph = new DefaultDirectedGraph<>(null, DefaultEdge::new, false);
-    IntStream.range(0, components.size()).forEach(graph::addVertex);
-    for (int consumer = 0; consumer < components.size(); consumer++) {
-      for (String input : components.get(consumer).definition().inputs()) {
-        Integer producer = componentIndexes.get(input);
-        if (producer != null && !substationNames.contains(input)) {
-          graph.addEdge(producer, consumer);
-        }
+    int[][] producers = new int[components.size()][];
+    Arrays.setAll(producers, consumer -> findProducers(components.get(consumer)));
+    int[] candidates = findLoopCandidates(producers);
+    IntStream.of(candidates).forEach(graph::addVertex);
+    for (int consumer : candidates) {
+      for (int producer : producers[consumer]) {
+        graph.addEdge(producer, consumer);
       }
     }
     for (Set<Integer> members :
@@ -158,6 +159,41 @@ public final class NetworkValidator {
     }
   }
 
+  /** Returns the index of each component that {@code consumer} reads at the same tick. */
+  private int[] findProducers(ComponentSpec consumer) {
+    int[] producers = new int[consumer.definition().inputs().size()];
+    int producerCount = 0;
+    for (String input : consumer.definition().inputs()) {
+      Integer producer = componentIndexes.get(input);
+      if (producer != null && !substationNames.contains(input)) {
+        producers[producerCount++] = producer;
+      }
+    }
+    return Arrays.copyOf(producers, producerCount);
+  }
+
+  /** Removes components without consumers until only loops and their producers remain. */
+  private static int[] findLoopCandidates(int[][] producers) {
+    int[] consumerCounts = new int[producers.length];
+    for (int[] indexes : producers) {
+      for (int producer : indexes) {
+        consumerCounts[producer]++;
+      }
+    }
+    Deque<Integer> removable = new ArrayDeque<>();
+    IntStream.range(0, producers.length)
+        .filter(i -> consumerCounts[i] == 0)
+        .forEach(removable::push);
+    while (!removable.isEmpty()) {
+      for (int producer : producers[removable.pop()]) {
+        if (--consumerCounts[producer] == 0) {
+          removable.push(producer);
+        }
+      }
+    }
+    return IntStream.range(0, producers.length).filter(i -> consumerCounts[i] > 0).toArray();
+  }
+
   private void checkComponentExists(String key, String name) {
     if (!componentIndexes.containsKey(name)) {
       addError(key, "unknown component " + name);
@@ -174,12 +210,24 @@ public final class NetworkValidator {
   }
 
   private void checkName(String key, String name) {
-    if (name.length() > NetworkLimits.MAX_NAME_LENGTH || !NAME.matcher(name).matches()) {
+    if (!isValidName(name)) {
       addError(
           key,
           "must have 1 to %d characters, no control character and no space at either end"
               .formatted(NetworkLimits.MAX_NAME_LENGTH));
     }
+  }
+
+  private static boolean isValidName(String name) {
+    if (name.isEmpty() || name.length() > NetworkLimits.MAX_NAME_LENGTH) {
+      return false;
+    }
+    for (int i = 0; i < name.length(); i++) {
+      if (name.charAt(i) < ' ' || name.charAt(i) == ASCII_DELETE) {
+        return false;
+      }
+    }
+    return !name.startsWith(" ") && !name.endsWith(" ");
   }
 
   private void checkRange(String key, long value, long max) {

@@ -25,6 +25,16 @@ class NetworkDiffTest {
   }
 
   @Test
+  void sharesOnlyEqualComponents() {
+    Network after = createNetwork(createComponent("last", 5, 2, "first"), SLOWER_FIRST, EXTRA);
+
+    Network shared = NetworkDiff.shareComponents(createNetwork(FIRST, LAST), after);
+
+    assertThat(shared).isEqualTo(after);
+    assertThat(shared.components().getFirst()).isSameAs(LAST);
+  }
+
+  @Test
   void moveIsAnEditThatKeepsTheDefinition() {
     NetworkDiff diff =
         NetworkDiff.compute(createNetwork(FIRST), createNetwork(pinComponent(FIRST, "w0", "w1")));
