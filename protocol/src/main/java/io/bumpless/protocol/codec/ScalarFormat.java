@@ -71,7 +71,9 @@ final class ScalarFormat extends Format {
       case INT -> ByteSource.readInt(source);
       case LONG -> ByteSource.readLong(source);
       case DOUBLE -> ByteSource.readDouble(source);
-      case STRING -> new String(ByteSource.readBytes(source), StandardCharsets.UTF_8);
+      case STRING ->
+          StringCache.deduplicateString(
+              new String(ByteSource.readBytes(source), StandardCharsets.UTF_8));
       case BYTES -> ByteSource.readBytes(source);
       case INTS -> {
         int[] elements = new int[ByteSource.readLength(source)];
