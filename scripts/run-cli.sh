@@ -10,7 +10,7 @@ case "${1:-}" in
   # A pause in the load generator counts against the cycles. So it loads no class during a run, and
   # collects rarely, in memory that is mapped already.
   rig | demo)
-    young_mib=$(($(nproc) > 8 ? 1280 : $(nproc) * 160))
+    young_mib=$(($(nproc) > 16 ? 2560 : $(nproc) * 160))
     options+=(-XX:+UseParallelGC -XX:-UseAdaptiveSizePolicy -Xmn${young_mib}m -Xms$((young_mib + 128))m)
     options+=(-XX:MaxRAMPercentage=50 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:MetaspaceSize=192m)
     options+=(-XX:ReservedCodeCacheSize=240m -XX:SweeperThreshold=50 -XX:AOTCache="$library_directory/bumpless.aot")

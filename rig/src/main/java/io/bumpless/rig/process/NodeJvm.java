@@ -37,7 +37,6 @@ public final class NodeJvm {
           // The performance counters are a mapped file, and writing one can wait for the disk.
           "-XX:-UsePerfData",
           "-XX:+UseParallelGC",
-          "-XX:ParallelGCThreads=1",
           // What survives twice is a replica or a buffer, and copying it again only lengthens
           // pauses.
           "-XX:InitialTenuringThreshold=2",
@@ -79,11 +78,12 @@ public final class NodeJvm {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
-      // The young generation grows until the plan of a large network fits it.
+      // The young generation grows until the plan of a large network fits it. With one thread,
+      // collecting that took over a second.
       options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
     } else {
       // Component state is off the heap, so a small young generation is collected in milliseconds.
-      options.addAll(List.of("-Xmn42m", "-XX:-UseAdaptiveSizePolicy"));
+      options.addAll(List.of("-Xmn42m", "-XX:-UseAdaptiveSizePolicy", "-XX:ParallelGCThreads=1"));
       // Code that runs once per tick or per change would otherwise stay interpreted for long.
       options.add("-XX:CompileThresholdScaling=0.2");
       options.addAll(List.of("-XX:C1MaxInlineSize=70", "-XX:C1InlineStackLimit=20"));
