@@ -45,7 +45,7 @@ class LocalCluster:
     def run_command(self, *arguments: str, niceness: int = 19) -> dict:
         """By default at the lowest priority, because an operator's commands run on another machine."""
         command = ["nice", f"-n{niceness}", LAUNCHER, *arguments, "--cluster", self.directory, "--json"]
-        return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+        return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=TIMEOUT_S).stdout)
 
     def get_names(self, role: str = "") -> list[str]:
         return [name for name in self._read_property("nodes").split() if name.startswith(role)]
