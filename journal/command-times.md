@@ -64,3 +64,31 @@ On a 32-core machine, `plan` took 4.6 and 4.4 s, and `apply` 10.9 and 9.6 s. A p
 
 Together they gave 3.7 and 2.8 s for `plan`, and 8.3 and 7.8 s for `apply`; they were not measured apart. What remains is spread out: about 1.3 s to start and read the
 file, 0.75 s for each of two plans, and 0.3 s for each set of assignments. The five ticks of lead take 2.5 s, because this network runs at 2 Hz.
+
+## Sixty workers with pinned replicas
+
+Under load, the leader took 5 to 10 s for each change of 24,000 components. One manager with fake workers, in one process with a manager's JVM options, showed where:
+about 35% of the samples were in the layout, 30% in the deadline analysis, and the rest was spread out. Most of it was at the first access to an object, so probably cache misses.
+
+| cost | change |
+| --- | --- |
+| Each layout encoded a component once per holder, and a publisher's name once per route | Both are encoded once, and unchanged components are reused from the previous layout |
+| The analysis ordered an arrival for every copy of every input in a binary heap | One event per sender, in a queue that orders only distinct times |
+| Placement, regions and the loop check built structures for the whole network | Placement covers other regions only if something is placed; the other two use plain nodes and arrays |
+| Two differences compared every field of every component | A request shares its unchanged components with the running network |
+| Each worker's name was decoded into thousands of strings | `StringCache` |
+| The event loop hashed a request twice | The second hash runs on the request's thread, while Raft stores the entry |
+| TLS for the request's JSON | The client compresses it |
+
+CPU time of six swaps of 50 components, from parsing the request until it is applied, without the fake workers' share. Assignments and the plan were identical in all three.
+
+| code | CPU time, s | of which garbage collection, s |
+| --- | --- | --- |
+| Before | 2.5 to 3.2 | 0.2 to 0.9 |
+| The first four changes, not measured apart | 1.7 to 2.5 | 0.6 to 0.8 |
+| Also `StringCache` in the binary decoder | 1.3 to 1.8 | 0.2 to 0.5 |
+
+A fixed young generation of 768 MiB took 1.5 to 2.4 s, and was not kept. `StringCache` in the JSON parser was not measured by itself.
+
+With real managers on two cores, five such requests that validation refuses took 1.5 to 2.1 s each before the changes to the submission, and 0.7 to 1.2 s after them.
+The client's HTTP threads fell from 633 to 89 ms in all, and the leader's event loop from 1,767 to 1,086 ms. Each is one run, under a profiler.

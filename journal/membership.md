@@ -41,3 +41,9 @@ new groups only, while a replacement keeps the name and recovers like any restar
 a peer of each replacement had stopped. 198 cycles were missed, in the three seconds in which a new worker or gateway process started.
 My guess is the CPU time of those starts. The test then waited in vain for repair to use the added worker, a wrong expectation: at a low
 load, placement keeps a region on the workers that it has. It now drains workers until the added one is needed.
+
+## The duration of the replacement load test
+
+`scripts/load-test replace` once exceeded 400 s, and a hang was suspected. A run with each step timed, at 400 substations and six workers on two shared cores,
+took 241 s and missed no cycle: 70 s to start, 93 s for the operation, and 24 s to verify. No wait for the cluster during the operation took over 2.5 s.
+The long run was not reproduced. Its commands, which run at nice 19, had no timeout, and now have one of 120 s.
