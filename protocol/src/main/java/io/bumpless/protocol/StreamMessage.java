@@ -41,7 +41,7 @@ public sealed interface StreamMessage extends Message {
   /** The publisher has nothing before each position, although the subscriber asked for it. */
   record Expired(List<Position> firstPositions) implements StreamMessage {}
 
-  /** Answers a subscription: each position is the next one that the publisher will compute. */
+  /** Answers a subscription: the publisher computes each position next, or after a dispute. */
   record Pending(List<Position> positions) implements StreamMessage {}
 
   /**

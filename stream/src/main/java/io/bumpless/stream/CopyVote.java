@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyVote {
   /** A publisher that stays at one tick for this many sweeps is treated as dead. */
-  private static final int MAX_PENDING_SWEEPS = 25;
+  private static final int MAX_PENDING_SWEEPS = 150;
+
+  /** How long an announced copy is awaited without a new answer. Recomputing delays those. */
+  private static final int ANNOUNCEMENT_SWEEPS = 10;
+
+  private static final int OPEN_DISPUTE_SWEEPS = 25;
 
   /** A copy that differs from the buffered one, until a third copy settles it. */
   private record Dispute(Upstream upstream, Entry entry) {}
@@ -46,8 +51,10 @@ final class CopyVote {
    */
   private boolean isRetransmissionExpected;
 
-  /** Whether a publisher has announced the awaited copy since the last sweep. */
-  private boolean isCopyPending;
+  /** The tick of the last announced copy, and the sweeps for which that is still awaited. */
+  private long pendingTick;
+
+  private int pendingSweepCount;
 
   private int stalledSweepCount;
   private int disputedSweepCount;
@@ -100,11 +107,14 @@ final class CopyVote {
   }
 
   /**
-   * Notes that a publisher will compute {@code tick} next. It may be waiting for a dispute
-   * upstream, which the only delivering publisher has passed by trusting its own wrong copy.
+   * Notes that a publisher will compute {@code tick}. It may be waiting for a dispute upstream,
+   * which the only delivering publisher has passed by trusting its own wrong copy.
    */
   void addPendingCopy(long tick) {
-    isCopyPending |= tick == confirmedEndTick && stalledSweepCount < MAX_PENDING_SWEEPS;
+    if (tick == confirmedEndTick && stalledSweepCount < MAX_PENDING_SWEEPS) {
+      pendingTick = tick;
+      pendingSweepCount = ANNOUNCEMENT_SWEEPS;
+    }
   }
 
   /** Returns true if the vote has waited a whole sweep for the copy of {@code upstream}. */
@@ -114,7 +124,7 @@ final class CopyVote {
 
   /** Returns true during the first sweeps for which readers wait at a disputed tick. */
   boolean hasOpenDispute() {
-    return disputedTick == confirmedEndTick && disputedSweepCount < MAX_PENDING_SWEEPS;
+    return disputedTick == confirmedEndTick && disputedSweepCount < OPEN_DISPUTE_SWEEPS;
   }
 
   /** Drops the entries before {@code tick}, which no reader requires, without a vote. */
@@ -182,6 +192,7 @@ final class CopyVote {
   void sweep() {
     disputedSweepCount = disputedTick == confirmedEndTick ? disputedSweepCount + 1 : 0;
     stalledSweepCount = confirmedEndTick < endTickAtLastSweep ? stalledSweepCount + 1 : 0;
+    boolean isCopyPending = pendingTick == confirmedEndTick && pendingSweepCount > 0;
     if (stalledSweepCount > 0 && disputedTick == confirmedEndTick) {
       requestRecomputation();
     } else if (stalledSweepCount > 1 && !isRetransmissionExpected && !isCopyPending) {
@@ -189,7 +200,7 @@ final class CopyVote {
       confirmedEndTick = buffer.getEndTick();
     }
     isRetransmissionExpected = false;
-    isCopyPending = false;
+    pendingSweepCount = Math.max(0, pendingSweepCount - 1);
     endTickAtLastSweep = buffer.getEndTick();
     if (dispute != null && dispute.entry.tick() < buffer.getFirstTick()) {
       dispute = null;

@@ -108,7 +108,7 @@ public final class Publication {
     cursor.nextTick = tick;
     cursor.hasSkippedTicks = false;
     cursor.enqueueBacklog();
-    if (source != null && source.getEndTick() == tick) {
+    if (source != null && isPending(tick, source.getEndTick())) {
       peer.addPending(streamId, tick);
     }
   }
@@ -153,6 +153,12 @@ public final class Publication {
     boolean hadNewSubscriber = hasNewSubscriber;
     hasNewSubscriber = false;
     return hadNewSubscriber;
+  }
+
+  /** Returns true if voters should wait for this copy. One that only catches up is not awaited. */
+  private boolean isPending(long tick, long endTick) {
+    return tick == endTick
+        || (tick > endTick && tick != StreamReader.LATEST && hub.isRecomputing(streamId));
   }
 
   private @Nullable Cursor findCursor(PeerOutbox peer) {

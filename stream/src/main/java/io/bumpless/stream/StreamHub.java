@@ -216,6 +216,10 @@ public final class StreamHub {
     BatchReceiver.deliverEntry(peer, streamId, stage, entry, subscriptions.get(streamId));
   }
 
+  boolean isRecomputing(int streamId) {
+    return listener.isRecomputing(streamId);
+  }
+
   boolean isUsingRelays() {
     return batchingPolicy.isUsingRelays();
   }

@@ -17,6 +17,11 @@ public interface StreamListener {
     return firstTick;
   }
 
+  /** Returns true if a published stream may be behind because of a dispute. */
+  default boolean isRecomputing(int streamId) {
+    return false;
+  }
+
   /** Reports that the entry published at {@code tick} differs from other publishers' entries. */
   default void handleOutvoted(int streamId, long tick) {}
 

@@ -270,7 +270,12 @@ public final class Subscription extends Prefetcher.Target implements StreamSourc
       upstream.renewalDelaySweeps =
           upstream.isDelivering ? firstRenewalSweeps : Math.max(0, upstream.renewalDelaySweeps - 1);
       boolean isSilent = !upstream.isDelivering && upstream.renewalDelaySweeps == 0;
-      if (isRenewalDue && (isSilent || vote.isCopyOverdue(upstream))) {
+      if (vote.isCopyOverdue(upstream)) {
+        // The publisher can only announce a tick that the request names.
+        long requestTick = getRequestTick();
+        upstream.peer.addRenew(
+            streamId, requestTick == StreamReader.LATEST ? getEndTick() : requestTick);
+      } else if (isRenewalDue && isSilent) {
         upstream.peer.addRenew(streamId, getRequestTick());
       }
       upstream.silentSweepCount = upstream.isDelivering ? 0 : upstream.silentSweepCount + 1;

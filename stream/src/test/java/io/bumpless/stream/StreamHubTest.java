@@ -30,6 +30,7 @@ class StreamHubTest {
   private final Map<String, HubRole> roles = new TreeMap<>();
   private final List<Long> receivedProvenances = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
+  private boolean readsOnlyNewest;
   private long endTick = FIRST_TICK;
 
   @ParameterizedTest
@@ -149,6 +150,50 @@ class StreamHubTest {
     assertAllTicksReceived();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votingWaitsForAStalledPublisher(boolean readsOnlyNewest) {
+    this.readsOnlyNewest = readsOnlyNewest;
+    stallSecondPublisherAndCrashThird();
+
+    publishTicks(readsOnlyNewest ? 40 : 400, "a");
+
+    assertThat(receivedProvenances).hasSize(5);
+  }
+
+  @Test
+  void votingWaitsForAStalledPublisherWhoseAnswersAreLostForASecond() {
+    stallSecondPublisherAndCrashThird();
+    publishTicks(20, "a");
+
+    Runnable heal = simulation.getNetwork().partitionNodes(List.of("b"), false);
+    publishTicks(20, "a");
+    heal.run();
+    publishTicks(20, "a");
+
+    assertThat(receivedProvenances).hasSize(5);
+  }
+
+  @Test
+  void votingWaitsForAPublisherThatRecomputesEarlierTicks() {
+    stallSecondPublisherAndCrashThird();
+    getRole("b").buffer.reset(FIRST_TICK);
+    getRole("b").isRecomputing = true;
+
+    publishTicks(40, "a");
+
+    assertThat(receivedProvenances).hasSize(5);
+  }
+
+  @Test
+  void votingContinuesWithOneCopyOnceAPublisherHasStalledForHalfAMinute() {
+    stallSecondPublisherAndCrashThird();
+
+    publishTicks(700, "");
+
+    assertAllTicksReceived();
+  }
+
   @Test
   void asksOnePublisherToReplayExpiredTicks() {
     Runnable heal = simulation.getNetwork().partitionNodes(List.of("subscriber"), false);
@@ -178,6 +223,13 @@ class StreamHubTest {
     return subscription;
   }
 
+  private void stallSecondPublisherAndCrashThird() {
+    startNodes(true);
+    publishTicks(5, "");
+    simulation.getNode("c").crash();
+    getRole("b").isStalled = true;
+  }
+
   private void publishTicks(int count, String corruptPublisher) {
     for (int index = 0; index < count; index++) {
       long tick = endTick++;
@@ -201,13 +253,13 @@ class StreamHubTest {
   private final class RecordingReader implements StreamReader {
     @Override
     public long getRequiredTick(Subscription subscription) {
-      return FIRST_TICK + receivedProvenances.size();
+      return readsOnlyNewest ? LATEST : FIRST_TICK + receivedProvenances.size();
     }
 
     @Override
     public void handleEntries(Subscription subscription) {
       Entry entry = new Entry();
-      while (subscription.read(getRequiredTick(subscription), entry)) {
+      while (subscription.read(FIRST_TICK + receivedProvenances.size(), entry)) {
         receivedProvenances.add(entry.provenance());
       }
     }
@@ -218,6 +270,8 @@ class StreamHubTest {
     private final StreamHub hub;
     private final StreamBuffer buffer;
     private final Publication publication;
+    private boolean isStalled;
+    private boolean isRecomputing;
 
     HubRole(Environment environment) {
       name = environment.nodeName();
@@ -229,6 +283,9 @@ class StreamHubTest {
     }
 
     void publishEntry(long tick, long provenance) {
+      if (isStalled) {
+        return;
+      }
       Entry entry = new Entry();
       entry.setHeader(tick, 1, FIRST_TICK, provenance);
       buffer.append(entry);
@@ -253,6 +310,11 @@ class StreamHubTest {
     @Override
     public long getFirstReplayableTick(int streamId, long firstTick) {
       return 0;
+    }
+
+    @Override
+    public boolean isRecomputing(int streamId) {
+      return isRecomputing;
     }
 
     @Override

@@ -202,8 +202,16 @@ public final class ReplicaSet implements StreamListener, LiveStates {
 
   @Override
   public boolean isDisputed() {
-    return services.environment().clock().getMonotonicNs() < disputeEndNs
-        || services.hub().hasOpenDispute();
+    return hasRecentDispute() || services.hub().hasOpenDispute();
+  }
+
+  /** A replica that recomputes can also make its producers replay. */
+  @Override
+  public boolean isRecomputing(int streamId) {
+    Replica replica = replicas.get(streamId);
+    return hasRecentDispute()
+        || (replica != null
+            && replica.getNextTick() <= replica.getRecovery().getLastDisputedTick());
   }
 
   @Override
@@ -229,6 +237,10 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   @Override
   public void requestImage(int streamId, long futureTick) {
     requireNonNull(replicas.get(streamId)).getCheckpoints().requestImage(futureTick);
+  }
+
+  private boolean hasRecentDispute() {
+    return services.environment().clock().getMonotonicNs() < disputeEndNs;
   }
 
   private void updateActivations() {
