@@ -38,6 +38,7 @@ final class CopyVote {
 
   private long confirmedEndTick;
   private long endTickAtLastSweep;
+  private long confirmedEndTickAtLastSweep;
   private @Nullable Dispute dispute;
 
   /** The publisher of all unconfirmed entries. */
@@ -191,6 +192,11 @@ final class CopyVote {
    */
   void sweep() {
     disputedSweepCount = disputedTick == confirmedEndTick ? disputedSweepCount + 1 : 0;
+    if (confirmedEndTick != confirmedEndTickAtLastSweep) {
+      // A second publisher is catching up, and has not been asked for this tick yet.
+      confirmedEndTickAtLastSweep = confirmedEndTick;
+      stalledSweepCount = 0;
+    }
     stalledSweepCount = confirmedEndTick < endTickAtLastSweep ? stalledSweepCount + 1 : 0;
     boolean isCopyPending = pendingTick == confirmedEndTick && pendingSweepCount > 0;
     if (stalledSweepCount > 0 && disputedTick == confirmedEndTick) {

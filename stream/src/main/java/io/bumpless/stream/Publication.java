@@ -157,8 +157,8 @@ public final class Publication {
 
   /** Returns true if voters should wait for this copy. One that only catches up is not awaited. */
   private boolean isPending(long tick, long endTick) {
-    return tick == endTick
-        || (tick > endTick && tick != StreamReader.LATEST && hub.isRecomputing(streamId));
+    boolean isMissing = tick < getFirstTick() || (tick > endTick && tick != StreamReader.LATEST);
+    return tick == endTick || (isMissing && hub.isRecomputing(streamId));
   }
 
   private @Nullable Cursor findCursor(PeerOutbox peer) {

@@ -186,6 +186,33 @@ class StreamHubTest {
   }
 
   @Test
+  void votingWaitsForARecomputingPublisherThatMustReplayTheTick() {
+    stallSecondPublisherAndCrashThird();
+    getRole("b").buffer.reset(endTick + 1000);
+    getRole("b").isRecomputing = true;
+
+    publishTicks(40, "a");
+
+    assertThat(receivedProvenances).hasSize(5);
+  }
+
+  @Test
+  void votingFollowsASecondPublisherThatCatchesUp() {
+    stallSecondPublisherAndCrashThird();
+    long firstMissingTick = endTick;
+    publishTicks(10, "");
+    publishTicks(10, "a");
+
+    getRole("b").isStalled = false;
+    for (long tick : LongStream.range(firstMissingTick, firstMissingTick + 10).toArray()) {
+      simulation.getNode("b").execute(() -> getRole("b").publishEntry(tick, tick));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(receivedProvenances).hasSize(15);
+  }
+
+  @Test
   void votingContinuesWithOneCopyOnceAPublisherHasStalledForHalfAMinute() {
     stallSecondPublisherAndCrashThird();
 

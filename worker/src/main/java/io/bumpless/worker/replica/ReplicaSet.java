@@ -209,9 +209,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   @Override
   public boolean isRecomputing(int streamId) {
     Replica replica = replicas.get(streamId);
-    return hasRecentDispute()
-        || (replica != null
-            && replica.getNextTick() <= replica.getRecovery().getLastDisputedTick());
+    return hasRecentDispute() || (replica != null && replica.getRecovery().isReplaying());
   }
 
   @Override

@@ -84,8 +84,7 @@ final class StateRecovery {
     if (stalledSweepCount > 0 && !replica.getCheckpoints().isCutKnown()) {
       findExpiredInputs().forEach(input -> replica.getCheckpoints().inferCut(input.getCutTick()));
     }
-    boolean isReplaying =
-        nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick();
+    boolean isReplaying = isReplaying();
     if (isBusy
         || (!isReplaying && stalledSweepCount < STALL_SWEEPS)
         || findExpiredInputs().isEmpty()) {
@@ -152,6 +151,12 @@ final class StateRecovery {
       lastDisputedTick = disputedTick;
       loadCutSnapshot();
     }
+  }
+
+  /** Returns true while the replica recomputes outputs, for a consumer or after a dispute. */
+  boolean isReplaying() {
+    long nextTick = replica.getNextTick();
+    return nextTick < replayEndTick && nextTick > replica.getCheckpoints().getCutTick();
   }
 
   boolean hasExpiredInputs() {
