@@ -55,3 +55,9 @@ So the rule that defers collections has a measured cost and no measured gain. Th
 
 At commit `8712ed5`, with heaps of 512 MiB, memory and disk were flat and every command was confirmed. But it missed 148,822 cycles, and 15 change windows were over the limit, seven of them in one minute.
 Clusters of 34 workers and the simulator used the other cores, and the host took about 1,250 core-seconds. Neither was recorded by the second, so the misses are not attributed. Sharing the machine again was a mistake.
+
+## The fifth run
+
+At commit `f4b42e2`, on 16 cores and without another cluster, it missed 6,103 cycles in five bursts, and every command was confirmed. A probe recorded the disk.
+In four bursts, with 5,779 of the misses, 383 to 532 MiB were written within a second, and fsyncs took 45 to 91 ms. One of those came as the rig restored an old disk.
+The writer of the other three is unknown; snapshots are capped at 64 MiB/s each. The fifth burst came during a worker's partition, with a quiet disk.

@@ -91,3 +91,6 @@ The other runs on the 2-core machine, all with seed 7:
 | `hot-state` | 66,020 missed | |
 | `degraded-nodes` | | 27,828 missed |
 | `multiple-faults` | 657,629 missed | |
+
+At `f4b42e2` with seed 8, only `smoke` and `manager-outage` passed (docs/performance.md). `multiple-faults` was still rewinding producers three minutes after its load had ended, with up to
+1 GiB of live heap per worker. Whether that is only lack of CPU time, or replays that undo each other, is not known.
