@@ -2,7 +2,6 @@ package io.bumpless.manager.cluster;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
-import io.bumpless.model.plan.DisjointSets;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.WorkerAssignment;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import org.jgrapht.alg.util.UnionFind;
 
 /**
  * Groups and components that any unretired revision connects. They checkpoint and replay together.
@@ -33,12 +33,12 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
     Set<Integer> ids = new HashSet<>(deployment.components().keySet());
     ids.addAll(deployment.groups().keySet());
     Map<Integer, Integer> groupIdsByStream = new HashMap<>();
-    DisjointSets<Integer> sets = new DisjointSets<>();
+    UnionFind<Integer> sets = new UnionFind<>(ids);
     BiConsumer<Integer, Integer> connect =
         (id, streamId) -> {
           int publisherId = groupIdsByStream.getOrDefault(streamId, streamId);
           if (ids.contains(publisherId)) {
-            sets.uniteSets(id, publisherId);
+            sets.union(id, publisherId);
           }
         };
     for (GroupPlan group : deployment.groups().values()) {
@@ -62,7 +62,7 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
     IntFunction<Region> regionOf =
         id ->
             regions.computeIfAbsent(
-                sets.findRepresentative(id), _ -> new Region(new ArrayList<>(), new ArrayList<>()));
+                sets.find(id), _ -> new Region(new ArrayList<>(), new ArrayList<>()));
     deployment.groups().forEach((id, group) -> regionOf.apply(id).groups().add(group));
     deployment
         .components()
