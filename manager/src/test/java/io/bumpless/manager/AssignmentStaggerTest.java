@@ -27,7 +27,7 @@ class AssignmentStaggerTest {
   /** Returns the time from the first to the last worker's receipt of the final assignment. */
   private static long measureSpreadUs(int regionCount, boolean isOneMachine) {
     ManagerFixture cluster = new ManagerFixture(20);
-    cluster.isOneMachine = isOneMachine;
+    cluster.simulation.setOneMachine(isOneMachine);
     for (int region = 2; region < regionCount; region++) {
       cluster.network.addRegion(region);
     }

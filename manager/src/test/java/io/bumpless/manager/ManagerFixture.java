@@ -7,7 +7,6 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -15,7 +14,6 @@ import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +38,6 @@ final class ManagerFixture {
   final Map<Long, Epoch> decisions = new HashMap<>();
   final TestNetwork network = new TestNetwork(2);
   OperatorService service;
-  boolean isOneMachine;
   private final List<Topology.Node> nodes = new ArrayList<>();
   private Manager manager;
 
@@ -171,41 +168,9 @@ final class ManagerFixture {
   }
 
   private Manager createManager(Environment environment, Topology topology) {
-    Environment managerEnvironment =
-        new Environment(
-            MANAGER,
-            environment.clock(),
-            environment.scheduler(),
-            new ManagerTransport(environment.transport()),
-            environment.storage(),
-            environment.random());
     manager =
-        new Manager(
-            managerEnvironment, topology, log.attachTo(environment), ManagerSettings.DEFAULT);
+        new Manager(environment, topology, log.attachTo(environment), ManagerSettings.DEFAULT);
     service = manager.createOperatorService(action -> environment.scheduler().schedule(0, action));
     return manager;
-  }
-
-  private final class ManagerTransport implements Transport {
-    private final Transport delegate;
-
-    ManagerTransport(Transport delegate) {
-      this.delegate = delegate;
-    }
-
-    @Override
-    public void send(String peer, TrafficClass trafficClass, Message message) {
-      delegate.send(peer, trafficClass, message);
-    }
-
-    @Override
-    public boolean isWritable(String peer, TrafficClass trafficClass) {
-      return delegate.isWritable(peer, trafficClass);
-    }
-
-    @Override
-    public boolean isColocated(String peer) {
-      return isOneMachine;
-    }
   }
 }

@@ -194,6 +194,7 @@ class DenseClusterTest {
 
   private void startNodes(int newStreamCount) {
     streamCount = newStreamCount;
+    simulation.setOneMachine(isOneMachine);
     simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(100_000, 100_001, 0, 0));
     Stream.concat(WORKERS.stream(), GATEWAYS.stream())
         .forEach(name -> simulation.addNode(name, HubRole::new).start());
@@ -263,7 +264,7 @@ class DenseClusterTest {
     }
   }
 
-  private record ClusterTransport(Transport delegate, boolean isOneMachine) implements Transport {
+  private record ClusterTransport(Transport delegate) implements Transport {
     @Override
     public void send(String peer, TrafficClass trafficClass, Message message) {
       delegate.send(peer, trafficClass, message);
@@ -276,7 +277,7 @@ class DenseClusterTest {
 
     @Override
     public boolean isColocated(String peer) {
-      return isOneMachine;
+      return delegate.isColocated(peer);
     }
 
     @Override
@@ -299,7 +300,7 @@ class DenseClusterTest {
                   name,
                   environment.clock(),
                   environment.scheduler(),
-                  new ClusterTransport(environment.transport(), isOneMachine),
+                  new ClusterTransport(environment.transport()),
                   environment.storage(),
                   environment.random()),
               this);

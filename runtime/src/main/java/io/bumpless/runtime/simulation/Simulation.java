@@ -36,6 +36,7 @@ public final class Simulation {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedNode> nodes = new HashMap<>();
   private long nowNs;
+  private boolean isOneMachine;
   private long eventCount;
 
   public Simulation(long seed) {
@@ -53,6 +54,15 @@ public final class Simulation {
 
   public SimulatedNode getNode(String name) {
     return requireNonNull(nodes.get(name), name);
+  }
+
+  /** Makes every node take all others for nodes of its own machine. */
+  public void setOneMachine(boolean isOneMachine) {
+    this.isOneMachine = isOneMachine;
+  }
+
+  boolean isOneMachine() {
+    return isOneMachine;
   }
 
   public SimulatedNetwork getNetwork() {
