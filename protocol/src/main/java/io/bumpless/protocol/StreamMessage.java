@@ -23,6 +23,7 @@ public sealed interface StreamMessage extends Message {
    * @param windowEndTick no frame may start at or after it
    * @param generation a publisher whose route has a lower one sends nothing
    * @param isReplay asks the publisher to recompute frames that it no longer has
+   * @param isProbe the sender has heard nothing, so the frames that were sent may only be delayed
    */
   record Subscribe(
       int id,
@@ -31,7 +32,8 @@ public sealed interface StreamMessage extends Message {
       long firstEpoch,
       long windowEndTick,
       long generation,
-      boolean isReplay)
+      boolean isReplay,
+      boolean isProbe)
       implements Control {}
 
   /** Keeps a subscription open and moves its window. No tick before {@code firstTick} is needed. */

@@ -258,6 +258,10 @@ public final class StreamHub {
       subscriber.updateRoute(this);
       sender.subscribers.put(request.id(), subscriber);
     }
+    if (request.isProbe()
+        && subscriber.answerProbe(request.firstTick(), request.windowEndTick(), getMonotonicNs())) {
+      return;
+    }
     boolean isExpired =
         subscriber.restartAt(request.firstTick(), request.windowEndTick(), getMonotonicNs());
     if (isExpired && request.isReplay() && listener != null) {

@@ -55,6 +55,24 @@ final class Subscriber {
     return isExpired;
   }
 
+  /**
+   * Answers with the last frame that was sent, if that is from {@code firstTick} on, and returns
+   * true. If earlier ones were lost, the subscriber sees the gap and asks for them.
+   */
+  boolean answerProbe(long firstTick, long newWindowEndTick, long nowNs) {
+    Frame last =
+        followsNewest || isOutdated || nextTick <= firstTick
+            ? null
+            : index.assembleFrame(streams, nextTick - 1);
+    if (last != null) {
+      peer.addFrame(request.id(), pipeline, last);
+      windowEndTick = newWindowEndTick;
+      renewedNs = nowNs;
+      sendFrames();
+    }
+    return last != null;
+  }
+
   void renew(StreamMessage.Renew renewal, long nowNs) {
     nextTick = Math.max(nextTick, renewal.firstTick());
     windowEndTick = renewal.windowEndTick();

@@ -224,9 +224,10 @@ public final class Subscription {
     for (Publisher publisher : publishers) {
       if (isOwnPipelineCurrent && !publisher.isInOwnPipeline) {
         sendUnsubscribe(publisher);
-      } else if (!publisher.isSubscribed
-          || (publisher.recentEndTick == 0 && nowNs >= publisher.nextRequestNs)) {
+      } else if (!publisher.isSubscribed) {
         sendSubscribe(publisher, false);
+      } else if (publisher.recentEndTick == 0 && nowNs >= publisher.nextRequestNs) {
+        sendRequest(publisher, false, true);
       } else if (isRenewalDue) {
         sendRenew(publisher);
       }
@@ -326,17 +327,27 @@ public final class Subscription {
   }
 
   private void sendSubscribe(Publisher publisher, boolean isReplay) {
-    long nowNs = hub.getMonotonicNs();
+    publisher.nextRequestNs = hub.getMonotonicNs() + GAP_RETRY_NS;
+    sendRequest(publisher, isReplay, false);
+  }
+
+  private void sendRequest(Publisher publisher, boolean isReplay, boolean isProbe) {
     long allowedEndTick = getAllowedEndTick();
     windowEndTick = Math.min(windowEndTick, allowedEndTick);
     publisher.isSubscribed = true;
-    publisher.nextRequestNs = nowNs + GAP_RETRY_NS;
-    publisher.peer.recordRequest(nowNs);
+    publisher.peer.recordRequest(hub.getMonotonicNs());
     long firstTick =
         voter.isOrdered() ? voter.getMissingTick(publisher) : StreamMessage.NEWEST_TICK;
     publisher.peer.addControl(
         new StreamMessage.Subscribe(
-            id, streamIds, firstTick, firstEpoch, allowedEndTick, route.generation(), isReplay));
+            id,
+            streamIds,
+            firstTick,
+            firstEpoch,
+            allowedEndTick,
+            route.generation(),
+            isReplay,
+            isProbe));
   }
 
   private void sendRenew(Publisher publisher) {

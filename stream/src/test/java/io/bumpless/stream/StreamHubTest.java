@@ -51,6 +51,28 @@ class StreamHubTest {
   }
 
   @Test
+  void doesNotResendFramesThatAreOnlyDelayed() {
+    startNodes(1);
+    publishTicks(5, "");
+    long[] sentBytes = {0};
+    network.addFilter(
+        (_, _, message) -> {
+          sentBytes[0] +=
+              message instanceof StreamMessage.Entries(_, int sizeBytes) ? sizeBytes : 0;
+          return true;
+        });
+    publishTicks(100, "");
+    long undelayedBytes = sentBytes[0];
+
+    network.setConditions(new SimulatedNetwork.Conditions(3_000_000_000L, 3_000_000_001L, 0, 0));
+    publishTicks(100, "");
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertAllTicksReceived();
+    assertThat(sentBytes[0] - undelayedBytes).isLessThan(3 * undelayedBytes / 2);
+  }
+
+  @Test
   void quorumOfOneWaitsForNoDeadPublisher() {
     startNodes(1);
     publishTicks(5, "");
