@@ -150,8 +150,10 @@ public record Deployment(
               edit.streamId(),
               edit.spec(),
               edit.profile(),
-              (edit.targets().isEmpty() ? old.hosting() : old.hosting().addTargets(edit.targets()))
-                  .withReplicaCount(edit.spec().replicas()),
+              old.hosting()
+                  .addTargets(
+                      edit.targets().isEmpty() ? old.hosting().targets() : edit.targets(),
+                      edit.spec().replicas()),
               old.creationEpoch(),
               revisions,
               old.cutTick(),

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * @param archives workers without a replica that hold its snapshots
  * @param formerIndexes the replica index of each host that is no longer a target
  * @param voters unless it is empty, the only hosts whose outputs count, so that the quorum is
- *     lower. They are the survivors that a resolution has named, or the hosts before replicas were
- *     added
+ *     lower. They are the survivors that a resolution has named, the hosts of a new component that
+ *     has too few, or those before replicas were added
  * @param maxQuorum the quorum of the {@code voters} when they were named, which new replica indexes
  *     do not raise
  * @param replicaCount the declared replicas, of which fewer may have a host
@@ -42,16 +42,23 @@ public record Hosting(
 
   /** Starts replicas on {@code newTargets}, and stops none. */
   public Hosting addTargets(List<String> newTargets) {
-    Map<String, Integer> indexes = renumberFormerHosts(newTargets);
+    return addTargets(newTargets, replicaCount);
+  }
+
+  /** Like the other overload, for a change that declares {@code newReplicaCount} replicas. */
+  public Hosting addTargets(List<String> newTargets, int newReplicaCount) {
     Hosting extended =
         new Hosting(
             unite(hosts, newTargets),
             newTargets,
             subtract(archives, newTargets),
-            indexes,
+            renumberFormerHosts(newTargets),
             voters,
             maxQuorum,
-            replicaCount);
+            newReplicaCount);
+    if (hosts.isEmpty()) {
+      return extended.hasQuorum(_ -> true) ? extended : extended.withVoters(newTargets);
+    }
     // The quorum rises only once the new replicas can vote.
     return voters.isEmpty() && extended.getHostQuorum() > getHostQuorum()
         ? extended.withVoters(hosts, getHostQuorum())
@@ -105,12 +112,8 @@ public record Hosting(
     return new Hosting(hosts, targets, newArchives, formerIndexes, voters, maxQuorum, replicaCount);
   }
 
-  public Hosting withReplicaCount(int count) {
-    return new Hosting(hosts, targets, archives, formerIndexes, voters, maxQuorum, count);
-  }
-
   public Hosting withVoters(List<String> newVoters) {
-    return withVoters(newVoters, getQuorum(newVoters));
+    return withVoters(newVoters, getMajority(newVoters));
   }
 
   private Hosting withVoters(List<String> newVoters, int quorum) {
@@ -140,7 +143,7 @@ public record Hosting(
     return new StreamRoute(
         publishers,
         publishers.stream().map(this::getReplicaIndex).toList(),
-        voters.isEmpty() ? getHostQuorum() : Math.min(maxQuorum, getQuorum(voters)),
+        voters.isEmpty() ? getHostQuorum() : Math.min(maxQuorum, getMajority(voters)),
         isPipelined,
         generation,
         List.of());
@@ -151,20 +154,22 @@ public record Hosting(
     return createRoute(false, 0).hasQuorum(isVoting);
   }
 
-  /** Two hosts of three declared replicas must agree, although they cannot outvote each other. */
+  /** A majority of three or more replicas, whether or not each has a host, and otherwise one. */
   public int getHostQuorum() {
-    boolean lacksHost = replicaCount >= MIN_VOTING_REPLICA_COUNT && targets.size() == 2;
-    return Math.max(getQuorum(hosts), lacksHost ? 2 : 1);
+    int count = Math.max(replicaCount, countIndexes(hosts));
+    return count < MIN_VOTING_REPLICA_COUNT ? 1 : count / 2 + 1;
   }
 
-  /** A majority of three or more replica indexes, and otherwise one. */
-  private int getQuorum(List<String> publishers) {
+  private int getMajority(List<String> publishers) {
+    return countIndexes(publishers) / 2 + 1;
+  }
+
+  private int countIndexes(List<String> publishers) {
     long indexMask = 0;
     for (String publisher : publishers) {
       indexMask |= 1L << getReplicaIndex(publisher);
     }
-    int indexCount = Long.bitCount(indexMask);
-    return indexCount < MIN_VOTING_REPLICA_COUNT ? 1 : indexCount / 2 + 1;
+    return Long.bitCount(indexMask);
   }
 
   private static List<String> unite(List<String> first, List<String> second) {

@@ -8,12 +8,30 @@ import org.junit.jupiter.api.Test;
 class HostingTest {
   @Test
   void twoHostsOfThreeDeclaredReplicasMustAgree() {
-    Hosting hosting = Hosting.NONE.addTargets(List.of("a", "b")).withReplicaCount(3);
+    Hosting hosting = Hosting.NONE.addTargets(List.of("a", "b"), 3);
 
     assertThat(hosting.hasQuorum("a"::equals)).isFalse();
     assertThat(hosting.hasQuorum(_ -> true)).isTrue();
     assertThat(hosting.addTargets(List.of("a", "b", "c")).hasQuorum("a"::equals)).isFalse();
-    assertThat(hosting.withReplicaCount(2).hasQuorum("a"::equals)).isTrue();
+    assertThat(hosting.addTargets(hosting.targets(), 2).hasQuorum("a"::equals)).isTrue();
+  }
+
+  @Test
+  void singleHostOfThreeDeclaredReplicasIsRecordedAsLoweredQuorum() {
+    Hosting hosting = Hosting.NONE.addTargets(List.of("a"), 3);
+
+    assertThat(hosting.voters()).containsExactly("a");
+    assertThat(hosting.hasQuorum("a"::equals)).isTrue();
+    assertThat(hosting.withVoters(List.of()).hasQuorum("a"::equals)).isFalse();
+  }
+
+  @Test
+  void twoSurvivorsOfFiveReplicasMustAgree() {
+    Hosting hosting =
+        Hosting.NONE.addTargets(List.of("a", "b", "c", "d", "e"), 5).withVoters(List.of("a", "b"));
+
+    assertThat(hosting.hasQuorum("a"::equals)).isFalse();
+    assertThat(hosting.hasQuorum(List.of("a", "b")::contains)).isTrue();
   }
 
   @Test
