@@ -67,8 +67,12 @@ final class Members {
   }
 
   void sendToPeers(GroupMessage message) {
+    sendToPeersExcept(-1, message);
+  }
+
+  void sendToPeersExcept(int excludedIndex, GroupMessage message) {
     for (int index = 0; index < names.size(); index++) {
-      if (index != ownIndex) {
+      if (index != ownIndex && index != excludedIndex) {
         send(index, message);
       }
     }

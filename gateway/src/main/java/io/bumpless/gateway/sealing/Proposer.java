@@ -78,6 +78,7 @@ final class Proposer {
   private Ballot highestBallot = Ballot.NONE;
   private int promiseMask;
   private boolean hasAskedOwnAcceptor;
+  private int previousLeaderIndex;
   private GroupMessage.@Nullable Accept outstanding;
   private long timedTick;
 
@@ -188,7 +189,7 @@ final class Proposer {
       if (outstanding != null) {
         sendAccept(outstanding);
       } else {
-        startBallot();
+        startBallot(true);
       }
     }
     return timerStartNs + getTimeoutNs(staggerNs);
@@ -205,7 +206,8 @@ final class Proposer {
         host.sendProgress();
       } else {
         timeoutCount++;
-        startBallot();
+        // A leader that this member merely cannot hear would yield, and its promise would be lost.
+        startBallot(false);
       }
     }
     return silenceStartNs + timeoutNs;
@@ -225,8 +227,9 @@ final class Proposer {
   }
 
   /** Sends phase 1. A retry keeps its ballot, so that a slow fsync cannot outlast every attempt. */
-  private void startBallot() {
+  private void startBallot(boolean includesPreviousLeader) {
     if (phase == Phase.FOLLOWING) {
+      previousLeaderIndex = highestBallot.memberIndex();
       phase = Phase.PREPARING;
       ballot = members.createBallot(highestBallot.round() + 1);
       highestBallot = ballot;
@@ -234,7 +237,9 @@ final class Proposer {
       hasAskedOwnAcceptor = false;
       adopted.clear();
     }
-    members.sendToPeers(new GroupMessage.Prepare(ballot, decided.getEndTick()));
+    members.sendToPeersExcept(
+        includesPreviousLeader ? -1 : previousLeaderIndex,
+        new GroupMessage.Prepare(ballot, decided.getEndTick()));
     askOwnAcceptor();
   }
 
