@@ -102,7 +102,8 @@ public final class Leader {
     if (isPollDue) {
       context.monitor().pollWorkers();
       planning.retryInspections();
-      findCurrentLayout().ifPresent(layout -> context.shadows().pollRuns(layout, context));
+      findCurrentLayout()
+          .ifPresent(layout -> context.shadows().pollRuns(layout, context.getState().getChanges()));
       requestAdvance();
     }
     // One timer after a poll, its answers have arrived.

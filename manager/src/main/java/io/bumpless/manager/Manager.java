@@ -146,14 +146,15 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       watchers.failAll(createNotLeaderException());
     }
     if (environment.nodeName().equals(leaderName)) {
+      NodeMonitor monitor = new NodeMonitor(environment, topology, settings);
       leader =
           new Leader(
               new LeaderContext(
                   environment,
                   topology,
                   settings,
-                  new NodeMonitor(environment, topology, settings),
-                  new ShadowCoordinator(environment),
+                  monitor,
+                  new ShadowCoordinator(environment, topology, monitor),
                   new RepairCache(),
                   new UtilizationCheck(),
                   log,

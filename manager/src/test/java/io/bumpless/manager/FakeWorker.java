@@ -74,19 +74,19 @@ final class FakeWorker implements Role {
       case WorkerCommand.Poll poll ->
           environment.transport().send(sender, createStatus(poll.sequence()));
       case WorkerCommand.Inspect inspect when answersInspections -> {
-        var verdicts = inspect.candidates().stream().map(this::inspectCandidate).toList();
+        var results = inspect.candidates().stream().map(this::inspectCandidate).toList();
         environment
             .transport()
-            .send(sender, new WorkerReport.Inspection(inspect.requestId(), verdicts));
+            .send(sender, new WorkerReport.Inspection(inspect.requestId(), results));
       }
       default -> {}
     }
   }
 
-  private WorkerReport.Verdict inspectCandidate(WorkerCommand.Candidate candidate) {
+  private WorkerReport.InspectionResult inspectCandidate(WorkerCommand.Candidate candidate) {
     return candidate.definition().version().equals("unloadable")
-        ? WorkerReport.Verdict.createRefusal("the class cannot be loaded")
-        : new WorkerReport.Verdict(
+        ? WorkerReport.InspectionResult.createRefusal("the class cannot be loaded")
+        : new WorkerReport.InspectionResult(
             new ComponentProfile(
                 8,
                 true,

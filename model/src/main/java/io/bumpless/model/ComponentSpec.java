@@ -11,4 +11,8 @@ public record ComponentSpec(ComponentDefinition definition, int replicas, List<S
   public String name() {
     return definition.name();
   }
+
+  public boolean hasSamePlacement(ComponentSpec other) {
+    return replicas == other.replicas && nodes.equals(other.nodes);
+  }
 }

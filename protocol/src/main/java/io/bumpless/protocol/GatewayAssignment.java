@@ -45,7 +45,11 @@ public record GatewayAssignment(
       List<String> gateways,
       long firstTick,
       long cutTick,
-      List<GroupRevision> revisions) {}
+      List<GroupRevision> revisions) {
+    public int getMajorityCount() {
+      return gateways.size() / 2 + 1;
+    }
+  }
 
   /** A group from {@code epoch} until its next revision. A removed group has no substations. */
   public record GroupRevision(

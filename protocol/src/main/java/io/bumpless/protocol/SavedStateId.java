@@ -36,6 +36,11 @@ public record SavedStateId(int streamId, long tick) {
     return new SavedStateId(-componentStreamId, epoch);
   }
 
+  /** The inverse of {@link #createSelector}. */
+  public static SavedStateId ofSelector(TransferMessage.Selector selector) {
+    return new SavedStateId(selector.streamId(), selector.minTick());
+  }
+
   /** Selects this saved state, with {@code digest} unless that is null. */
   public TransferMessage.Selector createSelector(@Nullable Integer digest) {
     return new TransferMessage.Selector(streamId, tick, tick, digest);

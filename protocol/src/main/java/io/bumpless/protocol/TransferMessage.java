@@ -21,7 +21,11 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
    *
    * @param digest the digest that it must have, or null for any
    */
-  record Selector(int streamId, long minTick, long maxTick, @Nullable Integer digest) {}
+  record Selector(int streamId, long minTick, long maxTick, @Nullable Integer digest) {
+    public boolean acceptsDigest(int actualDigest) {
+      return digest == null || digest == actualDigest;
+    }
+  }
 
   /** A component's state after {@code tick}. */
   record Image(int streamId, long tick, long sizeBytes) {}

@@ -92,20 +92,20 @@ public sealed interface WorkerReport extends Message {
   /** The current state size of a replica. */
   record StateSize(int streamId, long sizeBytes) {}
 
-  /** The answer to a {@link WorkerCommand.Inspect}: one verdict per candidate, in order. */
-  record Inspection(long requestId, List<Verdict> verdicts) implements WorkerReport {}
+  /** The answer to a {@link WorkerCommand.Inspect}: one result per candidate, in order. */
+  record Inspection(long requestId, List<InspectionResult> results) implements WorkerReport {}
 
   /**
    * Either the profile of a candidate or the reason to refuse it.
    *
    * @param droppedTables the maximum bytes of each table that the candidate would not take over
    */
-  record Verdict(
+  record InspectionResult(
       @Nullable ComponentProfile profile,
       SortedMap<String, Long> droppedTables,
       @Nullable String error) {
-    public static Verdict createRefusal(@Nullable String error) {
-      return new Verdict(null, Collections.emptySortedMap(), error);
+    public static InspectionResult createRefusal(@Nullable String error) {
+      return new InspectionResult(null, Collections.emptySortedMap(), error);
     }
   }
 

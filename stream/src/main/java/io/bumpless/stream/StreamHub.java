@@ -96,19 +96,23 @@ public final class StreamHub {
    * Subscribes to one stream, outside any pipeline. {@link SubscriptionSet} subscribes to several.
    */
   public Subscription subscribe(int streamId, Subscription.Start start, Runnable onFrames) {
-    return new Subscription(
-        this, new int[] {streamId}, getRoute(streamId), start, StreamRoute.NO_PIPELINE, onFrames);
+    return subscribe(
+        List.of(streamId), getRoute(streamId), start, StreamRoute.NO_PIPELINE, onFrames);
   }
 
   /** Subscribes to the streams of {@code route}, which this node's assignment need not name. */
   public Subscription subscribe(StreamRoute route, Subscription.Start start, Runnable onFrames) {
-    return new Subscription(
-        this,
-        route.streamIds().stream().mapToInt(Integer::intValue).toArray(),
-        route,
-        start,
-        StreamRoute.NO_PIPELINE,
-        onFrames);
+    return subscribe(route.streamIds(), route, start, StreamRoute.NO_PIPELINE, onFrames);
+  }
+
+  Subscription subscribe(
+      List<Integer> streamIds,
+      StreamRoute route,
+      Subscription.Start start,
+      int pipeline,
+      Runnable onFrames) {
+    int[] ids = streamIds.stream().mapToInt(Integer::intValue).toArray();
+    return new Subscription(this, ids, route, start, pipeline, onFrames);
   }
 
   public void handleMessage(String sender, StreamMessage message) {

@@ -52,14 +52,7 @@ public final class SubscriptionSet {
           Subscription subscription =
               previous == null ? null : previous.subscriptionsByStreams.remove(ids);
           if (subscription == null) {
-            subscription =
-                new Subscription(
-                    hub,
-                    ids.stream().mapToInt(Integer::intValue).toArray(),
-                    route,
-                    start,
-                    pipeline,
-                    onFrames);
+            subscription = hub.subscribe(ids, route, start, pipeline, onFrames);
           } else {
             // The caller looks for frames once the whole set exists.
             subscription.setListener(() -> {});

@@ -32,7 +32,12 @@ final class DiskReconciler {
     this.replicas = replicas;
     services = replicas.getServices();
     store = services.store();
-    repair = new SnapshotRepair(services.environment(), store, services.imageClient());
+    repair =
+        new SnapshotRepair(
+            services.environment(),
+            store,
+            services.imageClient(),
+            () -> services.countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK));
   }
 
   void applyAssignment(WorkerAssignment newAssignment) {

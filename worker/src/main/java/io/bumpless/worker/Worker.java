@@ -15,8 +15,6 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.storage.AssignmentStore;
-import io.bumpless.worker.assignment.AssignmentDecoder;
-import io.bumpless.worker.assignment.AssignmentUpdate;
 import io.bumpless.worker.code.ArtifactStore;
 import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.code.Inspector;
@@ -53,7 +51,7 @@ public final class Worker implements Role {
   private final StateOperations stateOperations;
   private final DiskReconciler disk;
   private final ShadowRuns shadows;
-  private final AssignmentStore<AssignmentUpdate> assignments;
+  private final AssignmentStore<DecodedAssignment> assignments;
   private final StatusReporter reporter;
 
   public Worker(Environment environment, Topology topology) {
@@ -73,9 +71,7 @@ public final class Worker implements Role {
             services.pacer());
     shadows = new ShadowRuns(services);
     disk = new DiskReconciler(replicas);
-    assignments =
-        new AssignmentStore<>(
-            environment, new AssignmentDecoder(artifacts)::decode, this::applyAssignment);
+    assignments = new AssignmentStore<>(environment, this::decodeAssignment, this::applyAssignment);
     reporter = new StatusReporter(environment, replicas, assignments::getAppliedVersion);
   }
 
@@ -144,9 +140,16 @@ public final class Worker implements Role {
     }
   }
 
-  private void applyAssignment(AssignmentUpdate update) {
-    replicas.applyAssignment(update.assignment(), update.routes());
-    disk.applyAssignment(update.assignment());
+  /** Runs off the event loop, and deletes the JARs that the assignment no longer names. */
+  private DecodedAssignment decodeAssignment(byte[] bytes) throws IOException {
+    DecodedAssignment decoded = DecodedAssignment.decode(bytes);
+    artifacts.retain(decoded.collectArtifactSha256s());
+    return decoded;
+  }
+
+  private void applyAssignment(DecodedAssignment decoded) {
+    replicas.applyAssignment(decoded.assignment(), decoded.routes());
+    disk.applyAssignment(decoded.assignment());
     scheduleReport();
   }
 

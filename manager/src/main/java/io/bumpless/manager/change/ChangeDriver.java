@@ -58,7 +58,7 @@ final class ChangeDriver {
   private final ChangeScheduler scheduler;
   private final Change change;
   private final long stateStartNs;
-  private long lastObstacleNs;
+  private long lastBlockedNs;
   private long nextProposalNs;
   private PlanningStep planningStep = PlanningStep.NOT_STARTED;
   private @Nullable Inspected inspected;
@@ -71,7 +71,7 @@ final class ChangeDriver {
     this.scheduler = scheduler;
     this.change = change;
     stateStartNs = getMonotonicNs();
-    lastObstacleNs = stateStartNs;
+    lastBlockedNs = stateStartNs;
     nextProposalNs = stateStartNs;
   }
 
@@ -225,9 +225,9 @@ final class ChangeDriver {
       abort(failure.get());
     } else if (change.state() == ChangeState.PREPARING) {
       preparation
-          .findObstacle()
+          .findUnmetPrecondition()
           .ifPresentOrElse(
-              obstacle -> checkTimeout(transition, obstacle),
+              waitReason -> checkTimeout(transition, waitReason),
               () -> finishPreparation(transition, preparation));
     }
   }
@@ -235,7 +235,7 @@ final class ChangeDriver {
   private void finishPreparation(Transition transition, Preparation preparation) {
     ClusterState state = context.getState();
     long timeoutNs = isFirstNetwork() ? FIRST_STRAGGLER_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS;
-    if (getMonotonicNs() - lastObstacleNs < timeoutNs && preparation.findStraggler().isPresent()) {
+    if (getMonotonicNs() - lastBlockedNs < timeoutNs && preparation.findStraggler().isPresent()) {
       return;
     }
     long epoch = transition.epoch();
@@ -250,11 +250,14 @@ final class ChangeDriver {
     }
   }
 
-  private void checkTimeout(Transition transition, String obstacle) {
-    lastObstacleNs = getMonotonicNs();
-    if (lastObstacleNs - stateStartNs > transition.timeoutUs() * 1000) {
+  private void checkTimeout(Transition transition, String waitReason) {
+    lastBlockedNs = getMonotonicNs();
+    if (lastBlockedNs - stateStartNs > transition.timeoutUs() * 1000) {
       abort(
-          "preparation timed out after " + transition.timeoutUs() / 1_000_000 + " s: " + obstacle);
+          "preparation timed out after "
+              + transition.timeoutUs() / 1_000_000
+              + " s: "
+              + waitReason);
     }
   }
 
@@ -278,7 +281,7 @@ final class ChangeDriver {
               .map(GatewayReport.GroupStatus::epoch)
               .findFirst();
       if (activated.isEmpty()) {
-        lastObstacleNs = getMonotonicNs();
+        lastBlockedNs = getMonotonicNs();
         return;
       }
     }
@@ -295,9 +298,9 @@ final class ChangeDriver {
   private boolean isWarm(Observation observation) {
     if (observation.workers().values().stream()
         .anyMatch(status -> status.replicas().laggingStreamIds().length > 0)) {
-      lastObstacleNs = getMonotonicNs();
+      lastBlockedNs = getMonotonicNs();
     }
-    return getMonotonicNs() - lastObstacleNs >= WARM_UP_NS
+    return getMonotonicNs() - lastBlockedNs >= WARM_UP_NS
         || getMonotonicNs() - stateStartNs >= FIRST_STRAGGLER_TIMEOUT_NS;
   }
 

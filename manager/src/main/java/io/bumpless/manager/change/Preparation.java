@@ -24,8 +24,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * How far the nodes are with preparing a transition. An obstacle prevents the commit. A straggler
- * delays it only briefly, and a node that is down not at all: both catch up later.
+ * How far the nodes are with preparing a transition. An unmet precondition prevents the commit. A
+ * straggler delays it only briefly, and a node that is down not at all: both catch up later.
  */
 public final class Preparation {
   private static final long LARGE_STATE_BYTES = 64 << 20;
@@ -57,13 +57,13 @@ public final class Preparation {
   }
 
   /** Returns what prevents the commit, if anything. */
-  public Optional<String> findObstacle() {
-    return findFirst(transition.groups(), this::findObstacle)
+  public Optional<String> findUnmetPrecondition() {
+    return findFirst(transition.groups(), this::findUnmetPrecondition)
         .or(
             () ->
                 findFirst(
                     getTargetsByStream().entrySet(),
-                    targets -> findObstacle(targets.getKey(), targets.getValue())))
+                    targets -> findUnmetPrecondition(targets.getKey(), targets.getValue())))
         .or(
             () ->
                 findFirst(
@@ -85,15 +85,15 @@ public final class Preparation {
                     targets -> findStraggler(targets.getKey(), targets.getValue())));
   }
 
-  private Optional<String> findObstacle(GroupPlan group) {
+  private Optional<String> findUnmetPrecondition(GroupPlan group) {
     long readyCount =
         observation.getVoters(group).stream().filter(observation.currentNodes()::contains).count();
-    return readyCount > group.gateways().size() / 2
+    return readyCount >= group.getMajorityCount()
         ? Optional.empty()
         : Optional.of("no majority of the gateways of group " + group.name() + " has the plan");
   }
 
-  private Optional<String> findObstacle(int streamId, List<String> targets) {
+  private Optional<String> findUnmetPrecondition(int streamId, List<String> targets) {
     DeployedComponent component = layout.getOverlap().getComponent(streamId);
     List<String> participants = getParticipants(streamId, targets);
     for (String host : participants) {
@@ -102,10 +102,10 @@ public final class Preparation {
             getName(streamId) + " on " + host + " is receiving or migrating its state");
       }
     }
-    Optional<String> originObstacle =
+    Optional<String> missingOrigin =
         component.creationEpoch() == transition.epoch() ? checkOrigin(streamId) : Optional.empty();
-    if (originObstacle.isPresent()) {
-      return originObstacle;
+    if (missingOrigin.isPresent()) {
+      return missingOrigin;
     }
     // Initializing a large state reports no progress, but takes too long to finish after the
     // commit.
@@ -139,10 +139,7 @@ public final class Preparation {
     }
     List<Integer> digests =
         observation.listDigests(
-            layout
-                .getSavedStates()
-                .getHolders(new SavedStateId(origin.streamId(), origin.minTick())),
-            origin);
+            layout.getSavedStates().getHolders(SavedStateId.ofSelector(origin)), origin);
     if (digests.size() < layout.getRequiredCopyCount()) {
       return Optional.of(
           "the saved state of %s is on %d of %d required disks"

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.plan.Fragments;
-import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +30,7 @@ final class FragmentTimeline {
 
   private record StepKey(int streamId, long revisionEpoch) {}
 
-  private final Map<Integer, Integer> groupIdsByStream = new HashMap<>();
+  private final Map<Integer, Integer> groupIdsByStream;
   private final List<WorkerAssignment.FragmentPlan> plans = new ArrayList<>();
   private final Set<Integer> exportedStreamIds = new HashSet<>();
 
@@ -38,15 +38,7 @@ final class FragmentTimeline {
   private Map<List<StepKey>, WorkerAssignment.FragmentPlan> openPlans = new LinkedHashMap<>();
 
   FragmentTimeline(Region region, Deployment overlap) {
-    for (GatewayAssignment.GroupPlan group : region.groups()) {
-      group
-          .revisions()
-          .forEach(
-              revision ->
-                  revision
-                      .getSealedStreamIds()
-                      .forEach(streamId -> groupIdsByStream.put(streamId, group.groupId())));
-    }
+    groupIdsByStream = Region.indexSealedStreams(region.groups());
     NavigableMap<Long, List<Member>> editsByEpoch = new TreeMap<>();
     for (DeployedComponent component : region.components()) {
       for (WorkerAssignment.Revision revision : component.revisions()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
@@ -179,11 +180,7 @@ public final class Layout {
     streamIds.forEach(streamId -> origins.computeIfAbsent(streamId, savedStates::findOrigin));
     List<WorkerAssignment.Preparation> preparations = new ArrayList<>();
     for (Transition transition : desired.transitions()) {
-      List<Integer> groupIds =
-          region.groups().stream()
-              .filter(group -> group.revisions().getLast().epoch().number() == transition.epoch())
-              .map(GroupPlan::groupId)
-              .toList();
+      List<Integer> groupIds = region.findGroupIds(transition.epoch());
       if (!groupIds.isEmpty()) {
         preparations.add(
             new WorkerAssignment.Preparation(
@@ -277,13 +274,7 @@ public final class Layout {
   private static Stream<Integer> listGatewayInputs(Collection<GroupPlan> groups) {
     return groups.stream()
         .flatMap(group -> group.revisions().stream())
-        .flatMap(
-            revision ->
-                Stream.concat(
-                    revision.substations().stream()
-                        .map(GatewayAssignment.SubstationPlan::commandStreamId),
-                    revision.delayedLinks().stream()
-                        .map(GatewayAssignment.DelayedLink::producerStreamId)));
+        .flatMap(revision -> revision.getSubscribedStreamIds().stream());
   }
 
   /** Lists the substations of the running revision and of the prepared one. */

@@ -14,59 +14,20 @@ import io.bumpless.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's link to gateways and workers: it polls them, detects failures and sends assignments.
  */
 public final class NodeMonitor {
-  /**
-   * A node is up if it has answered a poll this recent. A congested link therefore counts as down.
-   */
-  private static final long FAILURE_TIMEOUT_NS = 900_000_000;
-
-  /**
-   * Multiplies the repair delay while most workers of the cluster or of a zone are down. That is
-   * usually an outage or a partition that will end, and the remaining workers might not carry the
-   * load.
-   */
-  private static final int OUTAGE_DELAY_FACTOR = 12;
-
-  /**
-   * Multiplies the repair delay of workers that failed together and are a third of the cluster.
-   * Their repair would compete with their restart.
-   */
-  private static final int CORRELATED_DELAY_FACTOR = 3;
-
-  /** Fewer workers down in one zone are machine failures, and cheap to repair. */
-  private static final int MIN_ZONE_OUTAGE_WORKERS = 3;
-
-  private static final class NodeState {
-    final Topology.Node node;
-    final AssignmentSender sender;
-    long answeredPollNs = Long.MIN_VALUE / 2;
-    long lastOutageNs;
-    long lastCorrelatedFailureNs = Long.MIN_VALUE / 2;
-    long clockOffsetUs;
-    long clusterRevision;
-    WorkerReport.@Nullable Status workerStatus;
-    GatewayReport.@Nullable Status gatewayStatus;
-
-    NodeState(Environment environment, Topology.Node node) {
-      this.node = node;
-      sender = new AssignmentSender(environment, node);
-    }
-  }
 
   private final Environment environment;
   private final Topology topology;
   private final Duration checkpointInterval;
-  private final long repairDelayNs;
+  private final FailureDetector failures;
   private final long startNs;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final ReportTotals totals = new ReportTotals();
@@ -77,13 +38,14 @@ public final class NodeMonitor {
     this.environment = environment;
     this.topology = topology;
     this.checkpointInterval = settings.checkpointInterval();
-    this.repairDelayNs = settings.repairDelay().toNanos();
     this.startNs = environment.clock().getMonotonicNs();
     for (Topology.Node node : topology.nodes()) {
       if (node.role() != NodeRole.MANAGER) {
         nodes.put(node.name(), new NodeState(environment, node));
       }
     }
+    failures =
+        new FailureDetector(environment.clock(), topology, nodes.values(), settings.repairDelay());
   }
 
   public ReportTotals getTotals() {
@@ -121,16 +83,7 @@ public final class NodeMonitor {
   }
 
   public void pollWorkers() {
-    List<NodeState> workers =
-        nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
-    workers.stream()
-        .filter(state -> !isUp(state) && isCorrelatedFailure(state))
-        .forEach(state -> state.lastCorrelatedFailureNs = getMonotonicNs());
-    recordOutage(workers, 1);
-    workers.stream()
-        .collect(Collectors.groupingBy(state -> state.node.zone()))
-        .values()
-        .forEach(zoneWorkers -> recordOutage(zoneWorkers, MIN_ZONE_OUTAGE_WORKERS));
+    failures.recordOutages();
     for (String worker : topology.getNames(NodeRole.WORKER)) {
       environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs()));
     }
@@ -164,14 +117,12 @@ public final class NodeMonitor {
 
   /** Returns true while this new leader cannot tell yet which nodes are down. */
   public boolean isInGracePeriod() {
-    return getMonotonicNs() - startNs < 2 * FAILURE_TIMEOUT_NS
-        && !nodes.values().stream().allMatch(this::isUp);
+    return failures.isInGracePeriod();
   }
 
   /** Returns true while some node is down, but has not been for the repair delay. */
   public boolean hasUndecidedNodes() {
-    return nodes.values().stream()
-        .anyMatch(state -> !isUp(state) && getSilenceNs(state) <= repairDelayNs);
+    return failures.hasUndecidedNodes();
   }
 
   public Observation observe() {
@@ -182,20 +133,20 @@ public final class NodeMonitor {
     Set<String> lostNodes = new HashSet<>();
     long commonRevision =
         nodes.values().stream()
-            .filter(this::isUp)
+            .filter(failures::isUp)
             .mapToLong(state -> state.clusterRevision)
             .min()
             .orElse(0);
     nodes.forEach(
         (name, state) -> {
-          if (isUp(state) && !isJoining(state, commonRevision)) {
+          if (failures.isUp(state) && !isJoining(state, commonRevision)) {
             Optional.ofNullable(state.workerStatus).ifPresent(status -> workers.put(name, status));
             Optional.ofNullable(state.gatewayStatus)
                 .ifPresent(status -> gateways.put(name, status));
             if (state.sender.isAcknowledged()) {
               currentNodes.add(name);
             }
-          } else if (isLost(state)) {
+          } else if (failures.isLost(state)) {
             lostNodes.add(name);
           }
         });
@@ -213,7 +164,7 @@ public final class NodeMonitor {
       return topology.getRevision();
     }
     NodeState state = nodes.get(node);
-    return state != null && isUp(state) ? state.clusterRevision : -1;
+    return state != null && failures.isUp(state) ? state.clusterRevision : -1;
   }
 
   /** Returns a node's wall clock minus this one's, at the middle of its last poll. */
@@ -237,7 +188,7 @@ public final class NodeMonitor {
     }
     state.answeredPollNs = pollNs;
     state.sender.setReportedVersion(assignmentVersion);
-    if (isUp(state)) {
+    if (failures.isUp(state)) {
       state.sender.sendIfDue();
     }
     return state;
@@ -247,7 +198,7 @@ public final class NodeMonitor {
     layout = built;
     totals.retainComponents(built.getDesired().deployment().components().keySet());
     for (NodeState state : nodes.values()) {
-      if (state.sender.updateAssignment(built) && isUp(state)) {
+      if (state.sender.updateAssignment(built) && failures.isUp(state)) {
         state.sender.sendIfDue();
       }
     }
@@ -257,43 +208,6 @@ public final class NodeMonitor {
   private boolean isJoining(NodeState state, long commonRevision) {
     return state.node.revision() > commonRevision
         && (layout == null || !layout.getUsedNodes().contains(state.node.name()));
-  }
-
-  /** The repair delay starts again after an outage, because its nodes return one by one. */
-  private boolean isLost(NodeState state) {
-    long silenceNs = getSilenceNs(state);
-    if (silenceNs <= CORRELATED_DELAY_FACTOR * repairDelayNs
-        && getMonotonicNs() - state.lastCorrelatedFailureNs <= repairDelayNs) {
-      return false;
-    }
-    return Math.min(silenceNs, getMonotonicNs() - state.lastOutageNs) > repairDelayNs
-        || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
-  }
-
-  private boolean isCorrelatedFailure(NodeState failed) {
-    long failureCount =
-        nodes.values().stream()
-            .filter(state -> state.workerStatus != null && !isUp(state))
-            .filter(
-                state ->
-                    Math.abs(state.answeredPollNs - failed.answeredPollNs) < FAILURE_TIMEOUT_NS)
-            .count();
-    return failureCount > 1 && 3 * failureCount >= topology.getNames(NodeRole.WORKER).size();
-  }
-
-  private void recordOutage(List<NodeState> workers, int minDownCount) {
-    long downCount = workers.stream().filter(state -> !isUp(state)).count();
-    if (downCount >= minDownCount && 2 * downCount > workers.size()) {
-      workers.forEach(state -> state.lastOutageNs = getMonotonicNs());
-    }
-  }
-
-  private long getSilenceNs(NodeState state) {
-    return getMonotonicNs() - Math.max(startNs, state.answeredPollNs);
-  }
-
-  private boolean isUp(NodeState state) {
-    return getMonotonicNs() - state.answeredPollNs < FAILURE_TIMEOUT_NS;
   }
 
   private long getMonotonicNs() {

@@ -104,7 +104,7 @@ public record Observation(
         .filter(currentNodes::contains)
         .flatMap(holder -> Stream.ofNullable(workers.get(holder)))
         .flatMap(status -> Stream.ofNullable(status.findDigest(image.streamId(), image.minTick())))
-        .filter(digest -> image.digest() == null || digest.equals(image.digest()))
+        .filter(image::acceptsDigest)
         .toList();
   }
 

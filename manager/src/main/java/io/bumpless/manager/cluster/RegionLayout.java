@@ -4,6 +4,7 @@ import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.StreamRoute;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
@@ -67,7 +68,7 @@ public final class ReplicaChecks {
       return true;
     }
     Integer digest = worker.findDigest(image.streamId(), image.minTick());
-    return digest != null && (image.digest() == null || digest.equals(image.digest()));
+    return digest != null && image.acceptsDigest(digest);
   }
 
   /**

@@ -10,14 +10,14 @@ import java.util.stream.Stream;
 import org.agrona.collections.Int2IntHashMap;
 
 /** The route of each stream. Once it is filled, several threads may read it. */
-final class RouteTable {
+public final class RouteTable {
   private static final int NO_INDEX = -1;
 
   private final Map<StreamRoute, Integer> indexesByRoute = new HashMap<>();
   private final List<StreamRoute> routes = new ArrayList<>();
   private final Int2IntHashMap indexesByStream = new Int2IntHashMap(NO_INDEX);
 
-  void addStream(int streamId, StreamRoute route) {
+  public void addStream(int streamId, StreamRoute route) {
     int index = indexesByRoute.computeIfAbsent(route, _ -> routes.size());
     if (index == routes.size()) {
       routes.add(route);
@@ -26,7 +26,7 @@ final class RouteTable {
   }
 
   /** Groups the known ones of {@code streamIds} by their route. */
-  List<StreamRoute> createRoutes(Stream<Integer> streamIds) {
+  public List<StreamRoute> createRoutes(Stream<Integer> streamIds) {
     Map<Integer, List<Integer>> streamIdsByIndex = new LinkedHashMap<>();
     streamIds
         .sorted()

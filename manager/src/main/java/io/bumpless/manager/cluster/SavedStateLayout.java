@@ -66,7 +66,7 @@ public final class SavedStateLayout {
     if (component == null) {
       return;
     }
-    if (overlap.isUncut(component)) {
+    if (overlap.hasNoCheckpoint(component)) {
       originsByStream.put(
           streamId,
           selectorsById.computeIfAbsent(image.id(), id -> id.createSelector(image.digest())));

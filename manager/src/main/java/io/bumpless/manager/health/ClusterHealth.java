@@ -2,8 +2,8 @@ package io.bumpless.manager.health;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.api.ApiException;
@@ -98,10 +98,10 @@ public record ClusterHealth(
       reasons.add("the managers would lose their majority");
     }
     for (RegionHealth region : listRegions()) {
-      region.groups().forEach(group -> group.findStopObstacle(node).ifPresent(reasons::add));
+      region.groups().forEach(group -> group.findStopRefusal(node).ifPresent(reasons::add));
       region
           .components()
-          .forEach(component -> component.findStopObstacle(node).ifPresent(reasons::add));
+          .forEach(component -> component.findStopRefusal(node).ifPresent(reasons::add));
     }
     int omittedCount = reasons.size() - MAX_REASON_COUNT;
     if (omittedCount > 0) {

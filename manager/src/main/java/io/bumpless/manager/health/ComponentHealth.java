@@ -38,7 +38,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
   }
 
   /** A worker that only archives snapshots may hold the last durable copy, so it counts too. */
-  Optional<String> findStopObstacle(String node) {
+  Optional<String> findStopRefusal(String node) {
     if (!component.hosting().getHolders().contains(node)
         || hasQuorum(host -> !host.equals(node) && isRecovered(host))) {
       return Optional.empty();
@@ -49,7 +49,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
 
   void collectProblems(ProblemList problems) {
     String name = getName();
-    if (!hasQuorum(this::isCaughtUp)) {
+    if (isUnavailable()) {
       problems.addProblem(
           Problem.Kind.NO_REPLICA_QUORUM,
           name,

@@ -73,12 +73,12 @@ public final class GroupHealth {
   }
 
   /** A voter that restarts needs every other member, so a majority is not enough. */
-  Optional<String> findStopObstacle(String node) {
+  Optional<String> findStopRefusal(String node) {
     if (!group.gateways().contains(node)) {
       return Optional.empty();
     }
     String prefix = "group " + group.name() + " would lose its majority";
-    if (group.gateways().size() - 1 <= group.gateways().size() / 2) {
+    if (group.gateways().size() - 1 < group.getMajorityCount()) {
       return Optional.of(prefix);
     }
     return group.gateways().stream()
@@ -172,7 +172,7 @@ public final class GroupHealth {
   }
 
   private boolean hasMajority() {
-    return observation.getVoters(group).size() > group.gateways().size() / 2;
+    return observation.getVoters(group).size() >= group.getMajorityCount();
   }
 
   private boolean haveCommandsStopped() {

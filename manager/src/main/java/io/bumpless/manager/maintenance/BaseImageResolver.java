@@ -73,10 +73,7 @@ final class BaseImageResolver {
             .allMatch(host -> evidence.isStateless(host, component.streamId()))
         && currentNodes.containsAll(hosting.getHolders())
         && currentNodes.containsAll(
-            evidence
-                .layout
-                .getSavedStates()
-                .getHolders(new SavedStateId(image.streamId(), image.minTick())))
+            evidence.layout.getSavedStates().getHolders(SavedStateId.ofSelector(image)))
         && !evidence.hasBaseImage(component);
   }
 }

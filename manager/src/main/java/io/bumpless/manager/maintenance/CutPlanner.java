@@ -2,11 +2,12 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.Region;
+import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import java.util.List;
@@ -112,7 +113,8 @@ final class CutPlanner {
             .distinct()
             .toList();
     boolean cannotVote =
-        (hosting.hosts().size() < Hosting.MIN_VOTING_REPLICA_COUNT && hosting.getHostQuorum() == 1)
+        (hosting.hosts().size() < Replication.MIN_VOTING_REPLICA_COUNT
+                && hosting.getHostQuorum() == 1)
             || deployment.isFailedAt(component, tick)
             || component.trust().hasFailureBetween(component.cutTick(), tick);
     return cannotVote && hostDigests.size() > 1
@@ -136,7 +138,7 @@ final class CutPlanner {
             .mapToLong(GatewayReport.GroupStatus::resultTick)
             .sorted()
             .toArray();
-    int index = ticks.length - (group.gateways().size() / 2 + 1);
+    int index = ticks.length - group.getMajorityCount();
     return index < 0 ? 0 : ticks[index];
   }
 }

@@ -1,10 +1,10 @@
 package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;

@@ -1,9 +1,9 @@
 package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.Collections;
 import java.util.HashSet;
@@ -141,7 +141,7 @@ final class DisputeResolver {
         && region.groups().stream()
             .allMatch(
                 group ->
-                    2 * observation.getMembers(group).size() > group.gateways().size()
+                    observation.getMembers(group).size() >= group.getMajorityCount()
                         && group.gateways().stream()
                             .allMatch(
                                 gateway ->

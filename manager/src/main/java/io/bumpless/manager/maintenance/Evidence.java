@@ -2,9 +2,9 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.TransferMessage;
@@ -86,7 +86,7 @@ final class Evidence {
     TransferMessage.Selector image = layout.findBaseImage(component);
     return image == null
         || snapshots.getDigests(image.streamId(), image.minTick()).values().stream()
-            .anyMatch(digest -> image.digest() == null || digest.equals(image.digest()));
+            .anyMatch(image::acceptsDigest);
   }
 
   /**

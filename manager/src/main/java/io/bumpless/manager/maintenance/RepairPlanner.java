@@ -2,16 +2,17 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.planning.Modes;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.placement.Repair;
+import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -100,10 +101,7 @@ final class RepairPlanner {
     boolean allowsRebalancing =
         !hasChange && observation.workers().keySet().containsAll(eligibleWorkers);
     Set<String> misplacedNames = new HashSet<>();
-    for (DeployedComponent component : deployment.components().values()) {
-      if (component.isRemoved()) {
-        continue;
-      }
+    for (DeployedComponent component : deployment.listRunningComponents()) {
       allowsRebalancing &=
           !isMoving(component.hosting())
               && component.hosting().targets().stream()
@@ -192,7 +190,7 @@ final class RepairPlanner {
   private boolean needsFormerVotes(Region region, DeployedComponent component) {
     Hosting hosting = component.hosting();
     return component.trust().wasPipelined()
-        && hosting.targets().size() >= Hosting.MIN_VOTING_REPLICA_COUNT
+        && hosting.targets().size() >= Replication.MIN_VOTING_REPLICA_COUNT
         && eligibleWorkers.containsAll(hosting.hosts())
         && !region.isPipelined();
   }

@@ -47,12 +47,12 @@ final class ChangeViews {
       return change.createStatus("the plan has not been sent yet", List.of(), rehearsals);
     }
     Preparation preparation = new Preparation(layout, transition, context.monitor().observe());
-    Optional<String> obstacle =
+    Optional<String> waitReason =
         isHeld
-            ? preparation.findObstacle()
-            : preparation.findObstacle().or(preparation::findStraggler);
+            ? preparation.findUnmetPrecondition()
+            : preparation.findUnmetPrecondition().or(preparation::findStraggler);
     return change
-        .createStatus(obstacle.orElse(""), preparation.getTransfers(), rehearsals)
+        .createStatus(waitReason.orElse(""), preparation.getTransfers(), rehearsals)
         .withShadowRuns(context.shadows().listRuns(change.getId()));
   }
 

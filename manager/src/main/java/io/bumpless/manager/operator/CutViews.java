@@ -1,8 +1,8 @@
 package io.bumpless.manager.operator;
 
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.api.NetworkCut;
 import java.util.ArrayList;
 import java.util.List;

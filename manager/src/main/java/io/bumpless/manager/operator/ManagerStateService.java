@@ -215,8 +215,8 @@ final class ManagerStateService implements StateService {
   }
 
   private static DeployedComponent getComponent(LeaderContext context, String name) {
-    return context.getState().getDesired().deployment().components().values().stream()
-        .filter(component -> !component.isRemoved() && component.spec().name().equals(name))
+    return context.getState().getDesired().deployment().listRunningComponents().stream()
+        .filter(component -> component.spec().name().equals(name))
         .findFirst()
         .orElseThrow(
             () -> new ApiException(Code.NOT_FOUND, "the running network has no component " + name));

@@ -82,10 +82,7 @@ final class AdmissionCheck {
   private Mode.Task createTask(
       ComponentSpec spec, ComponentProfile profile, Mode.@Nullable Task old) {
     boolean isReset = request.resetNames().contains(spec.name());
-    if (old == null
-        || isReset
-        || old.spec().replicas() != spec.replicas()
-        || !old.spec().nodes().equals(spec.nodes())) {
+    if (old == null || isReset || !old.spec().hasSamePlacement(spec)) {
       placedNames.add(spec.name());
     }
     return new Mode.Task(

@@ -77,10 +77,8 @@ public final class ChangeValidator {
   public static List<String> validateMerged(Deployment deployment) {
     List<String> errors = NetworkValidator.validate(deployment.network());
     Map<String, ComponentProfile> profiles = new HashMap<>();
-    for (DeployedComponent component : deployment.components().values()) {
-      if (!component.isRemoved()) {
-        profiles.put(component.spec().name(), component.profile());
-      }
+    for (DeployedComponent component : deployment.listRunningComponents()) {
+      profiles.put(component.spec().name(), component.profile());
     }
     return errors.isEmpty() ? checkPayloadTypes(deployment.network(), profiles) : errors;
   }

@@ -20,16 +20,14 @@ public final class Modes {
   /** Returns the newest revision of {@code deployment}, with each component on its targets. */
   public static Mode createMode(Deployment deployment, Observation observation) {
     Map<Integer, Mode.Task> tasksByStream = new LinkedHashMap<>();
-    for (DeployedComponent component : deployment.components().values()) {
-      if (!component.isRemoved()) {
-        tasksByStream.put(
-            component.streamId(),
-            new Mode.Task(
-                component.spec(),
-                component.hosting().targets(),
-                observation.getStateBytes(component),
-                component.profile().stateFormat()));
-      }
+    for (DeployedComponent component : deployment.listRunningComponents()) {
+      tasksByStream.put(
+          component.streamId(),
+          new Mode.Task(
+              component.spec(),
+              component.hosting().targets(),
+              observation.getStateBytes(component),
+              component.profile().stateFormat()));
     }
     List<SubstationSpec> substations = new ArrayList<>();
     for (GatewayAssignment.GroupPlan group : deployment.groups().values()) {

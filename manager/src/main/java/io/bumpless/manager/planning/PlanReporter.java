@@ -9,7 +9,6 @@ import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
-import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,6 @@ final class PlanReporter {
   private static final long EXPECTED_BYTES_PER_US = 125;
 
   private final PlanRequest request;
-  private final List<GatewayAssignment.GroupPlan> scope;
   private final List<String> refusals = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final List<String> added = new ArrayList<>();
@@ -38,10 +36,8 @@ final class PlanReporter {
   private long movedBytes;
   private long migratedBytes;
 
-  PlanReporter(
-      PlanRequest request, List<Transition.Edit> edits, List<GatewayAssignment.GroupPlan> scope) {
+  PlanReporter(PlanRequest request, List<Transition.Edit> edits) {
     this.request = request;
-    this.scope = scope;
     edits.forEach(this::addEdit);
     for (Topology.Node node : request.topology().nodes()) {
       if (node.role() != NodeRole.MANAGER && !request.observation().isUp(node.name())) {
@@ -55,16 +51,10 @@ final class PlanReporter {
     return createdBytes + movedBytes + migratedBytes;
   }
 
-  PlanReport createReport(Admission admission, List<String> otherRefusals) {
+  PlanReport createReport(Transition transition, Admission admission, List<String> otherRefusals) {
     refusals.addAll(otherRefusals);
     refusals.addAll(describeRefusals(admission));
     warnings.addAll(admission.warnings());
-    List<String> substations =
-        scope.stream()
-            .flatMap(group -> group.revisions().getFirst().substations().stream())
-            .map(GatewayAssignment.SubstationPlan::name)
-            .toList();
-
     return new PlanReport(
         request.desired().deployment().getEpoch().number(),
         refusals,
@@ -73,7 +63,7 @@ final class PlanReporter {
         changed,
         moved,
         removed,
-        substations,
+        transition.listSubstations(),
         deletedState,
         movedBytes,
         migratedBytes,

@@ -18,8 +18,8 @@ final class StreamIds {
 
   StreamIds(DesiredState desired, NetworkGraph graph, Set<String> resetNames) {
     nextId = desired.nextId();
-    for (DeployedComponent component : desired.deployment().components().values()) {
-      if (!component.isRemoved() && graph.findComponent(component.spec().name()) != null) {
+    for (DeployedComponent component : desired.deployment().listRunningComponents()) {
+      if (graph.findComponent(component.spec().name()) != null) {
         idsByName.put(component.spec().name(), component.streamId());
       }
     }

@@ -8,7 +8,6 @@ import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
-import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.plan.NetworkDiff;
@@ -52,11 +51,8 @@ final class TransitionPlanner {
     graph = new NetworkGraph(request.network());
     streamIds = new StreamIds(request.desired(), graph, request.resetNames());
     groups = new GroupPlanner(request, streamIds);
-    for (DeployedComponent component : request.desired().deployment().components().values()) {
+    for (DeployedComponent component : request.desired().deployment().listRunningComponents()) {
       String name = component.spec().name();
-      if (component.isRemoved()) {
-        continue;
-      }
       if (graph.findComponent(name) == null || request.resetNames().contains(name)) {
         removed.add(component);
       } else {
@@ -101,8 +97,7 @@ final class TransitionPlanner {
         groups.createPlans(regionKeysByGroup.keySet(), epoch);
     List<Integer> rehearsedIds =
         graph.findBetween(request.profiles().keySet()).stream().map(streamIds::get).toList();
-    Admission admission = placed.admission();
-    PlanReporter reporter = new PlanReporter(request, edits, groupPlans);
+    PlanReporter reporter = new PlanReporter(request, edits);
     long timeoutUs =
         BASE_TIMEOUT_US + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
     Transition transition =
@@ -115,13 +110,15 @@ final class TransitionPlanner {
             rehearsedIds,
             streamIds.getNextId(),
             timeoutUs,
-            true,
+            /* reservedFlag= */ false,
             request.desired().deployment().getEpoch().number(),
             findRegionNames(groupPlans, regionKeysByGroup));
 
     PlanReport report =
         reporter.createReport(
-            admission, ChangeValidator.checkPayloadTypes(request.network(), profiles));
+            transition,
+            placed.admission(),
+            ChangeValidator.checkPayloadTypes(request.network(), profiles));
     return new Plan(report, report.refusals().isEmpty() ? transition : null);
   }
 
@@ -192,10 +189,7 @@ final class TransitionPlanner {
             || request.profiles().containsKey(spec.name())
             || !inputIds.equals(old.revisions().getLast().inputStreamIds());
     boolean isPlaced =
-        old == null
-            || !hosts.equals(old.hosting().targets())
-            || old.spec().replicas() != spec.replicas()
-            || !old.spec().nodes().equals(spec.nodes());
+        old == null || !hosts.equals(old.hosting().targets()) || !old.spec().hasSamePlacement(spec);
     if (!isRevised && !isPlaced) {
       return Optional.empty();
     }

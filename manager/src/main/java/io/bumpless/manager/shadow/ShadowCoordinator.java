@@ -2,13 +2,14 @@ package io.bumpless.manager.shadow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
-import io.bumpless.manager.cluster.Region;
+import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ShadowReport;
+import io.bumpless.model.Topology;
 import io.bumpless.protocol.ShadowPlan;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
@@ -50,11 +51,15 @@ public final class ShadowCoordinator {
   }
 
   private final Environment environment;
+  private final Topology topology;
+  private final NodeMonitor monitor;
   private Map<ShadowPlan.Id, Run> runs = new LinkedHashMap<>();
   private long nextPollNs = Long.MIN_VALUE;
 
-  public ShadowCoordinator(Environment environment) {
+  public ShadowCoordinator(Environment environment, Topology topology, NodeMonitor monitor) {
     this.environment = environment;
+    this.topology = topology;
+    this.monitor = monitor;
   }
 
   public List<ChangeStatus.ShadowRun> listRuns(String changeId) {
@@ -75,18 +80,17 @@ public final class ShadowCoordinator {
     }
   }
 
-  public void pollRuns(Layout layout, LeaderContext context) {
+  public void pollRuns(Layout layout, ChangeQueue changes) {
     long nowNs = environment.clock().getMonotonicNs();
     if (nowNs < nextPollNs) {
       return;
     }
     nextPollNs = nowNs + POLL_INTERVAL_NS;
-    Map<ShadowPlan.Id, Region> regions = updateRuns(layout, context.getState().getChanges());
+    Map<ShadowPlan.Id, Region> regions = updateRuns(layout, changes);
     if (regions.isEmpty()) {
       return;
     }
-    ShadowPlacement placement =
-        new ShadowPlacement(layout, context.monitor().observe(), context.topology());
+    ShadowPlacement placement = new ShadowPlacement(layout, monitor.observe(), topology);
     evictRuns(placement.computeSpareBytes());
     int placementCount = 0;
     for (Map.Entry<ShadowPlan.Id, Region> held : regions.entrySet()) {
@@ -121,9 +125,7 @@ public final class ShadowCoordinator {
         continue;
       }
       for (Region region : layout.getRegions()) {
-        if (region.groups().stream()
-            .anyMatch(
-                group -> group.revisions().getLast().epoch().number() == transition.epoch())) {
+        if (!region.findGroupIds(transition.epoch()).isEmpty()) {
           ShadowPlan.Id id = new ShadowPlan.Id(transition.epoch(), region.getId());
           regions.put(id, region);
           runs.put(

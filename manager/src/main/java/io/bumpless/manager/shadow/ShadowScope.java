@@ -2,8 +2,9 @@ package io.bumpless.manager.shadow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.manager.cluster.Region;
+import io.bumpless.manager.cluster.RouteTable;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.ShadowPlan;
@@ -28,7 +29,7 @@ final class ShadowScope {
   private final Region region;
   private final long epoch;
   private final Map<Integer, Integer> producersBySealedStream = new HashMap<>();
-  private final Map<Integer, StreamRoute> liveRoutes = new HashMap<>();
+  private final RouteTable liveRoutes = new RouteTable();
   private final Set<Integer> memberIds = new HashSet<>();
   private final List<DeployedComponent> members = new ArrayList<>();
   private final List<ShadowPlan.Command> commands = new ArrayList<>();
@@ -54,7 +55,7 @@ final class ShadowScope {
                     .getSealedStreamIds()
                     .forEach(
                         streamId ->
-                            liveRoutes.put(
+                            liveRoutes.addStream(
                                 streamId, StreamRoute.createUnvoted(group.gateways(), List.of())));
                 running
                     .substations()
@@ -67,7 +68,7 @@ final class ShadowScope {
         .filter(component -> component.creationEpoch() != epoch)
         .forEach(
             component ->
-                liveRoutes.put(
+                liveRoutes.addStream(
                     component.streamId(),
                     component.hosting().createRoute(false, component.trust().generation())));
     collectMembers();
@@ -123,16 +124,7 @@ final class ShadowScope {
     commands.forEach(command -> streamIds.add(command.shadowStreamId()));
     streamIds.removeAll(memberIds);
     commands.forEach(command -> streamIds.add(command.liveStreamId()));
-    streamIds.retainAll(liveRoutes.keySet());
-    Map<StreamRoute, List<Integer>> streamIdsByRoute = new LinkedHashMap<>();
-    streamIds.forEach(
-        streamId ->
-            streamIdsByRoute
-                .computeIfAbsent(liveRoutes.get(streamId), _ -> new ArrayList<>())
-                .add(streamId));
-    return streamIdsByRoute.entrySet().stream()
-        .map(entry -> entry.getKey().withStreamIds(entry.getValue()))
-        .toList();
+    return liveRoutes.createRoutes(streamIds.stream());
   }
 
   private void collectMembers() {

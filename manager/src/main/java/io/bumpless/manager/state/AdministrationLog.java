@@ -5,15 +5,19 @@ import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The safeguards in force, and the audit record of administrators' actions. */
 public final class AdministrationLog {
   private static final int MAX_ACTION_COUNT = 10_000;
+  private static final int MAX_AUDITED_NAME_COUNT = 50;
 
   private final Set<Safeguard> safeguards = new TreeSet<>();
   private final Deque<Administration.Action> actions;
@@ -53,6 +57,32 @@ public final class AdministrationLog {
     if (request.enabled() ? safeguards.add(safeguard) : safeguards.remove(safeguard)) {
       String verb = request.enabled() ? "enabled " : "disabled ";
       addAction(origin, verb + safeguard.name().toLowerCase(Locale.ROOT), request.comment());
+    }
+  }
+
+  /** Records which state an applied change put in place of the running or initial one. */
+  void addStateReplacement(Change change, long unixUs) {
+    Change.Submission submission = change.submission();
+    Origin origin = new Origin(submission.origin().user(), unixUs);
+    String comment = "change " + change.getId();
+    if (change.request() != null) {
+      Map<Long, List<String>> namesByImport = new TreeMap<>();
+      change
+          .request()
+          .importedStates()
+          .forEach(
+              (name, id) -> namesByImport.computeIfAbsent(id, _ -> new ArrayList<>()).add(name));
+      namesByImport.forEach(
+          (id, names) -> {
+            String subject =
+                names.size() > MAX_AUDITED_NAME_COUNT
+                    ? names.size() + " components"
+                    : String.join(", ", names);
+            addAction(origin, "started " + subject + " from imported state " + id, comment);
+          });
+    } else if (submission.stateMode() == Change.StateMode.RESTORE) {
+      addAction(
+          origin, "restored the state from before change " + submission.revertedId(), comment);
     }
   }
 

@@ -1,9 +1,13 @@
 package io.bumpless.manager.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
 import io.bumpless.protocol.api.ApiException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +43,32 @@ public final class Artifacts {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** Returns the hashes of the JARs that a running, revertible or unfinished change names. */
+  static List<String> collectUsedSha256s(
+      Deployment deployment, ChangeQueue changes, Rollouts rollouts) {
+    Stream<ComponentDefinition> deployed =
+        deployment.components().values().stream()
+            .flatMap(component -> component.revisions().stream())
+            .flatMap(revision -> Stream.ofNullable(revision.definition()));
+    Stream<ComponentDefinition> revertible =
+        changes.getRevertible().stream()
+            .flatMap(
+                change -> requireNonNull(changes.findDiff(change.getId())).components().stream())
+            .flatMap(edit -> Stream.ofNullable(edit.before()))
+            .map(ComponentSpec::definition);
+    List<String> sha256s = new ArrayList<>(collectSha256s(Stream.concat(deployed, revertible)));
+    changes
+        .getUnfinished()
+        .forEach(change -> sha256s.addAll(change.submission().artifactSha256s()));
+    for (Rollout rollout : rollouts.getUnfinished()) {
+      sha256s.addAll(
+          collectSha256s(
+              requireNonNull(rollout.edits()).network().components().stream()
+                  .map(ComponentSpec::definition)));
+    }
+    return sha256s;
   }
 
   public boolean isComplete(String sha256) {

@@ -1,6 +1,5 @@
 package io.bumpless.manager.state;
 
-import io.bumpless.manager.cluster.Region;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;

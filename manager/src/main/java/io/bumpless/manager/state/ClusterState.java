@@ -3,13 +3,10 @@ package io.bumpless.manager.state;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.LogEntry.Origin;
-import io.bumpless.model.ComponentDefinition;
-import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -22,15 +19,12 @@ import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateImport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +52,6 @@ public final class ClusterState {
             NetworkHistory.EMPTY,
             List.of());
   }
-
-  private static final int MAX_AUDITED_NAME_COUNT = 50;
 
   private final ChangeQueue changes;
   private final Artifacts artifacts;
@@ -265,33 +257,6 @@ public final class ClusterState {
     }
   }
 
-  /** Records which state an applied change put in place of the running or initial one. */
-  private void auditStateReplacement(Change change, long unixUs) {
-    Change.Submission submission = change.submission();
-    Origin origin = new Origin(submission.origin().user(), unixUs);
-    String comment = "change " + change.getId();
-    if (change.request() != null) {
-      Map<Long, List<String>> namesByImport = new TreeMap<>();
-      change
-          .request()
-          .importedStates()
-          .forEach(
-              (name, id) -> namesByImport.computeIfAbsent(id, _ -> new ArrayList<>()).add(name));
-      namesByImport.forEach(
-          (id, names) -> {
-            String subject =
-                names.size() > MAX_AUDITED_NAME_COUNT
-                    ? names.size() + " components"
-                    : String.join(", ", names);
-            administration.addAction(
-                origin, "started " + subject + " from imported state " + id, comment);
-          });
-    } else if (submission.stateMode() == Change.StateMode.RESTORE) {
-      administration.addAction(
-          origin, "restored the state from before change " + submission.revertedId(), comment);
-    }
-  }
-
   private ChangeRequest shareComponents(ChangeRequest request) {
     return request.base() != null
         ? request
@@ -402,13 +367,7 @@ public final class ClusterState {
     Transition transition = requireNonNull(desired.findTransition(change.getId()));
     Network network = requireNonNull(resolveNetwork(change, desired.deployment().network()));
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
-    List<String> substations =
-        transition.groups().stream()
-            .flatMap(group -> group.revisions().getFirst().substations().stream())
-            .map(GatewayAssignment.SubstationPlan::name)
-            .toList();
-
-    auditStateReplacement(change, apply.unixUs());
+    administration.addStateReplacement(change, apply.unixUs());
     history =
         HistoryRecorder.addActivation(
             history,
@@ -427,7 +386,10 @@ public final class ClusterState {
     finish(
         change.withState(ChangeState.APPLIED, change.decision()),
         new Change.Result(
-            apply.unixUs(), apply.epoch(), "", new Change.Details(diff, substations)));
+            apply.unixUs(),
+            apply.epoch(),
+            "",
+            new Change.Details(diff, transition.listSubstations())));
   }
 
   /**
@@ -457,32 +419,9 @@ public final class ClusterState {
 
   private void finish(Change change, Change.Result result) {
     changes.update(change.withResult(result));
-    artifacts.deleteUnused(this::collectUsedArtifacts, changes.getLastSequence());
-  }
-
-  private List<String> collectUsedArtifacts() {
-    Stream<ComponentDefinition> deployed =
-        desired.deployment().components().values().stream()
-            .flatMap(component -> component.revisions().stream())
-            .flatMap(revision -> Stream.ofNullable(revision.definition()));
-    Stream<ComponentDefinition> revertible =
-        changes.getRevertible().stream()
-            .flatMap(
-                change -> requireNonNull(changes.findDiff(change.getId())).components().stream())
-            .flatMap(edit -> Stream.ofNullable(edit.before()))
-            .map(ComponentSpec::definition);
-    List<String> sha256s =
-        new ArrayList<>(Artifacts.collectSha256s(Stream.concat(deployed, revertible)));
-    changes
-        .getUnfinished()
-        .forEach(change -> sha256s.addAll(change.submission().artifactSha256s()));
-    for (Rollout rollout : rollouts.getUnfinished()) {
-      sha256s.addAll(
-          Artifacts.collectSha256s(
-              requireNonNull(rollout.edits()).network().components().stream()
-                  .map(ComponentSpec::definition)));
-    }
-    return sha256s;
+    artifacts.deleteUnused(
+        () -> Artifacts.collectUsedSha256s(desired.deployment(), changes, rollouts),
+        changes.getLastSequence());
   }
 
   /** Returns the change whose transition has {@code epoch}, if it is in one of {@code states}. */

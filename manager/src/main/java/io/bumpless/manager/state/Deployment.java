@@ -29,13 +29,14 @@ import org.jspecify.annotations.Nullable;
  * What runs where. It is immutable, so planning and encoding read it off the event loop.
  *
  * @param epochs the epochs that revisions still name, ascending; the last one runs {@code network}
+ * @param reservedFlag never read; it keeps the layout of format version 1
  */
 public record Deployment(
     Network network,
     List<Epoch> epochs,
     SortedMap<Integer, DeployedComponent> components,
     SortedMap<Integer, GroupPlan> groups,
-    boolean isVotingAllowed) {
+    boolean reservedFlag) {
 
   /** Precedes the first substation in the name of a group that the manager forms. */
   public static final String AUTOMATIC_GROUP_PREFIX = "group-";
@@ -45,8 +46,15 @@ public record Deployment(
           new Network(new Timing(1, 0, 0), List.of(), List.of()),
           List.of(new Epoch(0, 0)),
           Collections.emptySortedMap(),
-          Collections.emptySortedMap(),
-          false);
+          Collections.emptySortedMap());
+
+  private Deployment(
+      Network network,
+      List<Epoch> epochs,
+      SortedMap<Integer, DeployedComponent> components,
+      SortedMap<Integer, GroupPlan> groups) {
+    this(network, epochs, components, groups, false);
+  }
 
   /** Returns the newest epoch; its number is 0 before the first network. */
   public Epoch getEpoch() {
@@ -55,6 +63,11 @@ public record Deployment(
 
   public DeployedComponent getComponent(int streamId) {
     return requireNonNull(components.get(streamId));
+  }
+
+  /** Returns the components that are not removed, by ascending stream. */
+  public List<DeployedComponent> listRunningComponents() {
+    return components.values().stream().filter(component -> !component.isRemoved()).toList();
   }
 
   public long getActivationTick(long epochNumber) {
@@ -80,7 +93,7 @@ public record Deployment(
   }
 
   /** Returns true until the first cut after the creation of {@code component}. */
-  public boolean isUncut(DeployedComponent component) {
+  public boolean hasNoCheckpoint(DeployedComponent component) {
     return component.revisions().getFirst().epoch() == component.creationEpoch()
         && component.cutTick() < getActivationTick(component.creationEpoch());
   }
@@ -98,7 +111,7 @@ public record Deployment(
     // Until the digest is logged, the selector's range is empty, so that no worker loads the
     // snapshot.
     long maxTick = component.cutTick() - (trust.cutDigest() == null ? 1 : 0);
-    return isUncut(component)
+    return hasNoCheckpoint(component)
         ? origin
         : new TransferMessage.Selector(
             component.streamId(), component.cutTick(), maxTick, trust.cutDigest());
@@ -172,12 +185,11 @@ public record Deployment(
         newNetwork,
         append(epochs, epoch).stream().sorted(Comparator.comparingLong(Epoch::number)).toList(),
         newComponents,
-        newGroups,
-        transition.isVotingAllowed());
+        newGroups);
   }
 
   Deployment withEpoch(Epoch epoch) {
-    return new Deployment(network, append(epochs, epoch), components, groups, isVotingAllowed);
+    return new Deployment(network, append(epochs, epoch), components, groups);
   }
 
   Deployment withHostings(Map<Integer, Hosting> hostings) {
@@ -194,7 +206,7 @@ public record Deployment(
     valuesByStream.forEach(
         (streamId, value) ->
             newComponents.computeIfPresent(streamId, (_, old) -> edit.apply(old, value)));
-    return new Deployment(network, epochs, newComponents, groups, isVotingAllowed);
+    return new Deployment(network, epochs, newComponents, groups);
   }
 
   /** Records complete cuts, and retires whatever no replay from them can need. */
@@ -219,8 +231,7 @@ public record Deployment(
         network,
         epochs.stream().filter(epoch -> namedEpochs.contains(epoch.number())).toList(),
         newComponents,
-        newGroups,
-        isVotingAllowed);
+        newGroups);
   }
 
   private @Nullable DeployedComponent retireComponent(

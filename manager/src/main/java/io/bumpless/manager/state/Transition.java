@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups the scope: each group that switches, with its new revision only; the first decides
  * @param nextId the lowest stream or group identifier that is still unused
  * @param timeoutUs the time allowed for preparation
- * @param isVotingAllowed whether the deadline leaves time to wait for a second copy of each output
+ * @param reservedFlag never read; it keeps the layout of format version 1
  * @param baseEpoch the epoch that ran when the change was planned
  * @param regionNames the regions of the scope
  */
@@ -31,7 +31,7 @@ public record Transition(
     List<Integer> rehearsedStreamIds,
     int nextId,
     long timeoutUs,
-    boolean isVotingAllowed,
+    boolean reservedFlag,
     @Since(2) long baseEpoch,
     @Since(2) List<String> regionNames) {
 
@@ -55,5 +55,13 @@ public record Transition(
     Set<Integer> streamIds = new HashSet<>(rehearsedStreamIds);
     edits.forEach(edit -> streamIds.add(edit.streamId()));
     return streamIds;
+  }
+
+  /** Returns the substations whose epoch the change advances. */
+  public List<String> listSubstations() {
+    return groups.stream()
+        .flatMap(group -> group.revisions().getFirst().substations().stream())
+        .map(GatewayAssignment.SubstationPlan::name)
+        .toList();
   }
 }

@@ -21,9 +21,6 @@ public final class CostModel {
    */
   public static final long SLICE_US = 250;
 
-  /** With fewer replicas, waiting for two equal copies would not survive the loss of one. */
-  public static final int MIN_VOTING_REPLICAS = 3;
-
   /**
    * The share of each period that a worker's steps may take if one fault is to be masked. The rest
    * lets it send its state to a recovering peer, or catch up after its own outage.

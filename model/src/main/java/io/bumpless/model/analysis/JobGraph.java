@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.Fragments;
+import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -74,16 +73,20 @@ final class JobGraph {
   private void addRegion(List<Mode.Task> tasks) {
     Map<String, Map<String, Integer>> indexesByComponent = new HashMap<>();
     Map<String, Integer> replicaCounts = new HashMap<>();
+    List<Replication.Replicas> replicas = new ArrayList<>();
     List<Fragments.Step> steps = new ArrayList<>();
     for (Mode.Task task : tasks) {
       Map<String, Integer> indexes = task.indexReplicas(otherTasks.get(task.name()));
       indexesByComponent.put(task.name(), indexes);
       replicaCounts.put(task.name(), task.spec().replicas());
+      replicas.add(
+          new Replication.Replicas(
+              task.spec().replicas(), indexes.keySet(), host -> requireNonNull(indexes.get(host))));
       steps.add(
           new Fragments.Step(
               task.name(), task.inputs(), List.copyOf(indexes.keySet()), task.wcetUs()));
     }
-    boolean isPipelined = isPipelined(replicaCounts.values(), indexesByComponent.values());
+    boolean isPipelined = Replication.isPipelined(replicas);
     // A lost gateway delays only its own zone, which is no worse than the loss of that zone.
     boolean isGatewayLost =
         costs.hasLinkDelays() && !tasks.stream().allMatch(this::survivesZoneLoss);
@@ -143,22 +146,7 @@ final class JobGraph {
   private boolean survivesZoneLoss(Mode.Task task) {
     long zoneCount = task.hosts().stream().map(costs::getZone).distinct().count();
     return zoneCount == task.hosts().size()
-        && zoneCount > ReplicatedFragment.getQuorum(task.spec().replicas())
+        && zoneCount > Replication.getQuorum(task.spec().replicas())
         && task.hosts().stream().map(costs::getZone).allMatch(costs::hasGatewayOfEveryGroup);
-  }
-
-  private static boolean isPipelined(
-      Collection<Integer> replicaCounts, Collection<Map<String, Integer>> replicaIndexes) {
-    Map<String, Integer> indexesByWorker = new HashMap<>();
-    for (Map<String, Integer> indexes : replicaIndexes) {
-      for (Map.Entry<String, Integer> replica : indexes.entrySet()) {
-        Integer previous = indexesByWorker.put(replica.getKey(), replica.getValue());
-        if (previous != null && !previous.equals(replica.getValue())) {
-          return false;
-        }
-      }
-    }
-    return Set.copyOf(replicaCounts).size() == 1
-        && Collections.min(replicaCounts) >= CostModel.MIN_VOTING_REPLICAS;
   }
 }

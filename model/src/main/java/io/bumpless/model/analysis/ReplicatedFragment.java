@@ -1,8 +1,7 @@
 package io.bumpless.model.analysis;
 
-import static io.bumpless.model.analysis.CostModel.MIN_VOTING_REPLICAS;
-
 import io.bumpless.model.plan.Fragments;
+import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,22 +19,18 @@ final class ReplicatedFragment {
   final long costUs;
   final long longestStepUs;
   final long minWcetUs;
-  final List<Job> jobs = new ArrayList<>(MIN_VOTING_REPLICAS);
+  final List<Job> jobs = new ArrayList<>(Replication.MIN_VOTING_REPLICA_COUNT);
   private final int quorum;
 
   ReplicatedFragment(Fragments.Fragment fragment, int replicaCount) {
     steps = fragment.steps();
     priority = fragment.priority();
-    quorum = getQuorum(replicaCount);
+    quorum = Replication.getQuorum(replicaCount);
     LongSummaryStatistics stepsUs =
         steps.stream().mapToLong(step -> CostModel.getStepUs(step.wcetUs())).summaryStatistics();
     costUs = CostModel.FRAGMENT_OVERHEAD_US + stepsUs.getSum();
     longestStepUs = stepsUs.getMax();
     minWcetUs = steps.stream().mapToLong(Fragments.Step::wcetUs).min().orElseThrow();
-  }
-
-  static int getQuorum(int replicaCount) {
-    return replicaCount >= MIN_VOTING_REPLICAS ? replicaCount / 2 + 1 : 1;
   }
 
   /**

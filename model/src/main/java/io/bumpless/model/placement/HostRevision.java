@@ -53,7 +53,7 @@ final class HostRevision {
     Set<String> eligible = pool.getEligibleWorkers();
     revision.addWorkers(request.pinnedNodes().stream().filter(eligible::contains).toList());
     revision.retainHosts(eligible);
-    revision.fillVacancies();
+    revision.assignRemainingIndexes();
     revision.spreadOverZones();
     revision.addWorkers(request.pinnedNodes());
     revision.addWorkers(request.currentHosts());
@@ -62,11 +62,11 @@ final class HostRevision {
     return hosts;
   }
 
-  /** Gives vacant indexes to {@code workers}: their current ones, or else the best matches. */
+  /** Gives unassigned indexes to {@code workers}: their current ones, or else the best matches. */
   private void addWorkers(List<String> workers) {
     retainHosts(workers);
     List<Candidate> candidates = new ArrayList<>();
-    for (int index : listVacantIndexes()) {
+    for (int index : listUnassignedIndexes()) {
       workers.forEach(worker -> candidates.add(new Candidate(worker, index)));
     }
     candidates.sort(
@@ -78,15 +78,15 @@ final class HostRevision {
 
   private void retainHosts(Collection<String> workers) {
     List<String> current = request.currentHosts();
-    for (int index : listVacantIndexes()) {
+    for (int index : listUnassignedIndexes()) {
       if (index < current.size() && workers.contains(current.get(index))) {
         addHost(current.get(index), index);
       }
     }
   }
 
-  private void fillVacancies() {
-    for (int index : listVacantIndexes()) {
+  private void assignRemainingIndexes() {
+    for (int index : listUnassignedIndexes()) {
       chooseHost(index).ifPresent(worker -> addHost(worker, index));
     }
   }
@@ -117,7 +117,7 @@ final class HostRevision {
     }
   }
 
-  private int[] listVacantIndexes() {
+  private int[] listUnassignedIndexes() {
     return IntStream.range(0, request.replicaCount())
         .filter(index -> !hostsByIndex.containsKey(index))
         .toArray();

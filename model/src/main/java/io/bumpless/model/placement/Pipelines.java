@@ -17,7 +17,7 @@ import java.util.Set;
 final class Pipelines {
 
   /** The reasons against a worker as the host of a replica, from the weakest to the strongest. */
-  private enum Drawback {
+  private enum Penalty {
     LEAVES_PIPELINE_ZONE,
     ZONE_OF_OTHER_PIPELINE,
     WORKER_OF_OTHER_PIPELINE,
@@ -68,13 +68,13 @@ final class Pipelines {
   int rateMismatch(String worker, int index) {
     Set<Integer> zoneIndexes = indexesByZone.getOrDefault(pool.getZone(worker), Set.of());
     boolean leavesZone = !zoneIndexes.contains(index);
-    return Drawback.WORKER_OF_OTHER_PIPELINE.weighIf(isInOtherPipeline(worker, index))
-        + Drawback.ZONE_OF_OTHER_PIPELINE.weighIf(leavesZone && !zoneIndexes.isEmpty())
-        + Drawback.LEAVES_PIPELINE_ZONE.weighIf(leavesZone);
+    return Penalty.WORKER_OF_OTHER_PIPELINE.weighIf(isInOtherPipeline(worker, index))
+        + Penalty.ZONE_OF_OTHER_PIPELINE.weighIf(leavesZone && !zoneIndexes.isEmpty())
+        + Penalty.LEAVES_PIPELINE_ZONE.weighIf(leavesZone);
   }
 
   /**
-   * Returns the eligible worker with the weakest drawbacks, and then the least load, for replica
+   * Returns the eligible worker with the lowest penalty, and then the least load, for replica
    * {@code index} of components whose other replicas are on {@code peers}.
    */
   Optional<String> chooseHost(
@@ -88,10 +88,10 @@ final class Pipelines {
       }
       int penalty =
           rateMismatch(worker, index)
-              + Drawback.AVOIDED.weighIf(avoidedWorkers.contains(worker))
-              + Drawback.LACKS_TIME.weighIf(!pool.hasTimeFor(worker, demand))
-              + Drawback.ZONE_OF_OTHER_REPLICA.weighIf(peerZones.contains(pool.getZone(worker)))
-              + Drawback.LACKS_MEMORY.weighIf(!pool.hasMemoryFor(worker, demand));
+              + Penalty.AVOIDED.weighIf(avoidedWorkers.contains(worker))
+              + Penalty.LACKS_TIME.weighIf(!pool.hasTimeFor(worker, demand))
+              + Penalty.ZONE_OF_OTHER_REPLICA.weighIf(peerZones.contains(pool.getZone(worker)))
+              + Penalty.LACKS_MEMORY.weighIf(!pool.hasMemoryFor(worker, demand));
       if (best == null
           || penalty < bestPenalty
           || (penalty == bestPenalty && pool.getLoadUs(worker) < pool.getLoadUs(best))) {

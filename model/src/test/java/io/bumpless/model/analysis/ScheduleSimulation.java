@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.PlacedNetworks;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.plan.Fragments;
+import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,7 +87,7 @@ final class ScheduleSimulation {
     for (SubstationSpec substation : mode.substations()) {
       subscribe(
           requireNonNull(runsByName.get(substation.commandFrom())),
-          ReplicatedFragment.getQuorum(getHosts(substation.commandFrom()).size()),
+          Replication.getQuorum(getHosts(substation.commandFrom()).size()),
           costs::getDeliveryUs,
           () -> marginsUs.merge(substation.name(), deadlineUs - nowUs, Math::min));
     }
@@ -135,7 +136,7 @@ final class ScheduleSimulation {
     List<Run> sources = isPipelined ? List.of(producers.get(replicaIndex)) : producers;
     subscribe(
         sources,
-        ReplicatedFragment.getQuorum(sources.size()),
+        Replication.getQuorum(sources.size()),
         sourceZone -> costs.getHopUs(sourceZone, zone),
         () -> receiveInput(run));
   }

@@ -34,12 +34,12 @@ public final class Inspector {
 
   /** Inspects the next run of candidates that share a JAR, in one background task. */
   private void inspectRemaining(
-      String manager, WorkerCommand.Inspect request, List<WorkerReport.Verdict> verdicts) {
+      String manager, WorkerCommand.Inspect request, List<WorkerReport.InspectionResult> results) {
     List<WorkerCommand.Candidate> remaining =
-        request.candidates().subList(verdicts.size(), request.candidates().size());
+        request.candidates().subList(results.size(), request.candidates().size());
     if (remaining.isEmpty()) {
       runningRequestIds.remove(request.requestId());
-      transport.send(manager, new WorkerReport.Inspection(request.requestId(), verdicts));
+      transport.send(manager, new WorkerReport.Inspection(request.requestId(), results));
       return;
     }
     ComponentDefinition first = remaining.getFirst().definition();
@@ -55,26 +55,26 @@ public final class Inspector {
                 .toList(),
         outcome -> {
           switch (outcome) {
-            case Outcome.Success<List<WorkerReport.Verdict>>(var inspected) ->
-                verdicts.addAll(inspected);
-            case Outcome.Failure<List<WorkerReport.Verdict>>(String reason) ->
-                verdicts.add(WorkerReport.Verdict.createRefusal(reason));
+            case Outcome.Success<List<WorkerReport.InspectionResult>>(var inspected) ->
+                results.addAll(inspected);
+            case Outcome.Failure<List<WorkerReport.InspectionResult>>(String reason) ->
+                results.add(WorkerReport.InspectionResult.createRefusal(reason));
           }
-          inspectRemaining(manager, request, verdicts);
+          inspectRemaining(manager, request, results);
         });
   }
 
-  private static WorkerReport.Verdict inspect(
+  private static WorkerReport.InspectionResult inspect(
       ComponentCode code, WorkerCommand.Candidate candidate) {
     try {
       Instance instance = new Instance(code, candidate.definition());
       if (candidate.previous() != null) {
         instance.checkSuccessorOf(candidate.previous());
       }
-      return new WorkerReport.Verdict(
+      return new WorkerReport.InspectionResult(
           instance.getProfile(), instance.findDroppedTables(candidate.previousStateFormat()), null);
     } catch (ComponentException e) {
-      return WorkerReport.Verdict.createRefusal(e.getMessage());
+      return WorkerReport.InspectionResult.createRefusal(e.getMessage());
     }
   }
 }

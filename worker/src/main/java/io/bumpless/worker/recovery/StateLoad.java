@@ -1,7 +1,5 @@
 package io.bumpless.worker.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
 import io.bumpless.protocol.WorkerReport;
@@ -14,10 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,10 +45,7 @@ abstract class StateLoad {
       return;
     }
     isEnded = true;
-    for (Sink sink : sinks) {
-      requireNonNull(sink.download).close();
-      sink.closeBuilders();
-    }
+    sinks.forEach(Sink::close);
     states.values().forEach(State::close);
     for (Replica replica : replicas) {
       if (replica.getReplicaState() == ReplicaState.LOADING) {
@@ -85,7 +78,7 @@ abstract class StateLoad {
   final void startDownload(List<Replica> targets, Function<ImageSink, Download> opener) {
     Sink sink = new Sink(targets);
     sinks.add(sink);
-    sink.download = opener.apply(sink);
+    sink.startDownload(opener);
   }
 
   /** Runs when the sources of a download have opened its images. */
@@ -113,7 +106,6 @@ abstract class StateLoad {
 
   private final class Sink extends StateSink {
     final List<Replica> targets;
-    @Nullable Download download;
 
     Sink(List<Replica> targets) {
       super(services.environment().scheduler());
@@ -127,15 +119,14 @@ abstract class StateLoad {
 
     @Override
     public void handleCompletion() {
-      List<StateBuilder> builders = getBuilders();
-      if (builders.size() != targets.size()) {
+      String error = findError();
+      if (getImageCount() != targets.size()) {
         cancel();
-      } else if (getError() != null || !builders.stream().allMatch(StateBuilder::isComplete)) {
-        handleInvalidImage(
-            targets, Objects.requireNonNullElse(getError(), "the state is incomplete"));
+      } else if (error != null) {
+        handleInvalidImage(targets, error);
         cancel();
       } else {
-        List<State> finished = builders.stream().map(StateBuilder::finish).toList();
+        List<State> finished = finishStates();
         for (int index = 0; index < finished.size(); index++) {
           addState(targets.get(index), finished.get(index));
         }

@@ -7,19 +7,22 @@ import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Scheduler;
+import io.bumpless.worker.transfer.Download;
 import io.bumpless.worker.transfer.ImageSink;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the states of a download's images. */
+/** Builds a state from each image of one download. */
 public abstract class StateSink implements ImageSink {
   private final Scheduler scheduler;
   private final Queue<StateBuilder> builders = new ConcurrentLinkedQueue<>();
   private volatile @Nullable StateBuilder current;
   private volatile @Nullable String error;
+  private @Nullable Download download;
 
   protected StateSink(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -48,18 +51,34 @@ public abstract class StateSink implements ImageSink {
     }
   }
 
+  public final void startDownload(Function<ImageSink, Download> opener) {
+    download = opener.apply(this);
+  }
+
   /** Returns the builders of the images so far, in their order. */
-  public List<StateBuilder> getBuilders() {
+  List<StateBuilder> getBuilders() {
     return List.copyOf(builders);
   }
 
-  /** Returns why an image cannot become a state, or null. */
-  @Nullable String getError() {
-    return error;
+  public int getImageCount() {
+    return builders.size();
   }
 
-  /** Frees the unfinished states, after the writes that are still queued. */
-  public void closeBuilders() {
+  /** Returns why an image of the complete download cannot become a state, or null. */
+  public @Nullable String findError() {
+    return error == null && !builders.stream().allMatch(StateBuilder::isComplete)
+        ? "the state is incomplete"
+        : error;
+  }
+
+  /** Returns the state of each image. The caller then owns them. */
+  public List<State> finishStates() {
+    return builders.stream().map(StateBuilder::finish).toList();
+  }
+
+  /** Ends the download, and frees the unfinished states after the writes that are still queued. */
+  public void close() {
+    requireNonNull(download).close();
     scheduler.execute(getLane(), () -> builders.forEach(StateBuilder::close), () -> {});
   }
 }

@@ -56,7 +56,10 @@ final class PreparationStatus {
     }
     addFailure(round.getEpoch(), streamId, rehearsal.getFailure());
     WorkerReport.Rehearsal report = rehearsal.getReport();
-    return report != null && rehearsals.add(report);
+    if (report != null) {
+      rehearsals.add(report);
+    }
+    return report != null;
   }
 
   private void addFailure(long epoch, int streamId, @Nullable String reason) {

@@ -7,23 +7,13 @@ import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
 import io.bumpless.stream.RouteIndex;
-import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.StreamListener;
 import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.rehearsal.RehearsalExchange;
-import io.bumpless.worker.replica.EpochTable;
-import io.bumpless.worker.replica.OutputLogs;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
-import io.bumpless.worker.scheduling.JobScheduler;
-import io.bumpless.worker.scheduling.Pacer;
-import io.bumpless.worker.snapshot.CheckpointStore;
-import io.bumpless.worker.snapshot.CheckpointWriter;
-import io.bumpless.worker.snapshot.SavedStateStore;
 import io.bumpless.worker.snapshot.SnapshotImage;
-import io.bumpless.worker.statistics.WorkerStatistics;
-import io.bumpless.worker.transfer.ImageClient;
 import io.bumpless.worker.transfer.LiveStates;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,27 +70,13 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   /** {@code onProgress} runs when the status may have changed. */
   public ReplicaSet(Environment environment, CodeCache codeCache, Runnable onProgress) {
     this.onProgress = onProgress;
-    StreamHub hub = new StreamHub(environment, this);
-    Pacer pacer = new Pacer(environment.clock(), environment.scheduler());
-    EpochTable epochs =
-        new EpochTable(hub, () -> regions.values().forEach(RegionRunner::handleActivation));
-    CheckpointStore store = new CheckpointStore(environment);
-    CheckpointWriter writer = new CheckpointWriter(environment, store, pacer);
     services =
-        new ReplicaServices(
+        ReplicaServices.create(
             environment,
-            hub,
-            epochs,
-            new JobScheduler(environment.clock(), environment.scheduler(), pacer),
-            pacer,
-            new OutputLogs(hub, epochs),
             codeCache,
-            store,
-            writer,
-            new SavedStateStore(store, writer),
-            new ImageClient(environment, pacer),
-            new WorkerStatistics(environment.clock()::getMonotonicNs));
-    exchange = new RehearsalExchange(environment.transport(), hub);
+            this,
+            () -> regions.values().forEach(RegionRunner::handleActivation));
+    exchange = new RehearsalExchange(environment.transport(), services.hub());
   }
 
   public ReplicaServices getServices() {
@@ -247,18 +223,18 @@ public final class ReplicaSet implements StreamListener, LiveStates {
         : null;
   }
 
-  private boolean isCovered(int streamId, long tick) {
-    Member member = members.get(streamId);
-    return (member != null && member.replica.retainsOutput(tick))
-        || replays.stream().anyMatch(replay -> replay.covers(streamId, tick));
-  }
-
   public List<State> listIdleStates() {
     return regions.values().stream()
         .flatMap(region -> region.getReplicas().values().stream())
         .filter(replica -> !replica.isStepping())
         .flatMap(replica -> Stream.ofNullable(replica.getState()))
         .toList();
+  }
+
+  private boolean isCovered(int streamId, long tick) {
+    Member member = members.get(streamId);
+    return (member != null && member.replica.retainsOutput(tick))
+        || replays.stream().anyMatch(replay -> replay.covers(streamId, tick));
   }
 
   private static boolean isStarted(Replica replica) {

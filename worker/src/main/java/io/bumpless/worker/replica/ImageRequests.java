@@ -34,7 +34,7 @@ public final class ImageRequests {
     if (replica.getState() == null) {
       onImage.accept(null);
     } else if (!replica.isStepping() && tick < replica.getNextTick()) {
-      answerRequest(new Request(tick, onImage), replica.getNextTick() - 1);
+      onImage.accept(tick == replica.getNextTick() - 1 ? replica.openImage() : null);
     } else if (requests.size() == MAX_REQUEST_COUNT) {
       onImage.accept(null);
     } else {
@@ -51,10 +51,6 @@ public final class ImageRequests {
 
   void refuseAll() {
     takeRequests().forEach(request -> request.onImage().accept(null));
-  }
-
-  private void answerRequest(Request request, long steppedTick) {
-    request.onImage().accept(request.tick() == steppedTick ? replica.openImage() : null);
   }
 
   private List<Request> takeRequests() {

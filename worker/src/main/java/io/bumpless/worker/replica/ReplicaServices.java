@@ -2,6 +2,7 @@ package io.bumpless.worker.replica;
 
 import io.bumpless.runtime.Environment;
 import io.bumpless.stream.StreamHub;
+import io.bumpless.stream.StreamListener;
 import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.scheduling.JobScheduler;
 import io.bumpless.worker.scheduling.Pacer;
@@ -25,6 +26,33 @@ public record ReplicaServices(
     SavedStateStore savedStates,
     ImageClient imageClient,
     WorkerStatistics statistics) {
+
+  /** {@code onActivation} runs when a gateway has told the activation tick of an epoch. */
+  public static ReplicaServices create(
+      Environment environment,
+      CodeCache codeCache,
+      StreamListener listener,
+      Runnable onActivation) {
+    StreamHub hub = new StreamHub(environment, listener);
+    Pacer pacer = new Pacer(environment.clock(), environment.scheduler());
+    EpochTable epochs = new EpochTable(hub, onActivation);
+    CheckpointStore store = new CheckpointStore(environment);
+    CheckpointWriter writer = new CheckpointWriter(environment, store, pacer);
+    return new ReplicaServices(
+        environment,
+        hub,
+        epochs,
+        new JobScheduler(environment.clock(), environment.scheduler(), pacer),
+        pacer,
+        new OutputLogs(hub, epochs),
+        codeCache,
+        store,
+        writer,
+        new SavedStateStore(store, writer),
+        new ImageClient(environment, pacer),
+        new WorkerStatistics(environment.clock()::getMonotonicNs));
+  }
+
   public void countPath(RecoveryPath path) {
     environment.pathCounter().countPath(path);
   }

@@ -1,11 +1,10 @@
 package io.bumpless.worker.shadow;
 
 import io.bumpless.engine.State;
-import io.bumpless.engine.StateBuilder;
 import io.bumpless.protocol.ShadowPlan;
 import io.bumpless.worker.recovery.StateSink;
 import io.bumpless.worker.replica.ReplicaServices;
-import io.bumpless.worker.transfer.Download;
+import io.bumpless.worker.transfer.ImageClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -44,24 +43,20 @@ final class ShadowStates {
   Map<Integer, State> takeStates() {
     Map<Integer, State> states = new HashMap<>();
     for (Sink sink : sinks) {
-      Iterator<StateBuilder> builders = sink.getBuilders().iterator();
-      sink.streamIds.forEach(streamId -> states.put(streamId, builders.next().finish()));
+      Iterator<State> finished = sink.finishStates().iterator();
+      sink.streamIds.forEach(streamId -> states.put(streamId, finished.next()));
     }
     sinks.clear();
     return states;
   }
 
   void close() {
-    for (Sink sink : sinks) {
-      sink.download.close();
-      sink.closeBuilders();
-    }
+    sinks.forEach(Sink::close);
     sinks.clear();
   }
 
   private final class Sink extends StateSink {
     final List<Integer> streamIds;
-    final Download download;
 
     Sink(
         ReplicaServices services,
@@ -70,21 +65,19 @@ final class ShadowStates {
         long tick) {
       super(services.environment().scheduler());
       this.streamIds = streamIds;
-      download =
-          source.savedState() != null
-              ? services
-                  .imageClient()
-                  .downloadStored(source.worker(), List.of(source.savedState()), this)
-              : services
-                  .imageClient()
-                  .downloadUnconfirmed(source.worker(), streamIds, source.generation(), tick, this);
+      ImageClient client = services.imageClient();
+      startDownload(
+          sink ->
+              source.savedState() != null
+                  ? client.downloadStored(source.worker(), List.of(source.savedState()), sink)
+                  : client.downloadUnconfirmed(
+                      source.worker(), streamIds, source.generation(), tick, sink));
     }
 
     @Override
     public void handleCompletion() {
       completedCount++;
-      hasFailed |=
-          getBuilders().stream().filter(StateBuilder::isComplete).count() != streamIds.size();
+      hasFailed |= getImageCount() != streamIds.size() || findError() != null;
     }
 
     @Override

@@ -28,7 +28,7 @@ final class ShadowTasks {
         () ->
             pacer.submit(
                 Scheduler.Lane.OVERRUN,
-                () -> captureOutcome(task),
+                () -> Outcome.capture(task),
                 outcome -> {
                   runningCount--;
                   onCompletion.accept(outcome);
@@ -41,15 +41,6 @@ final class ShadowTasks {
     while (runningCount < MAX_RUNNING_COUNT && !waitingTasks.isEmpty()) {
       runningCount++;
       waitingTasks.remove().run();
-    }
-  }
-
-  /** An error that escaped would stop this worker, and then each one on which the run restarts. */
-  private static <T> Outcome<T> captureOutcome(Supplier<T> task) {
-    try {
-      return Outcome.capture(task);
-    } catch (VirtualMachineError e) {
-      return new Outcome.Failure<>("the worker could not run a step or a migration: " + e);
     }
   }
 }

@@ -33,7 +33,7 @@ public final class CheckpointFile {
   record Extent(int streamId, long tick, long position, long sizeBytes, int[] blockChecksums) {
     int computeDigest() {
       ImageDigest digest = new ImageDigest();
-      Arrays.stream(blockChecksums).forEach(digest::addBlockChecksum);
+      digest.addBlockChecksums(blockChecksums);
       return digest.getValue();
     }
   }
@@ -92,10 +92,8 @@ public final class CheckpointFile {
     public void writeBlocks(byte[] bytes, int start, int length) throws IOException {
       Extent extent = extents.getLast();
       int blockIndex = (int) ((position - extent.position()) / SnapshotImage.BLOCK_BYTES);
-      for (int offset = 0; offset < length; offset += SnapshotImage.BLOCK_BYTES) {
-        extent.blockChecksums()[blockIndex++] =
-            computeBlockChecksum(bytes, start + offset, start + length);
-      }
+      int[] checksums = Checksums.computeBlockChecksums(bytes, start, length);
+      System.arraycopy(checksums, 0, extent.blockChecksums(), blockIndex, checksums.length);
       append(ByteBuffer.wrap(bytes, start, length));
     }
 
@@ -179,13 +177,10 @@ public final class CheckpointFile {
       }
       file.read(extent.position() + offset, ByteBuffer.wrap(target, targetOffset, length));
       int blockIndex = (int) (offset / BLOCK_BYTES);
-      for (int blockOffset = 0; blockOffset < length; blockOffset += BLOCK_BYTES) {
-        if (extent.blockChecksums()[blockIndex++]
-            != computeBlockChecksum(target, targetOffset + blockOffset, targetOffset + length)) {
-          return false;
-        }
-      }
-      return true;
+      int[] checksums = Checksums.computeBlockChecksums(target, targetOffset, length);
+      int count = checksums.length;
+      return Arrays.equals(
+          checksums, 0, count, extent.blockChecksums(), blockIndex, blockIndex + count);
     }
 
     @Override
@@ -202,11 +197,6 @@ public final class CheckpointFile {
 
   /** Covers {@code version}, so that a corrupt one is not taken for a newer format. */
   private static int computeIndexChecksum(byte[] index, int version) {
-    return Checksums.computeCrc32c(index) ^ version;
-  }
-
-  private static int computeBlockChecksum(byte[] bytes, int offset, int limit) {
-    return Checksums.computeCrc32c(
-        bytes, offset, Math.min(SnapshotImage.BLOCK_BYTES, limit - offset));
+    return Checksums.computeCrc32c(index, 0, index.length) ^ version;
   }
 }

@@ -66,12 +66,7 @@ public final class CheckpointStore {
   /** Records {@code newGeneration} on disk, after the revocations so far. */
   public void raiseGeneration(long newGeneration) {
     if (newGeneration > generation) {
-      environment
-          .scheduler()
-          .execute(
-              Scheduler.Lane.DISK,
-              () -> createEmptyFile(GENERATION_PREFIX + newGeneration),
-              () -> {});
+      createEmptyFile(GENERATION_PREFIX + newGeneration);
       if (generation > 0) {
         deleteFile(GENERATION_PREFIX + generation);
       }
@@ -198,7 +193,7 @@ public final class CheckpointStore {
         getSnapshots(selector.streamId()).floorEntry(selector.maxTick());
     if (entry == null
         || entry.getKey() < selector.minTick()
-        || (selector.digest() != null && selector.digest() != entry.getValue().digest())) {
+        || !selector.acceptsDigest(entry.getValue().digest())) {
       return null;
     }
     return createImage(entry.getValue());
@@ -239,9 +234,7 @@ public final class CheckpointStore {
   /** Adds the snapshots that {@code isValid} accepts by their position, and revokes the others. */
   void addFile(CheckpointFile.Index index, IntPredicate isValid) {
     report = null;
-    environment
-        .scheduler()
-        .execute(Scheduler.Lane.DISK, () -> archive.addLiveFile(index), () -> {});
+    runOnDiskLane(() -> archive.addLiveFile(index));
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (int position = 0; position < index.extents().size(); position++) {
       CheckpointFile.Extent extent = index.extents().get(position);
@@ -266,13 +259,10 @@ public final class CheckpointStore {
 
   private static WorkerReport.Checkpoint createCheckpoint(long tick, List<Stored> snapshots) {
     snapshots.sort(Comparator.comparingInt(stored -> stored.extent().streamId()));
-    int[] streamIds = new int[snapshots.size()];
-    int[] digests = new int[snapshots.size()];
-    for (int index = 0; index < streamIds.length; index++) {
-      streamIds[index] = snapshots.get(index).extent().streamId();
-      digests[index] = snapshots.get(index).digest();
-    }
-    return new WorkerReport.Checkpoint(tick, streamIds, digests);
+    return new WorkerReport.Checkpoint(
+        tick,
+        snapshots.stream().mapToInt(stored -> stored.extent().streamId()).toArray(),
+        snapshots.stream().mapToInt(Stored::digest).toArray());
   }
 
   private NavigableMap<Long, Stored> getSnapshots(int streamId) {
@@ -286,9 +276,7 @@ public final class CheckpointStore {
       String prefix = TOMBSTONE_PREFIX + name + "-";
       Set<String> obsoleteNames = tombstoneNames.subSet(prefix, prefix + Character.MAX_VALUE);
       boolean hasRevokedImage = !obsoleteNames.isEmpty();
-      environment
-          .scheduler()
-          .execute(Scheduler.Lane.DISK, () -> archive.releaseFile(name, hasRevokedImage), () -> {});
+      runOnDiskLane(() -> archive.releaseFile(name, hasRevokedImage));
       obsoleteNames.forEach(this::deleteFile);
       obsoleteNames.clear();
     }
@@ -297,18 +285,23 @@ public final class CheckpointStore {
   private void writeTombstone(Stored stored) {
     String name = stored.getTombstoneName();
     tombstoneNames.add(name);
-    environment.scheduler().execute(Scheduler.Lane.DISK, () -> createEmptyFile(name), () -> {});
+    createEmptyFile(name);
   }
 
-  private void createEmptyFile(String name) throws IOException {
-    try (StorageFile file = environment.storage().open(name, Storage.AccessPattern.RANDOM)) {
-      file.sync();
-    }
+  private void createEmptyFile(String name) {
+    runOnDiskLane(
+        () -> {
+          try (StorageFile file = environment.storage().open(name, Storage.AccessPattern.RANDOM)) {
+            file.sync();
+          }
+        });
   }
 
   private void deleteFile(String name) {
-    environment
-        .scheduler()
-        .execute(Scheduler.Lane.DISK, () -> environment.storage().delete(name), () -> {});
+    runOnDiskLane(() -> environment.storage().delete(name));
+  }
+
+  private void runOnDiskLane(Scheduler.Task task) {
+    environment.scheduler().execute(Scheduler.Lane.DISK, task, () -> {});
   }
 }

@@ -78,7 +78,7 @@ public final class CheckpointWriter {
   public void write(SnapshotImage image) {
     pendingImagesByStream.computeIfAbsent(image.getStreamId(), _ -> new ArrayList<>(1)).add(image);
     if (image.getSizeBytes() > MAX_SHARED_IMAGE_BYTES) {
-      new FileJob(new ArrayDeque<>(List.of(image))).submitSlice();
+      new FileJob(List.of(image)).submitSlice();
       return;
     }
     if (collected.isEmpty()) {
@@ -92,7 +92,7 @@ public final class CheckpointWriter {
 
   private void writeCollected() {
     // A discarded image must not share a file, and so a tombstone, with its recomputed successor.
-    Deque<SnapshotImage> images = new ArrayDeque<>();
+    List<SnapshotImage> images = new ArrayList<>();
     for (SnapshotImage image : collected) {
       if (getPendingImages(image.getStreamId()).contains(image)) {
         images.add(image);
@@ -138,9 +138,9 @@ public final class CheckpointWriter {
     private final List<SnapshotImage> allImages;
     private long offset;
 
-    FileJob(Deque<SnapshotImage> images) {
-      this.images = images;
-      allImages = List.copyOf(images);
+    FileJob(List<SnapshotImage> allImages) {
+      this.allImages = allImages;
+      images = new ArrayDeque<>(allImages);
     }
 
     void submitSlice() {

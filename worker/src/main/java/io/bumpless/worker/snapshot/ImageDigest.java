@@ -9,15 +9,13 @@ public final class ImageDigest {
 
   /** Adds whole blocks, or the rest, of the image. */
   public void addBlocks(byte[] bytes, int offset, int length) {
-    for (int start = 0; start < length; start += SnapshotImage.BLOCK_BYTES) {
-      addBlockChecksum(
-          Checksums.computeCrc32c(
-              bytes, offset + start, Math.min(SnapshotImage.BLOCK_BYTES, length - start)));
-    }
+    addBlockChecksums(Checksums.computeBlockChecksums(bytes, offset, length));
   }
 
-  void addBlockChecksum(int checksum) {
-    value = Integer.rotateLeft(value * 0x9E3779B1, 15) ^ checksum;
+  void addBlockChecksums(int[] checksums) {
+    for (int checksum : checksums) {
+      value = Integer.rotateLeft(value * 0x9E3779B1, 15) ^ checksum;
+    }
   }
 
   public int getValue() {

@@ -22,7 +22,7 @@ public final class SavedStateStore {
   public void setAssignedStates(List<WorkerAssignment.StoredImage> states) {
     assignedIds =
         states.stream()
-            .map(state -> new SavedStateId(state.selector().streamId(), state.selector().minTick()))
+            .map(state -> SavedStateId.ofSelector(state.selector()))
             .collect(Collectors.toSet());
   }
 

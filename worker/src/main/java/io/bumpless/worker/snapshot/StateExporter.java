@@ -138,7 +138,7 @@ final class StateExporter {
     Export export = exports.get(exportId);
     if (export != null) {
       export.lastRequestNs = environment.clock().getMonotonicNs();
-      if (export.file == null && store.contains(SavedStateId.ofExport(exportId))) {
+      if (export.file == null) {
         export.file = store.findImage(SavedStateId.ofExport(exportId).createSelector(null));
       }
     }

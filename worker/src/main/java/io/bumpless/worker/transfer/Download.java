@@ -140,7 +140,7 @@ public final class Download implements Exchange {
   @Override
   public void requestChunks() {
     // Small images wait for the vote, which is quick, so that a wrong source is never read twice.
-    if (reader != null && (reader.isLarge() || hasVerdict())) {
+    if (reader != null && (reader.isLarge() || isConfirmed(getDigests(reader.getSource())))) {
       reader.requestChunks();
     }
   }
@@ -157,7 +157,7 @@ public final class Download implements Exchange {
       return;
     }
     List<Integer> written = reader.getDigests();
-    if (!written.isEmpty() && route.hasQuorum(worker -> getDigests(worker).equals(written))) {
+    if (isConfirmed(written)) {
       close();
       sink.handleCompletion();
     } else if (!written.isEmpty() && !mayBeConfirmed(written)) {
@@ -211,8 +211,7 @@ public final class Download implements Exchange {
         .max(Comparator.comparingLong(worker -> getSource(worker).bytesPerInterval));
   }
 
-  private boolean hasVerdict() {
-    List<Integer> digests = getDigests(requireNonNull(reader).getSource());
+  private boolean isConfirmed(List<Integer> digests) {
     return !digests.isEmpty() && route.hasQuorum(worker -> getDigests(worker).equals(digests));
   }
 

@@ -59,13 +59,7 @@ public final class ImageClient {
    */
   public Download downloadStored(
       String worker, List<TransferMessage.Selector> selectors, ImageSink sink) {
-    List<String> workers = List.of(worker);
-    return new Download(
-        this,
-        StreamRoute.createUnvoted(workers, List.of()),
-        workers,
-        new TransferMessage.OpenStored(createId(), selectors),
-        sink);
+    return downloadFromWorker(worker, new TransferMessage.OpenStored(createId(), selectors), sink);
   }
 
   /**
@@ -74,13 +68,8 @@ public final class ImageClient {
    */
   public Download downloadUnconfirmed(
       String worker, List<Integer> streamIds, long generation, long tick, ImageSink sink) {
-    List<String> workers = List.of(worker);
-    return new Download(
-        this,
-        StreamRoute.createUnvoted(workers, List.of()),
-        workers,
-        new TransferMessage.OpenLive(createId(), streamIds, generation, tick),
-        sink);
+    return downloadFromWorker(
+        worker, new TransferMessage.OpenLive(createId(), streamIds, generation, tick), sink);
   }
 
   public void handleReply(String sender, TransferMessage.Reply reply) {
@@ -142,6 +131,13 @@ public final class ImageClient {
           hasNewCapacity = true;
           onCompletion.run();
         });
+  }
+
+  private Download downloadFromWorker(
+      String worker, TransferMessage.Request openRequest, ImageSink sink) {
+    List<String> workers = List.of(worker);
+    return new Download(
+        this, StreamRoute.createUnvoted(workers, List.of()), workers, openRequest, sink);
   }
 
   private long createId() {

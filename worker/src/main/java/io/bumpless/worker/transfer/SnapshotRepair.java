@@ -4,7 +4,6 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
-import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
 import java.io.IOException;
@@ -25,13 +24,16 @@ public final class SnapshotRepair {
   private final Environment environment;
   private final CheckpointStore store;
   private final ImageClient client;
+  private final Runnable onFileCopied;
   private final Set<TransferMessage.Selector> runningCopies = new HashSet<>();
   private Map<TransferMessage.Selector, Integer> attemptCounts = new HashMap<>();
 
-  public SnapshotRepair(Environment environment, CheckpointStore store, ImageClient client) {
+  public SnapshotRepair(
+      Environment environment, CheckpointStore store, ImageClient client, Runnable onFileCopied) {
     this.environment = environment;
     this.store = store;
     this.client = client;
+    this.onFileCopied = onFileCopied;
   }
 
   /**
@@ -94,7 +96,7 @@ public final class SnapshotRepair {
               getLane(),
               file::finish,
               index -> {
-                environment.pathCounter().countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK);
+                onFileCopied.run();
                 store.addFile(index);
                 finishCopy();
               });

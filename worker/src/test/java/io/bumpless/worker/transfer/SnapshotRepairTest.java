@@ -31,7 +31,8 @@ class SnapshotRepairTest {
     var selector = new TransferMessage.Selector(STREAM_ID, TICK, TICK, digest.getValue());
     TransferNode destination = fixture.getRole(DESTINATION);
     SnapshotRepair repair =
-        new SnapshotRepair(destination.environment, destination.store, destination.client);
+        new SnapshotRepair(
+            destination.environment, destination.store, destination.client, () -> {});
     var missing = List.of(List.of(new WorkerAssignment.StoredImage(selector, SOURCES)));
 
     for (String _ : SOURCES) {

@@ -1,13 +1,11 @@
-package io.bumpless.manager.cluster;
+package io.bumpless.manager.state;
 
-import io.bumpless.manager.state.ComponentTrust;
-import io.bumpless.manager.state.DeployedComponent;
-import io.bumpless.manager.state.Deployment;
-import io.bumpless.manager.state.Hosting;
+import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,26 +40,23 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
         .orElse(null);
   }
 
-  /**
-   * Returns true if a faulty worker can spoil only one replica index, which a quorum then outvotes.
-   */
   public boolean isPipelined() {
-    Map<String, Integer> indexesByWorker = new HashMap<>();
-    for (DeployedComponent component : components) {
-      Hosting hosting = component.hosting();
-      int replicaCount = hosting.targets().size();
-      if (replicaCount < Hosting.MIN_VOTING_REPLICA_COUNT
-          || replicaCount != components.getFirst().hosting().targets().size()) {
-        return false;
-      }
-      for (String host : hosting.hosts()) {
-        if (indexesByWorker.computeIfAbsent(host, hosting::getReplicaIndex)
-            != hosting.getReplicaIndex(host)) {
-          return false;
-        }
-      }
-    }
-    return true;
+    return Replication.isPipelined(
+        components.stream()
+            .map(DeployedComponent::hosting)
+            .map(
+                hosting ->
+                    new Replication.Replicas(
+                        hosting.targets().size(), hosting.hosts(), hosting::getReplicaIndex))
+            .toList());
+  }
+
+  /** Returns the groups whose newest revision is that of {@code epoch}. */
+  public List<Integer> findGroupIds(long epoch) {
+    return groups.stream()
+        .filter(group -> group.revisions().getLast().epoch().number() == epoch)
+        .map(GroupPlan::groupId)
+        .toList();
   }
 
   public long getCutTick() {
@@ -71,7 +66,7 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
   public static List<Region> findAll(Deployment deployment) {
     Set<Integer> ids = new HashSet<>(deployment.components().keySet());
     ids.addAll(deployment.groups().keySet());
-    Map<Integer, Integer> groupIdsByStream = new HashMap<>();
+    Map<Integer, Integer> groupIdsByStream = indexSealedStreams(deployment.groups().values());
     UnionFind<Integer> sets = new UnionFind<>(ids);
     BiConsumer<Integer, Integer> connect =
         (id, streamId) -> {
@@ -82,9 +77,7 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
         };
     for (GroupPlan group : deployment.groups().values()) {
       for (GroupRevision revision : group.revisions()) {
-        revision
-            .getSealedStreamIds()
-            .forEach(streamId -> groupIdsByStream.put(streamId, group.groupId()));
+
         revision
             .substations()
             .forEach(substation -> connect.accept(group.groupId(), substation.commandStreamId()));
@@ -107,5 +100,18 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
         .components()
         .forEach((id, component) -> regionOf.apply(id).components().add(component));
     return List.copyOf(regions.values());
+  }
+
+  /** Returns the identifier of the group that publishes each sealed stream, in any revision. */
+  public static Map<Integer, Integer> indexSealedStreams(Collection<GroupPlan> groups) {
+    Map<Integer, Integer> groupIdsByStream = new HashMap<>();
+    for (GroupPlan group : groups) {
+      for (GroupRevision revision : group.revisions()) {
+        revision
+            .getSealedStreamIds()
+            .forEach(streamId -> groupIdsByStream.put(streamId, group.groupId()));
+      }
+    }
+    return groupIdsByStream;
   }
 }

@@ -1,0 +1,111 @@
+package io.bumpless.manager.cluster;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.runtime.Clock;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Decides from the times of their answers which nodes are up, and which are lost and to be
+ * replaced.
+ */
+final class FailureDetector {
+  /**
+   * A node is up if it has answered a poll this recent. A congested link therefore counts as down.
+   */
+  private static final long FAILURE_TIMEOUT_NS = 900_000_000;
+
+  /**
+   * Multiplies the repair delay while most workers of the cluster or of a zone are down. That is
+   * usually an outage or a partition that will end, and the remaining workers might not carry the
+   * load.
+   */
+  private static final int OUTAGE_DELAY_FACTOR = 12;
+
+  /**
+   * Multiplies the repair delay of workers that failed together and are a third of the cluster.
+   * Their repair would compete with their restart.
+   */
+  private static final int CORRELATED_DELAY_FACTOR = 3;
+
+  /** Fewer workers down in one zone are machine failures, and cheap to repair. */
+  private static final int MIN_ZONE_OUTAGE_WORKERS = 3;
+
+  private final Clock clock;
+  private final Topology topology;
+  private final Collection<NodeState> nodes;
+  private final long repairDelayNs;
+  private final long startNs;
+
+  FailureDetector(
+      Clock clock, Topology topology, Collection<NodeState> nodes, Duration repairDelay) {
+    this.clock = clock;
+    this.topology = topology;
+    this.nodes = nodes;
+    repairDelayNs = repairDelay.toNanos();
+    startNs = clock.getMonotonicNs();
+  }
+
+  boolean isInGracePeriod() {
+    return clock.getMonotonicNs() - startNs < 2 * FAILURE_TIMEOUT_NS
+        && !nodes.stream().allMatch(this::isUp);
+  }
+
+  boolean hasUndecidedNodes() {
+    return nodes.stream().anyMatch(state -> !isUp(state) && getSilenceNs(state) <= repairDelayNs);
+  }
+
+  /** Records which workers are down together with others. */
+  void recordOutages() {
+    List<NodeState> workers =
+        nodes.stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
+    workers.stream()
+        .filter(state -> !isUp(state) && isCorrelatedFailure(state))
+        .forEach(state -> state.lastCorrelatedFailureNs = clock.getMonotonicNs());
+    recordOutage(workers, 1);
+    workers.stream()
+        .collect(Collectors.groupingBy(state -> state.node.zone()))
+        .values()
+        .forEach(zoneWorkers -> recordOutage(zoneWorkers, MIN_ZONE_OUTAGE_WORKERS));
+  }
+
+  boolean isUp(NodeState state) {
+    return clock.getMonotonicNs() - state.answeredPollNs < FAILURE_TIMEOUT_NS;
+  }
+
+  /** The repair delay starts again after an outage, because its nodes return one by one. */
+  boolean isLost(NodeState state) {
+    long silenceNs = getSilenceNs(state);
+    if (silenceNs <= CORRELATED_DELAY_FACTOR * repairDelayNs
+        && clock.getMonotonicNs() - state.lastCorrelatedFailureNs <= repairDelayNs) {
+      return false;
+    }
+    return Math.min(silenceNs, clock.getMonotonicNs() - state.lastOutageNs) > repairDelayNs
+        || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
+  }
+
+  private boolean isCorrelatedFailure(NodeState failed) {
+    long failureCount =
+        nodes.stream()
+            .filter(state -> state.workerStatus != null && !isUp(state))
+            .filter(
+                state ->
+                    Math.abs(state.answeredPollNs - failed.answeredPollNs) < FAILURE_TIMEOUT_NS)
+            .count();
+    return failureCount > 1 && 3 * failureCount >= topology.getNames(NodeRole.WORKER).size();
+  }
+
+  private void recordOutage(List<NodeState> workers, int minDownCount) {
+    long downCount = workers.stream().filter(state -> !isUp(state)).count();
+    if (downCount >= minDownCount && 2 * downCount > workers.size()) {
+      workers.forEach(state -> state.lastOutageNs = clock.getMonotonicNs());
+    }
+  }
+
+  private long getSilenceNs(NodeState state) {
+    return clock.getMonotonicNs() - Math.max(startNs, state.answeredPollNs);
+  }
+}

@@ -1,0 +1,169 @@
+package io.bumpless.manager.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerCommand.Candidate;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates one network off the event loop, and has a worker load its new code. */
+final class InspectionJob {
+  private static final long INSPECTION_RETRY_NS = 500_000_000;
+  private static final long INSPECTION_TIMEOUT_NS = 60_000_000_000L;
+
+  private record Validation(List<String> errors, NetworkDiff diff, List<Candidate> candidates) {}
+
+  private final LeaderContext context;
+  private final DesiredState desired;
+  private final long requestId;
+  private final long startNs;
+
+  private final Network network;
+  private final Map<String, Long> replacedStateBytes;
+  private final Consumer<Inspection> onInspection;
+  private @Nullable Validation validation;
+  private long nextRequestNs;
+  private int requestCount;
+
+  InspectionJob(
+      LeaderContext context,
+      long requestId,
+      Network network,
+      Map<String, Long> replacedStateBytes,
+      Consumer<Inspection> onInspection) {
+    this.context = context;
+    this.requestId = requestId;
+    this.network = network;
+    this.replacedStateBytes = replacedStateBytes;
+    this.onInspection = onInspection;
+    desired = context.getState().getDesired();
+    startNs = context.environment().clock().getMonotonicNs();
+  }
+
+  void start() {
+    context
+        .environment()
+        .scheduler()
+        .submit(Scheduler.Lane.COMPUTE, this::validate, this::startInspection);
+  }
+
+  private Validation validate() {
+    NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
+    Map<String, String> runningFormats = new HashMap<>();
+    for (DeployedComponent component : desired.deployment().listRunningComponents()) {
+      runningFormats.put(component.spec().name(), component.profile().stateFormat());
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    for (NetworkDiff.ComponentEdit edit : diff.components()) {
+      if (edit.after() != null
+          && edit.changesDefinition()
+          && !replacedStateBytes.containsKey(edit.name())) {
+        candidates.add(
+            new Candidate(
+                edit.after().definition(),
+                edit.before() == null ? null : edit.before().definition(),
+                runningFormats.getOrDefault(edit.name(), "")));
+      }
+    }
+    for (ComponentSpec component : network.components()) {
+      if (replacedStateBytes.containsKey(component.name())) {
+        candidates.add(new Candidate(component.definition(), null, ""));
+      }
+    }
+    return new Validation(
+        ChangeValidator.validate(context.topology(), desired.deployment(), network),
+        diff,
+        candidates);
+  }
+
+  private void startInspection(Validation result) {
+    validation = result;
+    for (Candidate candidate : result.candidates()) {
+      String sha256 = candidate.definition().artifactSha256();
+      if (sha256 != null && !context.getState().getArtifacts().isComplete(sha256)) {
+        result
+            .errors()
+            .add(
+                "component "
+                    + candidate.definition().name()
+                    + ": the JAR "
+                    + sha256
+                    + " has not been uploaded");
+      }
+    }
+    if (result.errors().isEmpty() && !result.candidates().isEmpty()) {
+      requestInspection();
+    } else {
+      finishInspection(List.of());
+    }
+  }
+
+  /** Asks the next worker, once the validation has ended and no earlier request is recent. */
+  void requestInspection() {
+    long nowNs = context.environment().clock().getMonotonicNs();
+    if (validation == null || nowNs < nextRequestNs) {
+      return;
+    }
+    nextRequestNs = nowNs + INSPECTION_RETRY_NS * (requestCount + 1);
+    List<String> workers = List.copyOf(context.monitor().observe().workers().keySet());
+    if (nowNs - startNs > INSPECTION_TIMEOUT_NS) {
+      requireNonNull(validation)
+          .errors()
+          .add(
+              "no worker loaded the new code within "
+                  + INSPECTION_TIMEOUT_NS / 1_000_000_000
+                  + " s");
+      finishInspection(List.of());
+    } else if (!workers.isEmpty()) {
+      context
+          .environment()
+          .transport()
+          .send(
+              workers.get(requestCount++ % workers.size()),
+              Transport.TrafficClass.BULK,
+              new WorkerCommand.Inspect(requestId, requireNonNull(validation).candidates()));
+    }
+  }
+
+  void finishInspection(List<WorkerReport.InspectionResult> results) {
+    Validation result = requireNonNull(validation);
+    Map<String, ComponentProfile> profiles = new LinkedHashMap<>();
+    Map<String, SortedMap<String, Long>> droppedTables = new HashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      String name = result.candidates().get(index).definition().name();
+      WorkerReport.InspectionResult inspected = results.get(index);
+      if (inspected.profile() != null) {
+        droppedTables.put(name, inspected.droppedTables());
+        profiles.put(
+            name, inspected.profile().withMinStateBytes(replacedStateBytes.getOrDefault(name, 0L)));
+      } else {
+        result.errors().add("component " + name + ": " + inspected.error());
+      }
+    }
+    onInspection.accept(
+        new Inspection(
+            network,
+            result.diff(),
+            result.errors(),
+            profiles,
+            droppedTables,
+            replacedStateBytes.keySet()));
+  }
+}
