@@ -121,6 +121,30 @@ class ConcurrentChangesTest {
   }
 
   @Test
+  void repeatedIdWithAnotherRemovalIsRefused() {
+    cluster.submitEdit("removal", false, network -> network.removeRegion(1));
+    cluster.awaitState("removal", ChangeState.APPLIED);
+
+    assertThat(cluster.submitEdit("removal", false, network -> network.removeRegion(1)).state())
+        .isEqualTo(ChangeState.APPLIED);
+    assertThatThrownBy(
+            () -> cluster.submitEdit("removal", false, network -> network.removeRegion(0)))
+        .hasMessageContaining("needs another id");
+  }
+
+  @Test
+  void componentNamedAfterAnotherRegionsGroupLocksItsOwnRegion() {
+    String name = "group group-sub-1";
+    cluster.network.addComponent(name, "sub-0");
+    cluster.applyChange("addition");
+    holdEdit("held", network -> network.getComponent("filter-0").version = "2");
+
+    cluster.submitEdit("consumer", false, network -> network.addComponent("monitor", name));
+
+    assertThat(cluster.getChange("consumer").reason()).isEqualTo("change held must finish first");
+  }
+
+  @Test
   void removalWaitsForAChangeThatAddsADelayedInputFromIt() {
     holdEdit(
         "link", network -> network.getComponent("control-0").delayedInputs = List.of("filter-1"));

@@ -29,8 +29,9 @@ public record Change(
     Result result,
     @Since(2) List<String> regionNames) {
 
-  /** Version 1 has every hashed field, and keeps stored hashes valid. */
-  private static final Codec<ChangeRequest> REQUEST_CODEC = Codec.of(ChangeRequest.class, 1);
+  // Fixed versions keep stored hashes valid. Version 1 has every hashed field but the base.
+  private static final Codec<ChangeRequest> NETWORK_CODEC = Codec.of(ChangeRequest.class, 1);
+  private static final Codec<ChangeRequest> EDITS_CODEC = Codec.of(ChangeRequest.class, 2);
 
   /** What a revert does with the state of the reverted components. */
   public enum StateMode {
@@ -176,14 +177,15 @@ public record Change(
   }
 
   /**
-   * Hashes the network and imported states, but not the base epoch, which differs when {@code
-   * apply} is repeated after its change.
+   * Hashes the network, the imported states and the base, which alone names removed entries. It
+   * omits the base epoch, which differs when {@code apply} is repeated after its change.
    */
   public static String computeContentSha256(ChangeRequest request) {
-    return Sha256.computeHex(
-        REQUEST_CODEC.encodeInOldestVersion(
-            new ChangeRequest(
-                "", request.network(), null, false, "", request.importedStates(), false)));
+    ChangeRequest content =
+        new ChangeRequest("", request.network(), null, false, "", request.importedStates(), false)
+            .withBase(request.base());
+    Codec<ChangeRequest> codec = request.base() == null ? NETWORK_CODEC : EDITS_CODEC;
+    return Sha256.computeHex(codec.encode(content));
   }
 
   private static StateMode getStateMode(RevertRequest request) {

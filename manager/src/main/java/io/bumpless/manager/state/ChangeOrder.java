@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * activation.
  */
 public final class ChangeOrder {
-  /** No component or substation name has a space. */
-  private static final String GROUP_PREFIX = "group ";
+  /** No component or substation name starts with a space. */
+  private static final String GROUP_PREFIX = " group ";
 
   private final ChangeQueue changes;
   private final Deployment deployment;
@@ -130,7 +130,7 @@ public final class ChangeOrder {
   private Map<String, String> indexRegions() {
     Map<String, String> keysByName = new HashMap<>();
     for (Region region : Region.findAll(deployment)) {
-      String key = "region " + region.groups().getFirst().groupId();
+      String key = " region " + region.getId();
       // A name that was removed and added again belongs to the region in which it runs.
       for (DeployedComponent component : region.components()) {
         if (!component.isRemoved()) {
