@@ -81,3 +81,50 @@ Left as it is:
   a slice by 1.6 ms. Removing one needs a new measurement of recovery.
 - Holding and relaying batches starts only at 32 subscribers on one machine, and admission does not count its delay.
 - Snapshots that differ without a majority to settle it, and before any output differs, appear only in the leader's log, not in `status` or a metric.
+
+## Third review
+
+A model that wrote none of the rewrite read all main source of `stream`, `worker`, `manager`, `model` and `engine` at `ddb9462`, every page of `docs/`,
+and the commands' safety options. It did not read the other modules. No part of the old data path remains in those five.
+
+| defect | cause | change |
+| --- | --- | --- |
+| A used id with another removal reported the first removal's success, and removed nothing | The content hash omitted the base, which alone names removed entries | The hash covers the base |
+| Two changes of one region could be prepared at once | A component named `group X` had the lock key of group X. A comment claimed that names have no spaces | Those keys start with a space, which no name can |
+
+Each has a test that failed before. As in the first review, a search for equal lines found nothing of weight, and reading found these:
+
+| finding | change |
+| --- | --- |
+| The analysis and the routes each had a pipeline rule, although the bound holds only if they agree | `Replication` |
+| Three loops for block checksums, four digest comparisons, five spellings of a group's majority, two groupings of streams by route | One function each |
+| Recovery and shadow runs each checked, finished and closed their downloads | `StateSink` |
+| Second jobs in `NodeMonitor`, `PlanningService`, `ManagerOperatorService`, `ClusterState` and `ReplicaSet` | `FailureDetector`, `InspectionJob`, `ChangeRequests`, `AdministrationLog`, `Artifacts`, `ReplicaServices.create` |
+| Cycles between the packages `state` and `cluster`, between `transfer` and `replica`, and through `ShadowCoordinator` | Removed |
+| `isVotingAllowed` was never read | It is a reserved byte, because a stored format cannot lose a field |
+
+### Size
+
+`stream` and `worker` have about 11,200 lines, against 9,595 before the rewrite, so the aim of fewer lines is missed. Removing their duplicates saved
+24. Some 900 lines are features that the old code lacked: shadow runs 440, step statistics 269, backups about 100, and the exchange of rehearsal
+outputs 84. Without them, the two modules are still about 700 lines longer than before. No mechanism was found that could go without a loss of behaviour.
+
+### Left as it is
+
+No manager reads a worker's incarnation. Removing it also removed a random draw, and `DefectiveRolloutTest` then failed for a version whose state
+diverges. The unchanged code fails in the same way with seeds 2, 4 and 6 of the first ten. In seed 2, two cycles are late two seconds after the revert, when replicas
+replace their state. Apparently the next cut names one replica's state and the others discard theirs at once, which leaves no quorum. The field stays until that is fixed.
+
+The rest come from reading, and none was reproduced.
+
+- With two hosts for three declared replicas, the analysis counts three and assumes pipelines. The routes count two, and every fragment waits for both
+  copies. Across sites, the bound is then too low.
+- A revert deletes state without asking, because it saves a restore point. Any four later changes that save one, such as the waves of a rollout in other
+  regions, delete that point.
+- Admission counts a growable table at its current size. All replicas grow alike, so they can exhaust their workers together.
+- A state export comes from one replica, without a vote. Importing it makes all replicas agree on it.
+- Repeating `set --id ID` after its change is applied fails as other content, because its edits are then empty.
+- `Hosting` repeats the quorum rule of `Replication`, and `Interpreter` the topological order of `NetworkGraph`.
+- `CheckpointArchive` assumes the default checkpoint interval, and five classes abbreviate lists in their own way.
+- `ClusterState` has about 440 lines. Its remaining transitions all update the queue and the desired state together.
+- `Layout`, `Observation`, `Hosting`, `Maintainer` and `Lane` keep their names, which `ARCHITECTURE.md` or their comments define.
