@@ -1,4 +1,5 @@
 package io.bumpless.gateway.sealing;
+import java.util.SortedMap;
 
 import io.bumpless.model.Value;
 import io.bumpless.protocol.Epoch;
@@ -22,7 +23,7 @@ final class SealedStreams {
   private final DecidedLog decided;
   private final GroupTimeline timeline;
   private final Publication epochPublication;
-  private final Map<Long, Publication> publicationsByEpoch = new TreeMap<>();
+  private final SortedMap<Long, Publication> publicationsByEpoch = new TreeMap<>();
   private long publishedEndTick;
 
   SealedStreams(StreamHub hub, DecidedLog decided, GroupTimeline timeline) {
@@ -56,8 +57,9 @@ final class SealedStreams {
     if (endTick == publishedEndTick) {
       return false;
     }
-    publishedEndTick = endTick;
-    handleLoadedRecords();
+    long firstEpoch = decided.getEpochAt(Math.min(publishedEndTick, endTick - 1)).number();
+publishedEndTick = endTick;
+publicationsByEpoch.subMap(firstEpoch, decided.getEpochAt(endTick - 1).number() + 1).values().forEach(Publication::sendFrames);
     epochPublication.sendFrames();
     return true;
   }
