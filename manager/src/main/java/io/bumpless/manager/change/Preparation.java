@@ -33,13 +33,15 @@ public final class Preparation {
   private final Layout layout;
   private final Transition transition;
   private final Observation observation;
-  private final Set<Integer> rehearsedStreamIds;
+  private final Set<Integer> rehearsedStreamIds; private final Set<Integer> differingStreamIds;
 
   public Preparation(Layout layout, Transition transition, Observation observation) {
     this.layout = layout;
     this.transition = transition;
     this.observation = observation;
     rehearsedStreamIds = new HashSet<>(transition.rehearsedStreamIds());
+differingStreamIds = RehearsalVote.findDifferingStreamIds(observation);
+differingStreamIds.retainAll(rehearsedStreamIds);
   }
 
   /** Returns why the change must be rolled back, if it must. */
@@ -52,8 +54,7 @@ public final class Preparation {
         }
       }
     }
-    return findFirst(
-        transition.rehearsedStreamIds(), streamId -> collectDigests(streamId).findFailure());
+    return findFirst(differingStreamIds, streamId -> collectDigests(streamId).findFailure());
   }
 
   /** Returns what prevents the commit, if anything. */
@@ -67,8 +68,7 @@ public final class Preparation {
         .or(
             () ->
                 findFirst(
-                    transition.rehearsedStreamIds(),
-                    streamId -> collectDigests(streamId).findUnmetPrecondition()));
+                    differingStreamIds, streamId -> collectDigests(streamId).findUnmetPrecondition()));
   }
 
   /** Returns a node or replica that is up but unprepared, although others could stand in for it. */
