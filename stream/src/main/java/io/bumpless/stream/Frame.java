@@ -1,4 +1,5 @@
 package io.bumpless.stream;
+import io.bumpless.model.Prefetched;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
@@ -22,7 +23,7 @@ public final class Frame {
   long tick;
   long endTick;
   long epoch;
-  byte[] bytes = NO_BYTES;
+  @Prefetched byte[] bytes = NO_BYTES;
   int offset;
   int sizeBytes;
   int slotCount;
@@ -90,7 +91,9 @@ public final class Frame {
     return offset + Bytes.getInt(bytes, offset + slot * Integer.BYTES);
   }
 
-  boolean hasSameContent(Frame other) {
+  boolean hasPayload() { for (int slot = 0; slot < slotCount; slot++) { if (getKind(slot) == ValueKind.PRESENT) { return true; } } return false; }
+
+boolean hasSameContent(Frame other) {
     return epoch == other.epoch
         && Arrays.equals(
             bytes,

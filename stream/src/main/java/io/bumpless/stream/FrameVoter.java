@@ -1,5 +1,6 @@
 package io.bumpless.stream;
 
+import io.bumpless.model.Prefetched;
 import io.bumpless.protocol.StreamRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,11 @@ final class FrameVoter {
     void handleOutvoted(Publisher publisher, Frame wrong, Frame right);
   }
 
-  final FrameLog accepted = new FrameLog();
+  @Prefetched final FrameLog accepted = new FrameLog();
 
-  private final Listener listener;
+  @Prefetched private final Listener listener;
   private final boolean skipsGaps;
-  private final Frame candidate = new Frame();
+  @Prefetched private final Frame candidate = new Frame();
   private final Frame other = new Frame();
   private final Frame disputed = new Frame();
   private StreamRoute route;
@@ -190,7 +191,8 @@ final class FrameVoter {
       accepted.restartAt(frame.tick);
     }
     isStarted = true;
-    accepted.appendFrame(frame);
+    // A reader that is behind steps equal ticks without inputs as one.
+if (isOrdered() && !frame.hasPayload() && accepted.readFrame(frame.tick - 1, other) && other.hasSameContent(frame)) { accepted.extendNewestFrame(frame.endTick); } else { accepted.appendFrame(frame); }
     // The copies of a tick that had no quorum are kept, because they may still outvote it.
     long firstKeptTick = frame.endTick == soleEndTick ? frame.tick : frame.endTick;
     for (int index = 0; index < publishers.size(); index++) {

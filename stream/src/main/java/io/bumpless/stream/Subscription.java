@@ -1,5 +1,7 @@
 package io.bumpless.stream;
+import io.bumpless.model.WorkingSet;
 
+import io.bumpless.model.Prefetched;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It starts with all publishers, keeps to those of its own pipeline while they deliver, and
  * returns to all when they stop.
  */
-public final class Subscription {
+public final class Subscription extends WorkingSet {
   private static final long GAP_RETRY_NS = 20_000_000;
 
   /** How long a publisher that has answered without a frame is left alone. */
@@ -31,13 +33,13 @@ public final class Subscription {
   private static final int COMPARED_TICKS = 2;
 
   private final StreamHub hub;
-  private final int[] streamIds;
+  @Prefetched private final int[] streamIds;
   private final long firstEpoch;
-  private final FrameVoter voter;
+  @Prefetched private final FrameVoter voter;
   private final Set<String> suspects = new TreeSet<>();
-  private Runnable onFrames;
+  @Prefetched private Runnable onFrames;
   private StreamRoute route;
-  private List<Publisher> publishers = List.of();
+  @Prefetched private List<Publisher> publishers = List.of();
   private int id;
   private int pipeline;
   private int windowTicks = MIN_WINDOW_TICKS;
@@ -172,7 +174,7 @@ public final class Subscription {
     onFrames = newOnFrames;
   }
 
-  void handleFrame(Peer sender, int senderPipeline, Frame frame) {
+  void handleFrame(Peer sender, int senderPipeline, Frame frame) { prefetchObjects();
     Publisher publisher = findPublisher(sender);
     frame.slotCount = streamIds.length;
     if (publisher == null || !frame.isWellFormed()) {

@@ -1,5 +1,6 @@
 package io.bumpless.engine.binding;
 
+import io.bumpless.model.Prefetched;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.loader.ComponentCode;
@@ -44,9 +45,9 @@ public final class BoundComponent {
   private final long wcetUs;
 
   private ComponentType type;
-  private Component component;
+  @Prefetched private Component component;
   private volatile Declarations declarations;
-  private LeakDetector leakDetector = new LeakDetector();
+  @Prefetched private LeakDetector leakDetector = new LeakDetector();
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
   private @Nullable ComponentLog log;

@@ -1,5 +1,6 @@
 package io.bumpless.engine.state;
 
+import io.bumpless.model.Prefetched;
 import io.bumpless.engine.memory.ReferenceCounted;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +20,12 @@ public final class TableSet extends ReferenceCounted {
   }
 
   private final StateLayout layout;
-  private final StoredTable[] tables;
+  @Prefetched private final StoredTable[] tables;
 
   /** Null if no table is growable. */
   private final long @Nullable [] recordCountsBeforeStep;
 
-  private final UndoLog undoLog = new UndoLog();
+  @Prefetched private final UndoLog undoLog = new UndoLog();
   private final ArrayList<FrozenTables> snapshots = new ArrayList<>();
   private final ArrayList<WriteObserver> observers = new ArrayList<>();
   private long stepCount;

@@ -1,5 +1,6 @@
 package io.bumpless.worker.fragment;
 
+import io.bumpless.model.Prefetched;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
@@ -31,15 +32,15 @@ public final class Fragment extends Job {
   private final ReplicaServices services;
   private final FragmentHost host;
   private final List<ReplicaRevision> revisions;
-  private final Replica[] replicas;
+  @Prefetched private final Replica[] replicas;
   private final Set<Integer> inputStreamIds = new TreeSet<>();
   private final long newestRevisionEpoch;
   private final long wcetUs;
   private final boolean stepsWhenAbsent;
-  private WorkerAssignment.FragmentPlan plan;
-  private FragmentInputs inputs;
-  private @Nullable Program program;
-  private @Nullable FragmentOutputs outputs;
+  @Prefetched private WorkerAssignment.FragmentPlan plan;
+  @Prefetched private FragmentInputs inputs;
+  @Prefetched private @Nullable Program program;
+  @Prefetched private @Nullable FragmentOutputs outputs;
   private long nextTick;
   private long endTick;
   private long maxLiveBacklogTicks;
@@ -169,9 +170,8 @@ public final class Fragment extends Job {
 
   @Override
   protected boolean startTick() {
-    if (isStepping) {
-      return true;
-    }
+    if (isStepping) { return true; }
+prefetchObjects();
     // A replica that gives up its state withdraws the outputs, and the program still refers to that
     // state.
     if (outputs != null && outputs.isWithdrawn()) {

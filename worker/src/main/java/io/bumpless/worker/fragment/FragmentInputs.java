@@ -1,5 +1,6 @@
 package io.bumpless.worker.fragment;
 
+import io.bumpless.model.Prefetched;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
@@ -11,9 +12,9 @@ final class FragmentInputs {
   final SubscriptionSet set;
 
   /** The view of each subscription's frame at the tick that was read last. */
-  final Frame[] frames;
+  @Prefetched final Frame[] frames;
 
-  private final Subscription[] subscriptions;
+  @Prefetched private final Subscription[] subscriptions;
 
   FragmentInputs(SubscriptionSet set) {
     this.set = set;
