@@ -1,6 +1,5 @@
 package io.bumpless.engine;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
 import io.bumpless.engine.binding.StepContext;
@@ -35,7 +34,7 @@ public final class Instance {
   private final Supplier<ComponentType> type;
   private final Timing timing;
   private final ComponentDefinition definition;
-  @Prefetched private final BoundComponent component;
+  private final BoundComponent component;
   private final ComponentProfile profile;
   private final long definitionHash;
   private StepContext context = new StepContext();

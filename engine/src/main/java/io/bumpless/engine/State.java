@@ -1,6 +1,5 @@
 package io.bumpless.engine;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
@@ -11,7 +10,7 @@ import io.bumpless.engine.state.TableSet;
  * thread uses it, except for {@link #close}.
  */
 public final class State implements AutoCloseable {
-  @Prefetched private final TableSet tables;
+  private final TableSet tables;
   private Backoff backoff;
 
   State(TableSet tables, Backoff backoff) {

@@ -1,5 +1,4 @@
 package io.bumpless.stream;
-import io.bumpless.model.Prefetched;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
@@ -23,7 +22,7 @@ public final class Frame {
   long tick;
   long endTick;
   long epoch;
-  @Prefetched byte[] bytes = NO_BYTES;
+  byte[] bytes = NO_BYTES;
   int offset;
   int sizeBytes;
   int slotCount;
@@ -91,9 +90,7 @@ public final class Frame {
     return offset + Bytes.getInt(bytes, offset + slot * Integer.BYTES);
   }
 
-  boolean hasPayload() { for (int slot = 0; slot < slotCount; slot++) { if (getKind(slot) == ValueKind.PRESENT) { return true; } } return false; }
-
-boolean hasSameContent(Frame other) {
+  boolean hasSameContent(Frame other) {
     return epoch == other.epoch
         && Arrays.equals(
             bytes,

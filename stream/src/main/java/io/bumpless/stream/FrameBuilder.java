@@ -1,12 +1,11 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.model.Value;
 import java.util.Arrays;
 
 /** Builds frames slot by slot in a reused buffer. The slots added so far can be read meanwhile. */
 public final class FrameBuilder {
-  @Prefetched private final Frame frame = new Frame();
+  private final Frame frame = new Frame();
   private int nextSlot;
 
   /** Returns the view of the current frame. It is the same object for every frame. */

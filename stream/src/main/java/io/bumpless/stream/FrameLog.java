@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 /**
  * Consecutive frames in one ring buffer, so that retaining them creates no objects. A view of a
  * frame stays valid until that frame is discarded.
@@ -14,8 +13,8 @@ public final class FrameLog implements FrameSource {
   private static final int OFFSET_AND_SIZE = 2;
   private static final int ENTRY_WORDS = 3;
 
-  @Prefetched private long[] entries = NO_ENTRIES;
-  @Prefetched private byte[] bytes = Frame.NO_BYTES;
+  private long[] entries = NO_ENTRIES;
+  private byte[] bytes = Frame.NO_BYTES;
   private int entryCapacity;
   private int headIndex;
   private int frameCount;
@@ -71,10 +70,7 @@ public final class FrameLog implements FrameSource {
     endTick = frame.endTick;
   }
 
-  /** Lets the newest frame stand for all ticks before {@code newEndTick}. */
-void extendNewestFrame(long newEndTick) { entries[getEntry(frameCount - 1) + END_TICK] = newEndTick; endTick = newEndTick; }
-
-/** Discards the frames that end at or before {@code tick}. */
+  /** Discards the frames that end at or before {@code tick}. */
   public void discardBefore(long tick) {
     while (frameCount > 0 && firstTick < tick && entries[getEntry(0) + END_TICK] <= tick) {
       discardOldestFrame();

@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.protocol.StreamRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +23,11 @@ final class FrameVoter {
     void handleOutvoted(Publisher publisher, Frame wrong, Frame right);
   }
 
-  @Prefetched final FrameLog accepted = new FrameLog();
+  final FrameLog accepted = new FrameLog();
 
-  @Prefetched private final Listener listener;
+  private final Listener listener;
   private final boolean skipsGaps;
-  @Prefetched private final Frame candidate = new Frame();
+  private final Frame candidate = new Frame();
   private final Frame other = new Frame();
   private final Frame disputed = new Frame();
   private StreamRoute route;
@@ -191,8 +190,7 @@ final class FrameVoter {
       accepted.restartAt(frame.tick);
     }
     isStarted = true;
-    // A reader that is behind steps equal ticks without inputs as one.
-if (isOrdered() && !frame.hasPayload() && accepted.readFrame(frame.tick - 1, other) && other.hasSameContent(frame)) { accepted.extendNewestFrame(frame.endTick); } else { accepted.appendFrame(frame); }
+    accepted.appendFrame(frame);
     // The copies of a tick that had no quorum are kept, because they may still outvote it.
     long firstKeptTick = frame.endTick == soleEndTick ? frame.tick : frame.endTick;
     for (int index = 0; index < publishers.size(); index++) {

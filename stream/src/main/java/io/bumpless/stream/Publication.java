@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 public final class Publication {
   final int[] streamIds;
   final FrameSource source;
-  @Prefetched final List<Subscriber> subscribers = new ArrayList<>();
+  final List<Subscriber> subscribers = new ArrayList<>();
 
   /** Whether the source will gain no further frames. */
   boolean isFinished;
 
   private final PublicationIndex index;
-  @Prefetched private final Frame view = new Frame();
+  private final Frame view = new Frame();
   private long viewReadId;
   private boolean isViewValid;
 

@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +18,7 @@ final class PublicationIndex {
   /** A stream that this node publishes, or is asked for. */
   static final class Entry {
     private final int streamId;
-    @Prefetched private final List<Location> locations = new ArrayList<>(2);
+    private final List<Location> locations = new ArrayList<>(2);
     private final List<Subscriber> subscribers = new ArrayList<>(0);
 
     private Entry(int streamId) {

@@ -1,12 +1,11 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 /** One node from which a {@link Subscription} receives copies of its frames. */
 final class Publisher {
   final Peer peer;
 
   /** Its frames that are neither accepted nor outvoted yet. */
-  @Prefetched final FrameLog copies = new FrameLog();
+  final FrameLog copies = new FrameLog();
 
   long voteMask;
 

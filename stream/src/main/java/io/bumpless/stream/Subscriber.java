@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 
@@ -10,8 +9,8 @@ final class Subscriber {
 
   private final Peer peer;
   private final PublicationIndex index;
-  @Prefetched private final StreamMessage.Subscribe request;
-  @Prefetched private final PublicationIndex.Entry[] streams;
+  private final StreamMessage.Subscribe request;
+  private final PublicationIndex.Entry[] streams;
   private long nextTick;
   private long windowEndTick;
   private long renewedNs;

@@ -1,7 +1,5 @@
 package io.bumpless.stream;
-import io.bumpless.model.WorkingSet;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It starts with all publishers, keeps to those of its own pipeline while they deliver, and
  * returns to all when they stop.
  */
-public final class Subscription extends WorkingSet {
+public final class Subscription {
   private static final long GAP_RETRY_NS = 20_000_000;
 
   /** How long a publisher that has answered without a frame is left alone. */
@@ -33,13 +31,13 @@ public final class Subscription extends WorkingSet {
   private static final int COMPARED_TICKS = 2;
 
   private final StreamHub hub;
-  @Prefetched private final int[] streamIds;
+  private final int[] streamIds;
   private final long firstEpoch;
-  @Prefetched private final FrameVoter voter;
+  private final FrameVoter voter;
   private final Set<String> suspects = new TreeSet<>();
-  @Prefetched private Runnable onFrames;
+  private Runnable onFrames;
   private StreamRoute route;
-  @Prefetched private List<Publisher> publishers = List.of();
+  private List<Publisher> publishers = List.of();
   private int id;
   private int pipeline;
   private int windowTicks = MIN_WINDOW_TICKS;
@@ -174,7 +172,7 @@ public final class Subscription extends WorkingSet {
     onFrames = newOnFrames;
   }
 
-  void handleFrame(Peer sender, int senderPipeline, Frame frame) { prefetchObjects();
+  void handleFrame(Peer sender, int senderPipeline, Frame frame) {
     Publisher publisher = findPublisher(sender);
     frame.slotCount = streamIds.length;
     if (publisher == null || !frame.isWellFormed()) {

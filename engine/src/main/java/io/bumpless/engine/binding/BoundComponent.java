@@ -1,6 +1,5 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.model.Prefetched;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.loader.ComponentCode;
@@ -45,9 +44,9 @@ public final class BoundComponent {
   private final long wcetUs;
 
   private ComponentType type;
-  @Prefetched private Component component;
+  private Component component;
   private volatile Declarations declarations;
-  @Prefetched private LeakDetector leakDetector = new LeakDetector();
+  private LeakDetector leakDetector = new LeakDetector();
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
   private @Nullable ComponentLog log;

@@ -1,5 +1,4 @@
 package io.bumpless.engine.binding;
-import io.bumpless.model.Prefetched;
 
 import io.bumpless.engine.loader.Meter;
 import io.bumpless.model.Value;
@@ -12,8 +11,8 @@ final class OutputBuffer implements Output {
   private static final int INITIAL_CAPACITY_BYTES = 64;
   private static final byte[] ZEROS = new byte[1024];
 
-  @Prefetched private final WritableByteView view = new WritableByteView();
-  @Prefetched private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
+  private final WritableByteView view = new WritableByteView();
+  private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
 
   @Override
   public WritableBytes allocate(int sizeBytes) {

@@ -1,5 +1,4 @@
 package io.bumpless.engine.binding;
-import io.bumpless.model.Prefetched;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A reusable {@link Step}. Components that one thread steps can share one, so that it stays cached.
  */
 public final class StepContext implements Step {
-  @Prefetched private final OutputBuffer output = new OutputBuffer();
-  @Prefetched private ByteView[] inputs = {};
+  private final OutputBuffer output = new OutputBuffer();
+  private ByteView[] inputs = {};
   private int inputCount;
   private long tick;
   private @Nullable ComponentLog log;

@@ -1,6 +1,5 @@
 package io.bumpless.engine.state;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.engine.memory.NativeWords;
 import io.bumpless.engine.memory.Words;
 import java.lang.foreign.MemorySegment;
@@ -9,7 +8,7 @@ import java.lang.foreign.ValueLayout;
 /** The records of one table, packed into words. Bytes after the last record are zero. */
 public final class StoredTable implements RecordSource {
   private final TableLayout layout;
-  @Prefetched private final Words words;
+  private final Words words;
   private long recordCount;
 
   public StoredTable(TableLayout layout, long recordCount, Words words) {

@@ -1,6 +1,5 @@
 package io.bumpless.engine.state;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.engine.memory.ReferenceCounted;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +19,12 @@ public final class TableSet extends ReferenceCounted {
   }
 
   private final StateLayout layout;
-  @Prefetched private final StoredTable[] tables;
+  private final StoredTable[] tables;
 
   /** Null if no table is growable. */
   private final long @Nullable [] recordCountsBeforeStep;
 
-  @Prefetched private final UndoLog undoLog = new UndoLog();
+  private final UndoLog undoLog = new UndoLog();
   private final ArrayList<FrozenTables> snapshots = new ArrayList<>();
   private final ArrayList<WriteObserver> observers = new ArrayList<>();
   private long stepCount;

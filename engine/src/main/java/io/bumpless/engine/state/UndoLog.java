@@ -1,6 +1,5 @@
 package io.bumpless.engine.state;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.engine.memory.Words;
 import java.util.Arrays;
 
@@ -20,7 +19,7 @@ public final class UndoLog {
   private static final int INDEX_BITS = 37;
   private static final int MAX_ENTRY_WORDS = (1 << COUNT_BITS) - 1;
 
-  @Prefetched private long[] log = new long[4];
+  private long[] log = new long[4];
   private int size;
 
   void clear() {

@@ -1,6 +1,5 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.model.Prefetched;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
@@ -32,15 +31,15 @@ public final class Fragment extends Job {
   private final ReplicaServices services;
   private final FragmentHost host;
   private final List<ReplicaRevision> revisions;
-  @Prefetched private final Replica[] replicas;
+  private final Replica[] replicas;
   private final Set<Integer> inputStreamIds = new TreeSet<>();
   private final long newestRevisionEpoch;
   private final long wcetUs;
   private final boolean stepsWhenAbsent;
-  @Prefetched private WorkerAssignment.FragmentPlan plan;
-  @Prefetched private FragmentInputs inputs;
-  @Prefetched private @Nullable Program program;
-  @Prefetched private @Nullable FragmentOutputs outputs;
+  private WorkerAssignment.FragmentPlan plan;
+  private FragmentInputs inputs;
+  private @Nullable Program program;
+  private @Nullable FragmentOutputs outputs;
   private long nextTick;
   private long endTick;
   private long maxLiveBacklogTicks;
@@ -170,8 +169,9 @@ public final class Fragment extends Job {
 
   @Override
   protected boolean startTick() {
-    if (isStepping) { return true; }
-prefetchObjects();
+    if (isStepping) {
+      return true;
+    }
     // A replica that gives up its state withdraws the outputs, and the program still refers to that
     // state.
     if (outputs != null && outputs.isWithdrawn()) {

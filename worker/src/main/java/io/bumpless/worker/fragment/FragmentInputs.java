@@ -1,6 +1,5 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
@@ -12,9 +11,9 @@ final class FragmentInputs {
   final SubscriptionSet set;
 
   /** The view of each subscription's frame at the tick that was read last. */
-  @Prefetched final Frame[] frames;
+  final Frame[] frames;
 
-  @Prefetched private final Subscription[] subscriptions;
+  private final Subscription[] subscriptions;
 
   FragmentInputs(SubscriptionSet set) {
     this.set = set;

@@ -1,6 +1,5 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.worker.replica.OutputLog;
@@ -14,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Publishes a fragment's frames: all outputs for a moment, and those that others read for longer.
  */
 final class FragmentOutputs {
-  @Prefetched private final int[] exportedSlots;
-  @Prefetched private final FrameBuilder builder = new FrameBuilder();
-  @Prefetched private final OutputLog completeLog;
-  @Prefetched private final @Nullable OutputLog exportLog;
+  private final int[] exportedSlots;
+  private final FrameBuilder builder = new FrameBuilder();
+  private final OutputLog completeLog;
+  private final @Nullable OutputLog exportLog;
 
   FragmentOutputs(OutputLogs logs, List<Replica> replicas, int[] exportedSlots, long firstTick) {
     this.exportedSlots = exportedSlots;

@@ -1,6 +1,5 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.model.Prefetched;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
@@ -36,20 +35,23 @@ final class Program implements Runnable {
   /** Input {@code i} is in slot {@code slots[i]} of {@code frames[i]}. */
   private record Step(
       long revisionEpoch,
-      @Prefetched @Nullable ReplicaStatistics statistics, @Prefetched Instance instance, @Prefetched State state, @Prefetched Frame[] frames, @Prefetched int[] slots,
+      @Nullable ReplicaStatistics statistics,
+      Instance instance,
+      State state,
+      Frame[] frames,
+      int[] slots,
       long identity,
       long wcetNs,
       long forcedFailureTick) {}
 
   private final Clock clock;
-  @Prefetched private final Step[] steps;
-  @Prefetched private final long[] durationsNs;
-  @Prefetched private final FrameBuilder outputs = new FrameBuilder();
-  @Prefetched private final Value[] inputs;
-  @Prefetched private final Value output = new Value();
-  @Prefetched private final CRC32C crc = new CRC32C();
-  @Prefetched private final StepContext context = new StepContext();
-private int nextStepIndex;
+  private final Step[] steps;
+  private final long[] durationsNs;
+  private final FrameBuilder outputs = new FrameBuilder();
+  private final Value[] inputs;
+  private final Value output = new Value();
+  private final CRC32C crc = new CRC32C();
+  private int nextStepIndex;
   private long sliceEndNs;
 
   private boolean hasComputed;
@@ -64,7 +66,7 @@ private int nextStepIndex;
     this.clock = clock;
     steps = new Step[revisions.size()];
     durationsNs = new long[steps.length];
-    
+    StepContext context = new StepContext();
     Int2IntHashMap slotsByStream = new Int2IntHashMap(-1);
     int maxInputCount = 0;
     for (int index = 0; index < steps.length; index++) {

@@ -1,6 +1,5 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.model.Prefetched;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameLog;
 import io.bumpless.stream.Publication;
@@ -16,15 +15,15 @@ public final class OutputLog {
   /** No memory limit discards these newest frames. */
   private static final int MIN_FRAME_COUNT = 4;
 
-  @Prefetched private final FrameLog frames = new FrameLog();
-  @Prefetched private final Publication publication;
+  private final FrameLog frames = new FrameLog();
+  private final Publication publication;
   private final OutputLogs logs;
 
   private final long retainedTickCount;
   private final boolean isKeptUntilCut;
 
   /** Its frames expire with the first of these, and it closes with the last. */
-  @Prefetched private final List<Replica> replicas;
+  private final List<Replica> replicas;
 
   private boolean isFinished;
   private boolean isClosed;

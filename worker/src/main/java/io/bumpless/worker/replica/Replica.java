@@ -1,6 +1,5 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.model.Prefetched;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
@@ -27,10 +26,10 @@ public final class Replica {
 
   private final ReplicaServices services;
   private final @Nullable ReplicaStatistics statistics;
-  @Prefetched private final ImageRequests imageRequests = new ImageRequests(this);
+  private final ImageRequests imageRequests = new ImageRequests(this);
   private final RecomputedChecksums checksums = new RecomputedChecksums(this);
   private final List<OutputLog> outputLogs = new ArrayList<>(2);
-  @Prefetched private WorkerAssignment.ComponentPlan plan;
+  private WorkerAssignment.ComponentPlan plan;
   private List<ReplicaRevision> revisions = List.of();
   private Runnable onChange = () -> {};
   private ReplicaState replicaState = ReplicaState.EMPTY;

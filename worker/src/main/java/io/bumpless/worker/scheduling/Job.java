@@ -1,10 +1,9 @@
 package io.bumpless.worker.scheduling;
-import io.bumpless.model.WorkingSet;
 
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one fragment at its next tick, as the {@link JobScheduler} sees them. */
-public abstract class Job extends WorkingSet {
+public abstract class Job {
   long queuedTick;
   long queuedPriority;
   boolean isScheduled;
