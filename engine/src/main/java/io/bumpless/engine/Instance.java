@@ -18,6 +18,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.ComponentType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -37,7 +38,7 @@ public final class Instance {
   private final BoundComponent component;
   private final ComponentProfile profile;
   private final long definitionHash;
-  private StepContext context = new StepContext();
+  private @Nullable StepContext ownContext;
   private @Nullable State lastSteppedState;
   private @Nullable Throwable lastFailure;
   private @Nullable StateLayout refusedLayout;
@@ -76,11 +77,6 @@ public final class Instance {
   /** Returns another instance of this definition, as a restarted replica would load it. */
   public Instance createSibling() {
     return new Instance(type, definition, timing);
-  }
-
-  /** Steps with {@code shared} from now on. An output is then valid until its next use. */
-  public void setStepContext(StepContext shared) {
-    context = shared;
   }
 
   public ComponentDefinition getDefinition() {
@@ -152,6 +148,12 @@ public final class Instance {
    * @throws VirtualMachineError if the machine fails; the replica must stop without an output
    */
   public void step(State state, long tick, Value[] inputs, Value output) {
+    ownContext = Objects.requireNonNullElseGet(ownContext, StepContext::new);
+    step(ownContext, state, tick, inputs, output);
+  }
+
+  /** Like the other overload, but {@code output} is valid until the next use of {@code context}. */
+  public void step(StepContext context, State state, long tick, Value[] inputs, Value output) {
     if (state.getBackoff().isActive() && state.getBackoff().definitionHash() != definitionHash) {
       state.setBackoff(Backoff.NONE);
     }
@@ -165,7 +167,7 @@ public final class Instance {
     } else if (tick < state.getBackoff().resumeTick()) {
       output.setMarker(ValueKind.FAILED);
     } else {
-      runStep(state, tick, inputs, output);
+      runStep(context, state, tick, inputs, output);
     }
   }
 
@@ -192,7 +194,7 @@ public final class Instance {
     return component.getLayout();
   }
 
-  private void runStep(State state, long tick, Value[] inputs, Value output) {
+  private void runStep(StepContext context, State state, long tick, Value[] inputs, Value output) {
     lastSteppedState = state;
     TableSet tables = state.getTables();
     Throwable failure;

@@ -150,14 +150,15 @@ class InstanceTest {
                 });
     Instance neighbour = load(define("neighbour", "1", List.of("a", "b"), List.of()));
     StepContext context = new StepContext();
-    reader.setStepContext(context);
-    neighbour.setStepContext(context);
+    Value output = new Value();
     try (State state = createState(reader);
         State neighbourState = createState(neighbour)) {
-      runStep(reader, state, 1, createValue(1));
-      runStep(neighbour, neighbourState, 1, createValue(2), createValue(3));
+      reader.step(context, state, 1, new Value[] {createValue(1)}, output);
+      neighbour.step(
+          context, neighbourState, 1, new Value[] {createValue(2), createValue(3)}, output);
+      reader.step(context, state, 2, new Value[] {createValue(4)}, output);
 
-      assertThat(getFirstLong(runStep(reader, state, 2, createValue(4)))).isEqualTo(4);
+      assertThat(getFirstLong(output)).isEqualTo(4);
     }
   }
 

@@ -90,6 +90,15 @@ public final class Frame {
     return offset + Bytes.getInt(bytes, offset + slot * Integer.BYTES);
   }
 
+  boolean hasPayload() {
+    for (int slot = 0; slot < slotCount; slot++) {
+      if (getKind(slot) == ValueKind.PRESENT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean hasSameContent(Frame other) {
     return epoch == other.epoch
         && Arrays.equals(

@@ -70,6 +70,12 @@ public final class FrameLog implements FrameSource {
     endTick = frame.endTick;
   }
 
+  /** Lets the newest frame stand for all ticks before {@code newEndTick}. */
+  void extendNewestFrame(long newEndTick) {
+    entries[getEntry(frameCount - 1) + END_TICK] = newEndTick;
+    endTick = newEndTick;
+  }
+
   /** Discards the frames that end at or before {@code tick}. */
   public void discardBefore(long tick) {
     while (frameCount > 0 && firstTick < tick && entries[getEntry(0) + END_TICK] <= tick) {

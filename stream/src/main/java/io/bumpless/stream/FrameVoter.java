@@ -1,7 +1,6 @@
 package io.bumpless.stream;
 
 import io.bumpless.protocol.StreamRoute;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +12,15 @@ final class FrameVoter {
   /** Bounds a publisher's unconfirmed frames while there is no window to do that. */
   private static final int MAX_UNORDERED_COPIES = 64;
 
-  /** Learns how each publisher's frames compare with the accepted ones. */
+  /** Temporary views. The voters of one node share them, so that they stay in the cache. */
+  record Views(Frame candidate, Frame other, Frame disputed) {
+    Views() {
+      this(new Frame(), new Frame(), new Frame());
+    }
+  }
+
+  /** Learns of the frames that differ from the accepted ones. */
   interface Listener {
-    void handleAgreement(Publisher publisher);
 
     /**
      * The {@code wrong} frame of {@code publisher} differs from the {@code right} one of a quorum.
@@ -27,26 +32,32 @@ final class FrameVoter {
 
   private final Listener listener;
   private final boolean skipsGaps;
-  private final Frame candidate = new Frame();
-  private final Frame other = new Frame();
-  private final Frame disputed = new Frame();
+  private final Frame candidate;
+  private final Frame other;
+  private final Frame disputed;
   private StreamRoute route;
-  private List<Publisher> publishers = List.of();
+  private Publisher[] publishers = {};
   private boolean isStarted;
+
+  /** False if no publisher has a stored copy, as is usual where one copy is trusted. */
+  private boolean mayHaveCopies;
 
   /** The publisher that was last trusted without a quorum, and the end of that frame. */
   private @Nullable Publisher solePublisher;
 
   private long soleEndTick;
 
-  FrameVoter(StreamRoute route, boolean skipsGaps, Listener listener) {
+  FrameVoter(StreamRoute route, boolean skipsGaps, Views views, Listener listener) {
+    candidate = views.candidate();
+    other = views.other();
+    disputed = views.disputed();
     this.route = route;
     this.skipsGaps = skipsGaps;
     this.listener = listener;
   }
 
   /** Counts the waiting copies again, because the quorum may be lower. */
-  void setPublishers(StreamRoute newRoute, List<Publisher> newPublishers) {
+  void setPublishers(StreamRoute newRoute, Publisher[] newPublishers) {
     route = newRoute;
     publishers = newPublishers;
     acceptConfirmedCopies();
@@ -58,7 +69,9 @@ final class FrameVoter {
     accepted.restartAt(tick);
     solePublisher = null;
     soleEndTick = 0;
-    publishers.forEach(publisher -> publisher.copies.restartAt(0));
+    for (Publisher publisher : publishers) {
+      publisher.copies.restartAt(0);
+    }
   }
 
   /** Returns true if only the tick after the accepted ones can be accepted next. */
@@ -69,7 +82,7 @@ final class FrameVoter {
   /** Returns the first tick of which a copy from {@code publisher} is still needed. */
   long getMissingTick(Publisher publisher) {
     long endTick = accepted.getEndTick();
-    return publisher.copies.getFirstTick() <= endTick
+    return mayHaveCopies && publisher.copies.getFirstTick() <= endTick
         ? Math.max(endTick, publisher.copies.getEndTick())
         : endTick;
   }
@@ -106,8 +119,8 @@ final class FrameVoter {
    */
   long findDisputedTick() {
     long disputedTick = Long.MAX_VALUE;
-    for (int index = 0; index < publishers.size(); index++) {
-      FrameLog copies = publishers.get(index).copies;
+    for (Publisher publisher : publishers) {
+      FrameLog copies = publisher.copies;
       long tick = Math.max(accepted.getEndTick(), isOrdered() ? 0 : copies.getFirstTick());
       if (tick < disputedTick && copies.readFrame(tick, disputed) && isDisputed(disputed.tick)) {
         disputedTick = tick;
@@ -118,8 +131,7 @@ final class FrameVoter {
 
   private boolean isDisputed(long tick) {
     long voteMask = 0;
-    for (int index = 0; index < publishers.size(); index++) {
-      Publisher publisher = publishers.get(index);
+    for (Publisher publisher : publishers) {
       if (publisher.copies.readFrame(tick, disputed)) {
         if (route.isQuorum(countVotes(disputed))) {
           return false;
@@ -134,6 +146,7 @@ final class FrameVoter {
   }
 
   private void storeCopy(Publisher publisher, Frame frame) {
+    mayHaveCopies = true;
     FrameLog copies = publisher.copies;
     if (frame.tick < copies.getFirstTick() || frame.tick > copies.getEndTick()) {
       copies.restartAt(frame.tick);
@@ -147,8 +160,8 @@ final class FrameVoter {
   }
 
   private void acceptConfirmedCopies() {
-    for (int index = 0; index < publishers.size(); ) {
-      index = acceptIfConfirmed(publishers.get(index), accepted.getEndTick()) ? 0 : index + 1;
+    for (int index = 0; mayHaveCopies && index < publishers.length; ) {
+      index = acceptIfConfirmed(publishers[index], accepted.getEndTick()) ? 0 : index + 1;
     }
   }
 
@@ -159,8 +172,7 @@ final class FrameVoter {
         || (tick > accepted.getEndTick() && findDisputedTick() < tick)) {
       return false;
     }
-    for (int index = 0; index < publishers.size(); index++) {
-      Publisher voter = publishers.get(index);
+    for (Publisher voter : publishers) {
       if (voter.copies.readFrame(tick, other)) {
         judgeCopy(voter, other, candidate);
       }
@@ -175,8 +187,7 @@ final class FrameVoter {
    */
   private long countVotes(Frame frame) {
     long voteMask = 0;
-    for (int index = 0; index < publishers.size(); index++) {
-      Publisher voter = publishers.get(index);
+    for (Publisher voter : publishers) {
       if (voter.copies.readFrame(frame.tick, other) && other.hasSameContent(frame)) {
         voteMask |= voter.voteMask;
         frame.endTick = Math.min(frame.endTick, other.endTick);
@@ -190,11 +201,23 @@ final class FrameVoter {
       accepted.restartAt(frame.tick);
     }
     isStarted = true;
-    accepted.appendFrame(frame);
+    // A reader that is behind steps equal ticks without inputs as one.
+    if (isOrdered()
+        && !frame.hasPayload()
+        && accepted.readFrame(frame.tick - 1, other)
+        && other.hasSameContent(frame)) {
+      accepted.extendNewestFrame(frame.endTick);
+    } else {
+      accepted.appendFrame(frame);
+    }
     // The copies of a tick that had no quorum are kept, because they may still outvote it.
     long firstKeptTick = frame.endTick == soleEndTick ? frame.tick : frame.endTick;
-    for (int index = 0; index < publishers.size(); index++) {
-      publishers.get(index).copies.discardBefore(firstKeptTick);
+    if (mayHaveCopies) {
+      mayHaveCopies = false;
+      for (Publisher publisher : publishers) {
+        publisher.copies.discardBefore(firstKeptTick);
+        mayHaveCopies |= publisher.copies.getFrameCount() > 0;
+      }
     }
   }
 
@@ -220,7 +243,7 @@ final class FrameVoter {
   private boolean judgeCopy(Publisher publisher, Frame copy, Frame right) {
     boolean isEqual = copy.hasSameContent(right);
     if (isEqual) {
-      listener.handleAgreement(publisher);
+      publisher.isSuspect = false;
     } else {
       listener.handleOutvoted(publisher, copy, right);
       publisher.copies.restartAt(0);

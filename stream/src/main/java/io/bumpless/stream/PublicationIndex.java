@@ -1,9 +1,11 @@
 package io.bumpless.stream;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,10 @@ final class PublicationIndex {
   /** A stream that this node publishes, or is asked for. */
   static final class Entry {
     private final int streamId;
-    private final List<Location> locations = new ArrayList<>(2);
+
+    /** Newest first. */
+    private Location[] locations = {};
+
     private final List<Subscriber> subscribers = new ArrayList<>(0);
 
     private Entry(int streamId) {
@@ -58,7 +63,9 @@ final class PublicationIndex {
     Set<Subscriber> subscribers = new LinkedHashSet<>();
     for (int slot = 0; slot < streamIds.length; slot++) {
       Entry entry = getEntry(streamIds[slot]);
-      entry.locations.addFirst(new Location(publication, slot));
+      entry.locations =
+          Stream.concat(Stream.of(new Location(publication, slot)), Arrays.stream(entry.locations))
+              .toArray(Location[]::new);
       subscribers.addAll(entry.subscribers);
     }
     publication.subscribers.addAll(subscribers);
@@ -69,7 +76,10 @@ final class PublicationIndex {
     publication.subscribers.clear();
     for (int streamId : publication.streamIds) {
       Entry entry = getEntry(streamId);
-      entry.locations.removeIf(location -> location.publication == publication);
+      entry.locations =
+          Arrays.stream(entry.locations)
+              .filter(location -> location.publication != publication)
+              .toArray(Location[]::new);
       removeIfUnused(entry);
     }
   }
@@ -93,7 +103,9 @@ final class PublicationIndex {
   void removeSubscriber(Subscriber subscriber, Entry[] streams) {
     for (Entry entry : streams) {
       entry.subscribers.remove(subscriber);
-      entry.locations.forEach(location -> location.publication.subscribers.remove(subscriber));
+      for (Location location : entry.locations) {
+        location.publication.subscribers.remove(subscriber);
+      }
       removeIfUnused(entry);
     }
   }
@@ -115,8 +127,7 @@ final class PublicationIndex {
 
   private boolean copyValue(Entry entry, long tick, boolean isFirst) {
     Frame assembled = builder.getFrame();
-    for (int index = 0; index < entry.locations.size(); index++) {
-      Location location = entry.locations.get(index);
+    for (Location location : entry.locations) {
       Frame frame = location.publication.findFrame(tick, readId);
       if (frame != null && (isFirst || frame.epoch == assembled.epoch)) {
         assembled.setHeader(tick, Math.min(assembled.endTick, frame.endTick), frame.epoch);
@@ -137,7 +148,7 @@ final class PublicationIndex {
   }
 
   private void removeIfUnused(Entry entry) {
-    if (entry.locations.isEmpty() && entry.subscribers.isEmpty()) {
+    if (entry.locations.length == 0 && entry.subscribers.isEmpty()) {
       entries.remove(entry.streamId);
     }
   }

@@ -16,6 +16,9 @@ final class Publisher {
 
   boolean isSubscribed;
 
+  /** Whether a quorum has outvoted the last of its frames that was compared. */
+  boolean isSuspect;
+
   /** Whether it has said that it no longer has the next tick. */
   boolean isExpired;
 

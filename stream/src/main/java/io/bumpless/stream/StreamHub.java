@@ -32,6 +32,8 @@ public final class StreamHub {
 
   private static final StreamRoute NO_ROUTE = StreamRoute.createUnvoted(List.of(), List.of());
 
+  final FrameVoter.Views voterViews = new FrameVoter.Views();
+
   private final Environment environment;
   private final @Nullable StreamListener listener;
   private final PublicationIndex publications = new PublicationIndex();
@@ -278,12 +280,15 @@ public final class StreamHub {
     boolean isRenewalDue = ++checkCount % CHECKS_PER_RENEWAL == 0;
     activeCheckCount += hasReceivedFrames ? 1 : 0;
     long bufferedBytes = 0;
+    report =
+        new StreamReport(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Subscription subscription : subscriptions.values()) {
       subscription.checkTimeouts(nowNs, isRenewalDue);
+      subscription.addToReport(report, nowNs);
       bufferedBytes += subscription.getBufferedBytes();
     }
     isOverMemoryLimit = bufferedBytes > MAX_BUFFERED_BYTES;
-    report = createReport();
     if (isRenewalDue) {
       peers.values().forEach(peer -> closeTimedOutSubscribers(peer, nowNs));
     }
@@ -298,16 +303,5 @@ public final class StreamHub {
         iterator.remove();
       }
     }
-  }
-
-  private StreamReport createReport() {
-    StreamReport created =
-        new StreamReport(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    long nowNs = getMonotonicNs();
-    for (Subscription subscription : subscriptions.values()) {
-      subscription.addToReport(created, nowNs);
-    }
-    return created;
   }
 }

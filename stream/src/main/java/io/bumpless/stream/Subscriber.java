@@ -8,6 +8,7 @@ final class Subscriber {
   private static final long RENEWAL_TIMEOUT_NS = 5_000_000_000L;
 
   private final Peer peer;
+  private final int id;
   private final PublicationIndex index;
   private final StreamMessage.Subscribe request;
   private final PublicationIndex.Entry[] streams;
@@ -22,6 +23,7 @@ final class Subscriber {
 
   Subscriber(Peer peer, StreamMessage.Subscribe request, PublicationIndex index) {
     this.peer = peer;
+    this.id = request.id();
     this.request = request;
     this.index = index;
     streams = index.addSubscriber(this, request.streamIds());
@@ -51,7 +53,7 @@ final class Subscriber {
       return false;
     }
     boolean isExpired = !followsNewest && !isOutdated && isExpired();
-    peer.addControl(new StreamMessage.Unavailable(request.id(), isExpired));
+    peer.addControl(new StreamMessage.Unavailable(id, isExpired));
     return isExpired;
   }
 
@@ -65,7 +67,7 @@ final class Subscriber {
             ? null
             : index.assembleFrame(streams, nextTick - 1);
     if (last != null) {
-      peer.addFrame(request.id(), pipeline, last);
+      peer.addFrame(id, pipeline, last);
       windowEndTick = newWindowEndTick;
       renewedNs = nowNs;
       sendFrames();
@@ -116,7 +118,7 @@ final class Subscriber {
         }
         return;
       }
-      peer.addFrame(request.id(), pipeline, frame);
+      peer.addFrame(id, pipeline, frame);
       nextTick = frame.endTick;
     }
   }
@@ -130,7 +132,7 @@ final class Subscriber {
     Frame frame =
         tick >= offeredEndTick && tick < windowEndTick ? index.assembleFrame(streams, tick) : null;
     if (frame != null) {
-      peer.addFrame(request.id(), pipeline, frame);
+      peer.addFrame(id, pipeline, frame);
       offeredEndTick = frame.endTick;
     }
   }

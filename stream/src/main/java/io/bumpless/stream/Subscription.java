@@ -4,10 +4,9 @@ import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +33,10 @@ public final class Subscription {
   private final int[] streamIds;
   private final long firstEpoch;
   private final FrameVoter voter;
-  private final Set<String> suspects = new TreeSet<>();
+
   private Runnable onFrames;
   private StreamRoute route;
-  private List<Publisher> publishers = List.of();
+  private Publisher[] publishers = {};
   private int id;
   private int pipeline;
   private int windowTicks = MIN_WINDOW_TICKS;
@@ -70,7 +69,7 @@ public final class Subscription {
     this.pipeline = pipeline;
     this.onFrames = onFrames;
     firstEpoch = start.epoch();
-    voter = new FrameVoter(route, start.skipsGaps(), new VoteListener());
+    voter = new FrameVoter(route, start.skipsGaps(), hub.voterViews, this::handleOutvoted);
     if (start.tick() != StreamMessage.NEWEST_TICK) {
       voter.restartAt(start.tick());
     }
@@ -124,7 +123,7 @@ public final class Subscription {
    */
   public boolean isExpired() {
     return !route.isQuorum(getPossibleVoteMask())
-        && publishers.stream().anyMatch(publisher -> publisher.isExpired);
+        && Arrays.stream(publishers).anyMatch(publisher -> publisher.isExpired);
   }
 
   /**
@@ -246,10 +245,10 @@ public final class Subscription {
     if (disputedTick != Long.MAX_VALUE) {
       report.disputes().add(new StreamReport.Position(streamIds[0], disputedTick));
     }
-    if (!suspects.isEmpty()) {
-      report.suspects().addAll(suspects);
-    }
     for (Publisher publisher : publishers) {
+      if (publisher.isSuspect) {
+        report.suspects().add(publisher.peer.name);
+      }
       if (publisher.isSubscribed
           && publisher.peer.isSilent(nowNs)
           && !report.silentPublishers().contains(publisher.peer.name)) {
@@ -280,11 +279,10 @@ public final class Subscription {
       publisher.wasTrustedAlone = false;
       updated.add(publisher);
     }
-    publishers.stream()
+    Arrays.stream(publishers)
         .filter(publisher -> !updated.contains(publisher))
         .forEach(this::sendUnsubscribe);
-    publishers = updated;
-    suspects.retainAll(route.publishers());
+    publishers = updated.toArray(Publisher[]::new);
     voter.setPublishers(route, publishers);
     for (Publisher publisher : publishers) {
       if (!publisher.isSubscribed) {
@@ -294,9 +292,9 @@ public final class Subscription {
   }
 
   private @Nullable Publisher findPublisher(Peer peer) {
-    for (int index = 0; index < publishers.size(); index++) {
-      if (publishers.get(index).peer == peer) {
-        return publishers.get(index);
+    for (Publisher publisher : publishers) {
+      if (publisher.peer == peer) {
+        return publisher;
       }
     }
     return null;
@@ -322,7 +320,9 @@ public final class Subscription {
     boolean isFirstWindow = windowEndTick == Long.MAX_VALUE && voter.isOrdered();
     if (isFirstWindow || allowedEndTick - windowEndTick >= windowTicks / 2) {
       windowEndTick = allowedEndTick;
-      publishers.forEach(this::sendRenew);
+      for (Publisher publisher : publishers) {
+        sendRenew(publisher);
+      }
     }
   }
 
@@ -361,41 +361,29 @@ public final class Subscription {
     if (publisher.isSubscribed) {
       publisher.isSubscribed = false;
       publisher.isExpired = false;
-      suspects.remove(publisher.peer.name);
+      publisher.isSuspect = false;
       publisher.peer.addControl(new StreamMessage.Unsubscribe(id));
     }
   }
 
   private void unsubscribeAll() {
-    publishers.forEach(this::sendUnsubscribe);
-    publishers = List.of();
+    Arrays.stream(publishers).forEach(this::sendUnsubscribe);
+    publishers = new Publisher[0];
     hub.removeSubscription(id);
   }
 
-  private final class VoteListener implements FrameVoter.Listener {
-    @Override
-    public void handleAgreement(Publisher publisher) {
-      if (!suspects.isEmpty()) {
-        suspects.remove(publisher.peer.name);
-      }
+  private void handleOutvoted(Publisher publisher, Frame wrong, Frame right) {
+    hub.recordDivergence(publisher.peer.name, streamIds[0], right.tick);
+    // With a quorum of one, two copies cannot tell which is right. The next cut chooses.
+    if (route.quorum() == 1) {
+      return;
     }
-
-    @Override
-    public void handleOutvoted(Publisher publisher, Frame wrong, Frame right) {
-      hub.recordDivergence(publisher.peer.name, streamIds[0], right.tick);
-      // With a quorum of one, two copies cannot tell which is right. The next cut chooses.
-      if (route.quorum() == 1) {
-        return;
-      }
-      if (!publisher.isInOwnPipeline) {
-        suspects.add(publisher.peer.name);
-      }
-      for (int slot = 0; slot < streamIds.length; slot++) {
-        if (!wrong.hasSameSlot(right, slot)) {
-          publisher.peer.addControl(
-              new StreamMessage.Outvoted(
-                  streamIds[slot], right.tick, hub.isTrusted() || publisher.isInOwnPipeline));
-        }
+    publisher.isSuspect |= !publisher.isInOwnPipeline;
+    for (int slot = 0; slot < streamIds.length; slot++) {
+      if (!wrong.hasSameSlot(right, slot)) {
+        publisher.peer.addControl(
+            new StreamMessage.Outvoted(
+                streamIds[slot], right.tick, hub.isTrusted() || publisher.isInOwnPipeline));
       }
     }
   }

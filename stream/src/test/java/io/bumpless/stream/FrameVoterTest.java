@@ -18,7 +18,7 @@ class FrameVoterTest implements FrameVoter.Listener {
 
   private final List<Publisher> publishers = new ArrayList<>();
   private final List<Integer> outvotedIndexes = new ArrayList<>();
-  private final FrameVoter voter = new FrameVoter(route, false, this);
+  private final FrameVoter voter = new FrameVoter(route, false, new FrameVoter.Views(), this);
 
   @BeforeEach
   void addPublishers() {
@@ -26,7 +26,7 @@ class FrameVoterTest implements FrameVoter.Listener {
       publishers.add(new Publisher(null));
       publishers.getLast().voteMask = route.getVoteMask(name);
     }
-    voter.setPublishers(route, publishers);
+    voter.setPublishers(route, publishers.toArray(Publisher[]::new));
     voter.restartAt(TICK);
   }
 
@@ -77,8 +77,8 @@ class FrameVoterTest implements FrameVoter.Listener {
 
   @Test
   void voterThatSkipsGapsNeverSkipsADisputedTick() {
-    FrameVoter skipping = new FrameVoter(route, true, this);
-    skipping.setPublishers(route, publishers);
+    FrameVoter skipping = new FrameVoter(route, true, new FrameVoter.Views(), this);
+    skipping.setPublishers(route, publishers.toArray(Publisher[]::new));
     skipping.restartAt(TICK);
     for (int index = 0; index < 2; index++) {
       skipping.addCopy(publishers.get(index), createFrame(1, 1, index), false);
@@ -95,8 +95,21 @@ class FrameVoterTest implements FrameVoter.Listener {
     assertThat(skipping.findDisputedTick()).isEqualTo(Long.MAX_VALUE);
   }
 
-  @Override
-  public void handleAgreement(Publisher publisher) {}
+  @Test
+  void equalTicksWithoutInputsBecomeOneRange() {
+    voter.setPublishers(route, publishers.toArray(Publisher[]::new));
+    voter.restartAt(TICK);
+    for (int index = 0; index < 100; index++) {
+      Frame frame = createFrame(1, 1, 0);
+      frame.setHeader(TICK + index, TICK + index + 1, index < 60 ? 1 : 2);
+      voter.addCopy(publishers.getFirst(), frame, true);
+    }
+
+    Frame range = new Frame();
+    voter.accepted.readFrame(TICK, range);
+    assertThat(range.getEndTick()).isEqualTo(TICK + 60);
+    assertThat(voter.accepted.getFrameCount()).isEqualTo(2);
+  }
 
   @Override
   public void handleOutvoted(Publisher publisher, Frame wrong, Frame right) {

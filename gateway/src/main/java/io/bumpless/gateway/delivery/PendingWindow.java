@@ -44,7 +44,8 @@ final class PendingWindow implements CommandFeeds.Receiver {
   private @Nullable PendingTick cachedTick;
 
   private long firstTick;
-  private long endTick; private long acknowledgedEndTick;
+  private long endTick;
+  private long acknowledgedEndTick;
   private int backlogTickCount;
 
   PendingWindow(
@@ -143,8 +144,12 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   /** Sends the acceptances that still wait for a command to travel with. */
   void acknowledgeInputs() {
-    for (PendingTick pending : ticks.tailMap(acknowledgedEndTick).values()) { if (!pending.isAcknowledged) { sendAnswers(pending, true); } }
-acknowledgedEndTick = endTick;
+    for (PendingTick pending : ticks.tailMap(acknowledgedEndTick).values()) {
+      if (!pending.isAcknowledged) {
+        sendAnswers(pending, true);
+      }
+    }
+    acknowledgedEndTick = endTick;
   }
 
   /**

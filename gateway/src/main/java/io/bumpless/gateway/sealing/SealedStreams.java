@@ -1,5 +1,4 @@
 package io.bumpless.gateway.sealing;
-import java.util.SortedMap;
 
 import io.bumpless.model.Value;
 import io.bumpless.protocol.Epoch;
@@ -13,6 +12,7 @@ import io.bumpless.stream.Publication;
 import io.bumpless.stream.StreamHub;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -58,8 +58,11 @@ final class SealedStreams {
       return false;
     }
     long firstEpoch = decided.getEpochAt(Math.min(publishedEndTick, endTick - 1)).number();
-publishedEndTick = endTick;
-publicationsByEpoch.subMap(firstEpoch, decided.getEpochAt(endTick - 1).number() + 1).values().forEach(Publication::sendFrames);
+    publishedEndTick = endTick;
+    publicationsByEpoch
+        .subMap(firstEpoch, decided.getEpochAt(endTick - 1).number() + 1)
+        .values()
+        .forEach(Publication::sendFrames);
     epochPublication.sendFrames();
     return true;
   }

@@ -33,15 +33,16 @@ public final class Preparation {
   private final Layout layout;
   private final Transition transition;
   private final Observation observation;
-  private final Set<Integer> rehearsedStreamIds; private final Set<Integer> differingStreamIds;
+  private final Set<Integer> rehearsedStreamIds;
+  private final Set<Integer> differingStreamIds;
 
   public Preparation(Layout layout, Transition transition, Observation observation) {
     this.layout = layout;
     this.transition = transition;
     this.observation = observation;
     rehearsedStreamIds = new HashSet<>(transition.rehearsedStreamIds());
-differingStreamIds = RehearsalVote.findDifferingStreamIds(observation);
-differingStreamIds.retainAll(rehearsedStreamIds);
+    differingStreamIds = RehearsalVote.findDifferingStreamIds(observation);
+    differingStreamIds.retainAll(rehearsedStreamIds);
   }
 
   /** Returns why the change must be rolled back, if it must. */
@@ -68,7 +69,8 @@ differingStreamIds.retainAll(rehearsedStreamIds);
         .or(
             () ->
                 findFirst(
-                    differingStreamIds, streamId -> collectDigests(streamId).findUnmetPrecondition()));
+                    differingStreamIds,
+                    streamId -> collectDigests(streamId).findUnmetPrecondition()));
   }
 
   /** Returns a node or replica that is up but unprepared, although others could stand in for it. */

@@ -1,7 +1,4 @@
 package io.bumpless.manager.change;
-import org.agrona.collections.Int2ObjectHashMap;
-import java.util.TreeSet;
-import java.util.Set;
 
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -12,7 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Compares the workers' rehearsals of one component. A rehearsal's forks share a process, so only
@@ -25,15 +25,21 @@ import java.util.stream.Collectors;
 record RehearsalVote(String component, Map<Long, List<String>> hostsByDigest, int pendingCount) {
 
   /** Returns the components with more than one digest. No other needs a vote. */
-static Set<Integer> findDifferingStreamIds(Observation observation) {
-Int2ObjectHashMap<WorkerReport.Rehearsal> reportsByStream = new Int2ObjectHashMap<>();
-Set<Integer> streamIds = new TreeSet<>();
-for (WorkerReport.Status status : observation.workers().values()) { for (WorkerReport.Rehearsal report : status.rehearsals()) {
-WorkerReport.Rehearsal previous = reportsByStream.put(report.streamId(), report);
-if (previous != null && previous.digest() != report.digest()) { streamIds.add(report.streamId()); } } }
-return streamIds; }
+  static Set<Integer> findDifferingStreamIds(Observation observation) {
+    Int2ObjectHashMap<WorkerReport.Rehearsal> reportsByStream = new Int2ObjectHashMap<>();
+    Set<Integer> streamIds = new TreeSet<>();
+    for (WorkerReport.Status status : observation.workers().values()) {
+      for (WorkerReport.Rehearsal report : status.rehearsals()) {
+        WorkerReport.Rehearsal previous = reportsByStream.put(report.streamId(), report);
+        if (previous != null && previous.digest() != report.digest()) {
+          streamIds.add(report.streamId());
+        }
+      }
+    }
+    return streamIds;
+  }
 
-static RehearsalVote collectDigests(DeployedComponent component, Observation observation) {
+  static RehearsalVote collectDigests(DeployedComponent component, Observation observation) {
     Map<Long, List<String>> hostsByDigest = new LinkedHashMap<>();
     int pendingCount = 0;
     for (String host : component.hosting().hosts()) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jgrapht.alg.util.UnionFind;
@@ -37,7 +38,16 @@ final class FragmentTimeline {
   /** The fragments of the last epoch that was added. */
   private Map<List<StepKey>, WorkerAssignment.FragmentPlan> openPlans = new LinkedHashMap<>();
 
-  FragmentTimeline(Region region, Deployment overlap) {
+  /** The partitions of each connected part. Swaps and cuts change none, so they are reused. */
+  final Map<List<Fragments.Step>, List<Fragments.Fragment>> partitions = new HashMap<>();
+
+  private final Map<List<Fragments.Step>, List<Fragments.Fragment>> previousPartitions;
+
+  FragmentTimeline(
+      Region region,
+      Deployment overlap,
+      Map<List<Fragments.Step>, List<Fragments.Fragment>> previousPartitions) {
+    this.previousPartitions = previousPartitions;
     groupIdsByStream = Region.indexSealedStreams(region.groups());
     NavigableMap<Long, List<Member>> editsByEpoch = new TreeMap<>();
     for (DeployedComponent component : region.components()) {
@@ -73,8 +83,7 @@ final class FragmentTimeline {
     for (List<Member> connected : findConnectedParts(members)) {
       Map<String, Member> membersByName = new HashMap<>();
       connected.forEach(member -> membersByName.put(member.component().spec().name(), member));
-      for (Fragments.Fragment fragment :
-          Fragments.partition(connected.stream().map(FragmentTimeline::createStep).toList())) {
+      for (Fragments.Fragment fragment : partitionMembers(connected)) {
         List<Member> steps =
             fragment.steps().stream()
                 .map(step -> requireNonNull(membersByName.get(step.name())))
@@ -124,6 +133,14 @@ final class FragmentTimeline {
         (streamId, member) ->
             parts.computeIfAbsent(sets.find(streamId), _ -> new ArrayList<>()).add(member));
     return parts.values();
+  }
+
+  private List<Fragments.Fragment> partitionMembers(List<Member> members) {
+    return partitions.computeIfAbsent(
+        members.stream().map(FragmentTimeline::createStep).toList(),
+        steps ->
+            Objects.requireNonNullElseGet(
+                previousPartitions.get(steps), () -> Fragments.partition(steps)));
   }
 
   private static Fragments.Step createStep(Member member) {

@@ -199,7 +199,7 @@ public final class Layout {
     RegionLayout reused = previous == null ? null : previous.regionLayouts.get(region.getId());
     return reused != null && reused.source.equals(source)
         ? reused
-        : new RegionLayout(source, overlap);
+        : new RegionLayout(source, overlap, reused);
   }
 
   private void addWorkerAssignments(List<String> workers) {

@@ -5,6 +5,7 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Region;
+import io.bumpless.model.plan.Fragments;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.StreamRoute;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each worker's part of one region. Successive layouts share it while its {@link Source} is
@@ -47,7 +49,9 @@ final class RegionLayout {
 
   private final Set<Long> epochNumbers = new HashSet<>();
 
-  RegionLayout(Source source, Deployment overlap) {
+  private final Map<List<Fragments.Step>, List<Fragments.Fragment>> partitions;
+
+  RegionLayout(Source source, Deployment overlap, @Nullable RegionLayout previous) {
     this.source = source;
     Region region = source.region();
     region
@@ -60,7 +64,9 @@ final class RegionLayout {
         .forEach(
             component ->
                 component.revisions().forEach(revision -> epochNumbers.add(revision.epoch())));
-    FragmentTimeline timeline = new FragmentTimeline(region, overlap);
+    FragmentTimeline timeline =
+        new FragmentTimeline(region, overlap, previous == null ? Map.of() : previous.partitions);
+    partitions = timeline.partitions;
     Map<String, List<WorkerAssignment.FragmentPlan>> fragmentsByWorker = new HashMap<>();
     for (WorkerAssignment.FragmentPlan fragment : timeline.getPlans()) {
       for (String host : overlap.getComponent(fragment.streamIds().getFirst()).hosting().hosts()) {

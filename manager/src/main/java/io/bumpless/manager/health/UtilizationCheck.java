@@ -4,6 +4,8 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.planning.Modes;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.analysis.Admission;
+import io.bumpless.model.analysis.Mode;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UtilizationCheck {
   private @Nullable Deployment checkedDeployment;
+  private @Nullable Mode checkedMode;
   private volatile Optional<String> warning = Optional.empty();
 
   Optional<String> getWarning() {
@@ -22,10 +25,12 @@ public final class UtilizationCheck {
   void updateWarning(Deployment deployment, Observation observation) {
     if (!deployment.equals(checkedDeployment)) {
       checkedDeployment = deployment;
-      warning =
-          deployment.groups().isEmpty()
-              ? Optional.empty()
-              : Admission.findUtilizationWarning(Modes.createMode(deployment, observation));
+      Mode mode = deployment.groups().isEmpty() ? null : Modes.createMode(deployment, observation);
+      // Each cut changes the deployment, but not its mode.
+      if (!Objects.equals(mode, checkedMode)) {
+        checkedMode = mode;
+        warning = Optional.ofNullable(mode).flatMap(Admission::findUtilizationWarning);
+      }
     }
   }
 }

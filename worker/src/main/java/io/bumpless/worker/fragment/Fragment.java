@@ -43,6 +43,7 @@ public final class Fragment extends Job {
   private long nextTick;
   private long endTick;
   private long maxLiveBacklogTicks;
+  private long lastCheckedTick;
   private boolean isLive;
   private boolean isStepping;
   private boolean isClosed;
@@ -87,6 +88,13 @@ public final class Fragment extends Job {
   /** Returns the count of ticks whose inputs wait to be stepped. */
   public long getBacklogTicks() {
     return Math.max(0, Math.min(endTick, inputs.getEndTick()) - nextTick);
+  }
+
+  /** Returns true if the fragment has no backlog, and has stepped since the previous call. */
+  public boolean checkProgress() {
+    boolean hasStepped = nextTick != lastCheckedTick;
+    lastCheckedTick = nextTick;
+    return isLive && hasStepped;
   }
 
   /** Returns the declared time of one tick. */

@@ -19,6 +19,7 @@ import io.bumpless.worker.statistics.ReplicaStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +45,31 @@ final class Program implements Runnable {
       long wcetNs,
       long forcedFailureTick) {}
 
+  /**
+   * What a step uses only while it runs. The programs of one thread share it, so that it stays in
+   * the cache.
+   */
+  private static final class Buffers {
+    final StepContext context = new StepContext();
+    final Value output = new Value();
+    final CRC32C crc = new CRC32C();
+    private Value[] inputs = {};
+
+    Value[] getInputs(int minCount) {
+      if (inputs.length < minCount) {
+        inputs = Stream.generate(Value::new).limit(minCount).toArray(Value[]::new);
+      }
+      return inputs;
+    }
+  }
+
+  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+
   private final Clock clock;
   private final Step[] steps;
   private final long[] durationsNs;
   private final FrameBuilder outputs = new FrameBuilder();
-  private final Value[] inputs;
-  private final Value output = new Value();
-  private final CRC32C crc = new CRC32C();
+
   private int nextStepIndex;
   private long sliceEndNs;
 
@@ -66,9 +85,7 @@ final class Program implements Runnable {
     this.clock = clock;
     steps = new Step[revisions.size()];
     durationsNs = new long[steps.length];
-    StepContext context = new StepContext();
     Int2IntHashMap slotsByStream = new Int2IntHashMap(-1);
-    int maxInputCount = 0;
     for (int index = 0; index < steps.length; index++) {
       ReplicaRevision revision = revisions.get(index);
       List<Integer> inputIds = revision.getInputStreamIds();
@@ -85,7 +102,7 @@ final class Program implements Runnable {
             isInternal ? slotsByStream.get(streamId) : inputSet.locateStream(streamId).slot();
       }
       Instance instance = requireNonNull(revision.getInstance());
-      instance.setStepContext(context);
+
       steps[index] =
           new Step(
               revision.getEpoch(),
@@ -98,10 +115,7 @@ final class Program implements Runnable {
               1000 * instance.getDefinition().wcetUs(),
               revision.getForcedFailureTick());
       slotsByStream.put(revision.getReplica().getStreamId(), index);
-      maxInputCount = Math.max(maxInputCount, slots.length);
     }
-    inputs = new Value[maxInputCount];
-    Arrays.setAll(inputs, _ -> new Value());
   }
 
   /**
@@ -121,13 +135,14 @@ final class Program implements Runnable {
 
   @Override
   public void run() {
+    Buffers buffers = BUFFERS.get();
     long tick = outputs.getFrame().getTick();
     long nowNs = clock.getMonotonicNs();
     try {
       do {
         Step step = steps[nextStepIndex];
         long startNs = nowNs;
-        runStep(step, tick);
+        runStep(step, tick, buffers);
         nowNs = clock.getMonotonicNs();
         durationsNs[nextStepIndex] = nowNs - startNs;
       } while (++nextStepIndex < steps.length
@@ -189,7 +204,10 @@ final class Program implements Runnable {
     return hasCrashed;
   }
 
-  private void runStep(Step step, long tick) {
+  private void runStep(Step step, long tick, Buffers buffers) {
+    Value[] inputs = buffers.getInputs(step.slots().length);
+    Value output = buffers.output;
+    CRC32C crc = buffers.crc;
     Frame[] frames = step.frames();
     int[] slots = step.slots();
     long provenance = step.identity();
@@ -199,10 +217,10 @@ final class Program implements Runnable {
       provenance = Provenance.addInput(provenance, frames[index].getProvenance(slots[index]));
       checksum = chainChecksum(checksum, frames[index].getChecksum(slots[index]));
     }
-    if (tick >= step.forcedFailureTick() && isStepDue(step.instance().getDefinition())) {
+    if (tick >= step.forcedFailureTick() && isStepDue(step.instance().getDefinition(), inputs)) {
       output.setMarker(ValueKind.FAILED);
     } else {
-      step.instance().step(step.state(), tick, inputs, output);
+      step.instance().step(buffers.context, step.state(), tick, inputs, output);
     }
     if (output.kind() == ValueKind.PRESENT) {
       hasComputed = true;
@@ -216,7 +234,7 @@ final class Program implements Runnable {
         provenance);
   }
 
-  private boolean isStepDue(ComponentDefinition definition) {
+  private static boolean isStepDue(ComponentDefinition definition, Value[] inputs) {
     return definition.stepWhenAbsent()
         || Arrays.stream(inputs, 0, definition.inputs().size())
             .anyMatch(input -> input.kind() == ValueKind.PRESENT);

@@ -90,6 +90,9 @@ public final class RecoverySet {
     List<Subscription> expiredInputs = new ArrayList<>();
     Set<Fragment> unmoved = findUnmovedFragments(fragments);
     for (Fragment fragment : fragments) {
+      if (fragment.checkProgress()) {
+        continue;
+      }
       Replica first = fragment.getReplicas().getFirst();
       if (first.getState() == null
           || first.getNextTick() != fragment.getNextTick()

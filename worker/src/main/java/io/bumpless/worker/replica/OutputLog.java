@@ -25,6 +25,11 @@ public final class OutputLog {
   /** Its frames expire with the first of these, and it closes with the last. */
   private final List<Replica> replicas;
 
+  /**
+   * The first tick after the cut, as of the last {@link #trim}, if frames are kept until the cut.
+   */
+  private long keptTick;
+
   private boolean isFinished;
   private boolean isClosed;
 
@@ -39,6 +44,7 @@ public final class OutputLog {
     this.retainedTickCount = retainedTickCount;
     this.isKeptUntilCut = isKeptUntilCut;
     this.replicas = new ArrayList<>(replicas);
+    updateKeptTick();
     frames.restartAt(firstTick);
     publication = hub.publish(replicas.stream().mapToInt(Replica::getStreamId).toArray(), frames);
     replicas.forEach(replica -> replica.addOutputLog(this));
@@ -99,6 +105,7 @@ public final class OutputLog {
 
   /** Frees what has expired while no frame was published. */
   void trim() {
+    updateKeptTick();
     if (isFinished) {
       Replica firstReplica = replicas.getFirst();
       discardFrames(firstReplica.getNextTick());
@@ -111,12 +118,12 @@ public final class OutputLog {
     frames.trimCapacity();
   }
 
+  private void updateKeptTick() {
+    keptTick = isKeptUntilCut ? replicas.getFirst().getPlan().cutTick() + 1 : Long.MAX_VALUE;
+  }
+
   private void discardFrames(long currentTick) {
-    long firstTick = currentTick - retainedTickCount;
-    frames.discardBefore(
-        isKeptUntilCut
-            ? Math.min(firstTick, replicas.getFirst().getPlan().cutTick() + 1)
-            : firstTick);
+    frames.discardBefore(Math.min(currentTick - retainedTickCount, keptTick));
     while (isOverLimit()) {
       frames.discardOldestFrame();
     }
