@@ -100,10 +100,6 @@ public final class BoundComponent {
     log = new ComponentLog(definition.name());
   }
 
-  public boolean isLogEnabled() {
-    return log != null;
-  }
-
   public void checkSuccessorOf(ComponentDefinition previous) {
     Predecessor predecessor =
         new Predecessor(previous.type(), previous.version(), new Parameters(previous.params()));

@@ -42,7 +42,7 @@ public final class ExecutionBudget {
 
   /** Returns the budget that the current thread has armed. */
   public static ExecutionBudget getCurrent() {
-    return new ExecutionBudget(Meter.getCurrent());
+    return new ExecutionBudget(Meter.prepareCurrent());
   }
 
   /** Restores the armed limits, and seeds random numbers, before the record {@code recordIndex}. */
@@ -67,14 +67,14 @@ public final class ExecutionBudget {
 
   /** Starts a budget for a call whose declared worst-case execution time is {@code wcetUs}. */
   public static void arm(long wcetUs) {
-    arm(Meter.getCurrent(), wcetUs);
+    arm(Meter.prepareCurrent(), wcetUs);
   }
 
   /**
    * Like {@link #arm(long)}, for a step whose clock and random numbers follow from the arguments.
    */
   public static void armStep(long wcetUs, long seed, Timing timing, Step step) {
-    Meter meter = Meter.getCurrent();
+    Meter meter = Meter.prepareCurrent();
     arm(meter, wcetUs);
     meter.getEnvironment().reset(seed + step.getTick(), timing, step);
   }
@@ -89,7 +89,7 @@ public final class ExecutionBudget {
 
   /** Ends the current thread's budget, and returns the bytes that were allocated under it. */
   public static long disarm() {
-    Meter meter = Meter.getCurrent();
+    Meter meter = Meter.prepareCurrent();
     long allocatedBytes = meter.getAllocatedBytes();
     meter.reset(Long.MAX_VALUE, Long.MAX_VALUE);
     return allocatedBytes;

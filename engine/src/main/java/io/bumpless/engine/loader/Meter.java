@@ -55,6 +55,17 @@ public final class Meter {
     return cached.threadId == threadId ? cached : cacheCurrent();
   }
 
+  /**
+   * Like {@link #getCurrent}, before component code runs. The compiler then sees no cache miss in
+   * that method, and merges the lookups of the calls that it inlines.
+   */
+  static Meter prepareCurrent() {
+    long threadId = Thread.currentThread().threadId();
+    return CACHE[(int) threadId & (CACHE_SIZE - 1)].threadId == threadId
+        ? getCurrent()
+        : cacheCurrent();
+  }
+
   private static Meter cacheCurrent() {
     Meter current = CURRENT.get();
     CACHE[(int) current.threadId & (CACHE_SIZE - 1)] = current;
@@ -113,7 +124,7 @@ public final class Meter {
    * machines, so its work must not count against that call.
    */
   public static Meter enterInitializer() {
-    Meter meter = new Meter(Thread.currentThread().threadId(), getCurrent());
+    Meter meter = new Meter(Thread.currentThread().threadId(), prepareCurrent());
     setCurrent(meter);
     ExecutionBudget.arm(ExecutionBudget.SETUP_US);
     return meter;
