@@ -85,7 +85,7 @@ public final class NodeJvm {
   }
 
   private static boolean isSharingCores(long sameRoleCount) {
-    return sameRoleCount > Runtime.getRuntime().availableProcessors();
+    return sameRoleCount > Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
   }
 
   /** Returns the options of a node with a core of its own. */
@@ -118,7 +118,8 @@ public final class NodeJvm {
 
   private static List<String> getCompilerOptions(NodeRole role) {
     return switch (role) {
-      case MANAGER -> List.of();
+      // Changes are too rare to warm the optimizing compiler, whose profiling made them slower.
+      case MANAGER -> BASELINE_OPTIONS;
       // The optimizing compiler saves a third of a gateway's CPU time once warm. It is off because
       // deoptimization in the first change made cycles late.
       case GATEWAY -> BASELINE_OPTIONS;
