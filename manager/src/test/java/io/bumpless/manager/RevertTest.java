@@ -107,8 +107,13 @@ class RevertTest {
     cluster.workers.forEach(worker -> worker.droppedTables.put("history", 4L));
 
     cluster.submitRevert("undo", "regretted", false);
-
     cluster.awaitState("undo", ChangeState.APPLIED);
+    cluster.workers.forEach(worker -> worker.droppedTables.clear());
+    for (int version = 3; version < 9; version++) {
+      filter.version = String.valueOf(version);
+      cluster.applyChange("routine-" + version);
+    }
+
     assertThat(cluster.log.readState().desired().savedStates().findRestorePoint("undo"))
         .isPresent();
   }

@@ -258,6 +258,9 @@ public final class StreamHub {
   }
 
   private void handleSubscribe(Peer sender, StreamMessage.Subscribe request) {
+    if (request.streamIds().length == 0) {
+      return; // A faulty subscriber must not crash its publishers.
+    }
     Subscriber subscriber = sender.subscribers.get(request.id());
     if (subscriber == null) {
       subscriber = new Subscriber(sender, request, publications);

@@ -246,7 +246,7 @@ public final class Subscription {
       report.disputes().add(new StreamReport.Position(streamIds[0], disputedTick));
     }
     for (Publisher publisher : publishers) {
-      if (publisher.isSuspect) {
+      if (publisher.isSuspect && !report.suspects().contains(publisher.peer.name)) {
         report.suspects().add(publisher.peer.name);
       }
       if (publisher.isSubscribed

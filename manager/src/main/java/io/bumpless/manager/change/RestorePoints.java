@@ -50,7 +50,7 @@ final class RestorePoints {
                   observation.getStateBytes(component),
                   component.hosting().getHolders())));
     }
-    return new SavedStates.RestorePoint(change.getId(), images);
+    return new SavedStates.RestorePoint(change.getId(), images, isRequired(change, deletesState));
   }
 
   static String describeRetention() {

@@ -1,6 +1,7 @@
 package io.bumpless.manager.state;
 
 import io.bumpless.model.Since;
+import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.StreamRoute;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,9 +37,6 @@ public record Hosting(
     @Since(2) int replicaCount) {
   public static final Hosting NONE =
       new Hosting(List.of(), List.of(), List.of(), Map.of(), List.of(), 0, 0);
-
-  /** Fewer replicas cannot outvote a wrong one. */
-  public static final int MIN_VOTING_REPLICA_COUNT = 3;
 
   /** Starts replicas on {@code newTargets}, and stops none. */
   public Hosting addTargets(List<String> newTargets) {
@@ -156,8 +154,7 @@ public record Hosting(
 
   /** A majority of three or more replicas, whether or not each has a host, and otherwise one. */
   public int getHostQuorum() {
-    int count = Math.max(replicaCount, countIndexes(hosts));
-    return count < MIN_VOTING_REPLICA_COUNT ? 1 : count / 2 + 1;
+    return Replication.getQuorum(Math.max(replicaCount, countIndexes(hosts)));
   }
 
   private int getMajority(List<String> publishers) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,13 @@ public record SavedStates(
     }
   }
 
-  /** The state, just before a change, of each component that it redefines, resets or removes. */
-  public record RestorePoint(String changeId, SortedMap<String, Image> imagesByComponent) {}
+  /**
+   * The state, just before a change, of each component that it redefines, resets or removes.
+   *
+   * @param isRequired whether an operator asked for it, or it has state that a revert deleted
+   */
+  public record RestorePoint(
+      String changeId, SortedMap<String, Image> imagesByComponent, @Since(2) boolean isRequired) {}
 
   public Optional<Import> findImport(long id) {
     return imports.stream().filter(stored -> stored.request().id() == id).findFirst();
@@ -107,8 +113,12 @@ public record SavedStates(
     List<RestorePoint> pending = new ArrayList<>();
     pendingRestorePoints.forEach(
         point -> (point.changeId().equals(changeId) ? points : pending).add(point));
-    if (points.size() > MAX_RESTORE_POINT_COUNT) {
-      points.removeFirst();
+    // Routine changes must not displace the only copy of a state.
+    for (List<RestorePoint> sameKind :
+        points.stream().collect(Collectors.partitioningBy(RestorePoint::isRequired)).values()) {
+      if (sameKind.size() > MAX_RESTORE_POINT_COUNT) {
+        points.remove(sameKind.getFirst());
+      }
     }
     return new SavedStates(imports, List.copyOf(points), List.copyOf(pending), originsByStream);
   }

@@ -81,7 +81,9 @@ final class JobGraph {
       replicaCounts.put(task.name(), task.spec().replicas());
       replicas.add(
           new Replication.Replicas(
-              task.spec().replicas(), indexes.keySet(), host -> requireNonNull(indexes.get(host))));
+              Math.min(task.spec().replicas(), task.hosts().size()),
+              indexes.keySet(),
+              host -> requireNonNull(indexes.get(host))));
       steps.add(
           new Fragments.Step(
               task.name(), task.inputs(), List.copyOf(indexes.keySet()), task.wcetUs()));
