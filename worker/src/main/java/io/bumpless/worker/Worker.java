@@ -107,9 +107,9 @@ public final class Worker implements Role {
 
   @Override
   public boolean finishTurn() {
-    services.jobs().runSlice();
+    boolean isFlushDue = services.jobs().runSlice();
     services.imageClient().flush();
-    return services.hub().flush() || services.jobs().hasWork();
+    return (isFlushDue && services.hub().flush()) || services.jobs().hasWork();
   }
 
   @Override

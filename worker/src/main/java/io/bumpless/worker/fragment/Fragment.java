@@ -97,7 +97,7 @@ public final class Fragment extends Job {
     return isLive && hasStepped;
   }
 
-  /** Returns the declared time of one tick. */
+  @Override
   public long getWcetUs() {
     return wcetUs;
   }
@@ -150,8 +150,8 @@ public final class Fragment extends Job {
     return revisions;
   }
 
-  long getFirstEpoch() {
-    return plan.firstEpoch();
+  WorkerAssignment.FragmentPlan getPlan() {
+    return plan;
   }
 
   void close() {

@@ -223,7 +223,8 @@ final class RegionRunner implements FragmentHost {
     }
     isReconcileDue = false;
     isSuspended = false;
-    if (!isPlanApplied) {
+    boolean isNewAssignment = !isPlanApplied;
+    if (isNewAssignment) {
       applyPlan();
     }
     while (!deferredActions.isEmpty()) {
@@ -231,7 +232,7 @@ final class RegionRunner implements FragmentHost {
     }
     replicas.values().forEach(Replica::prepareRevisions);
     recoveries.recoverEmptyReplicas(replicas.values());
-    fragments.rebuild(replicas::get);
+    fragments.rebuild(replicas::get, isNewAssignment);
     rounds.values().forEach(round -> round.advance(replicas.values()));
     preparationStatus = new PreparationStatus(rounds.values(), replicas.values());
     onProgress.run();

@@ -262,6 +262,11 @@ class JobSchedulerTest {
     }
 
     @Override
+    public long getWcetUs() {
+      return stepCount * declaredNs / 1000;
+    }
+
+    @Override
     protected long getNextStepNs() {
       return declaredNs;
     }
