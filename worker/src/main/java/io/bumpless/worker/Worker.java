@@ -107,9 +107,9 @@ public final class Worker implements Role {
 
   @Override
   public boolean finishTurn() {
-    boolean isFlushDue = services.jobs().runSlice();
+    services.jobs().runSlice();
     services.imageClient().flush();
-    return (isFlushDue && services.hub().flush()) || services.jobs().hasWork();
+    return services.hub().flush() || services.jobs().hasWork();
   }
 
   @Override

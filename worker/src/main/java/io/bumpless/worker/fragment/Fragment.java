@@ -97,7 +97,7 @@ public final class Fragment extends Job {
     return isLive && hasStepped;
   }
 
-  @Override
+  /** Returns the declared time of one tick. */
   public long getWcetUs() {
     return wcetUs;
   }
@@ -150,8 +150,8 @@ public final class Fragment extends Job {
     return revisions;
   }
 
-  WorkerAssignment.FragmentPlan getPlan() {
-    return plan;
+  long getFirstEpoch() {
+    return plan.firstEpoch();
   }
 
   void close() {

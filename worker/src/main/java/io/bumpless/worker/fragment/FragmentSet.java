@@ -54,7 +54,7 @@ public final class FragmentSet {
    * Makes the fragments match the plan and the ticks of the replicas. None may be in the middle of
    * a tick.
    */
-  public void rebuild(IntFunction<@Nullable Replica> replicas, boolean isNewAssignment) {
+  public void rebuild(IntFunction<@Nullable Replica> replicas) {
     isComplete = true;
     Map<Piece, WorkerAssignment.FragmentPlan> planned = new LinkedHashMap<>();
     for (WorkerAssignment.FragmentPlan plan : host.getPlan().fragments()) {
@@ -65,16 +65,13 @@ public final class FragmentSet {
     List<Fragment> unplanned = new ArrayList<>();
     for (Fragment fragment : fragments) {
       Piece piece =
-          Piece.create(
-              fragment.getRevisions(), fragment.getNextTick(), fragment.getPlan().firstEpoch());
+          Piece.create(fragment.getRevisions(), fragment.getNextTick(), fragment.getFirstEpoch());
       WorkerAssignment.FragmentPlan plan = planned.remove(piece);
       if (plan == null) {
         unplanned.add(fragment);
         predecessors.put(piece.keepFirstStep(), fragment);
       } else {
-        if (isNewAssignment || !plan.equals(fragment.getPlan())) {
-          fragment.applyPlan(plan);
-        }
+        fragment.applyPlan(plan);
         rebuilt.add(fragment);
       }
     }

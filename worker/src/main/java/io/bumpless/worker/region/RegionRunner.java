@@ -223,8 +223,7 @@ final class RegionRunner implements FragmentHost {
     }
     isReconcileDue = false;
     isSuspended = false;
-    boolean isNewAssignment = !isPlanApplied;
-    if (isNewAssignment) {
+    if (!isPlanApplied) {
       applyPlan();
     }
     while (!deferredActions.isEmpty()) {
@@ -232,7 +231,7 @@ final class RegionRunner implements FragmentHost {
     }
     replicas.values().forEach(Replica::prepareRevisions);
     recoveries.recoverEmptyReplicas(replicas.values());
-    fragments.rebuild(replicas::get, isNewAssignment);
+    fragments.rebuild(replicas::get);
     rounds.values().forEach(round -> round.advance(replicas.values()));
     preparationStatus = new PreparationStatus(rounds.values(), replicas.values());
     onProgress.run();

@@ -28,9 +28,6 @@ public abstract class Job {
 
   protected abstract long getPriority();
 
-  /** Returns the declared time of one tick. */
-  public abstract long getWcetUs();
-
   /** Returns false while the job catches up. */
   protected abstract boolean isLive();
 

@@ -21,9 +21,6 @@ import java.util.SequencedSet;
 public final class JobScheduler {
   private static final long SLICE_NS = CostModel.SLICE_US * 1_000;
 
-  /** Bounds a slice whose steps take longer than declared, as tiny ones do with a cold cache. */
-  private static final long MAX_SLICE_NS = 4 * SLICE_NS;
-
   /** Bounds a slice where the clock is virtual. */
   private static final int MAX_JOBS_PER_SLICE = 1024;
 
@@ -48,13 +45,11 @@ public final class JobScheduler {
   private final Clock clock;
   private final Scheduler scheduler;
   private final Pacer pacer;
-  private final FlushPolicy flushPolicy;
   private final Queue<Job> liveJobs = new PriorityQueue<>(JobScheduler::compareJobs);
   private final Queue<Job> catchUpJobs = new ArrayDeque<>();
   private final SequencedSet<Runnable> bookkeeping = new LinkedHashSet<>();
   private Timing timing = new Timing(1, 0, 0);
   private long newestLiveTick;
-  private long sliceNewestTick;
   private long lastLiveNs = Long.MIN_VALUE / 2;
   private long lastOtherWorkNs;
   private long pauseEndNs;
@@ -63,7 +58,6 @@ public final class JobScheduler {
     this.clock = clock;
     this.scheduler = scheduler;
     this.pacer = pacer;
-    flushPolicy = new FlushPolicy(scheduler);
   }
 
   /**
@@ -104,16 +98,14 @@ public final class JobScheduler {
   /**
    * Runs one slice of work. If a job overruns, another thread takes over the event loop and this
    * call does not return.
-   *
-   * @return true if the outputs so far should be sent now
    */
-  public boolean runSlice() {
+  public void runSlice() {
     long startNs = clock.getMonotonicNs();
     boolean hasOtherWork = !bookkeeping.isEmpty() || !catchUpJobs.isEmpty();
     lastOtherWorkNs = hasOtherWork ? lastOtherWorkNs : startNs;
     if (!liveJobs.isEmpty() && startNs - lastOtherWorkNs < MAX_STARVATION_NS) {
-      boolean isPunctual = runLiveJobs(startNs);
-      return flushPolicy.finishTurn(isPunctual, !isPunctual);
+      runLiveJobs(startNs);
+      return;
     }
     lastOtherWorkNs = startNs;
     for (int count = bookkeeping.size();
@@ -121,15 +113,12 @@ public final class JobScheduler {
         count--) {
       bookkeeping.removeFirst().run();
     }
-    boolean isCatchingUp = !catchUpJobs.isEmpty() && startNs >= pauseEndNs;
-    if (isCatchingUp) {
+    if (!catchUpJobs.isEmpty() && startNs >= pauseEndNs) {
       runCatchUpJobs();
     }
-    return flushPolicy.finishTurn(false, isCatchingUp);
   }
 
-  /** Returns false if the deadline of each of them has passed. */
-  private boolean runLiveJobs(long startNs) {
+  private void runLiveJobs(long startNs) {
     long tick = liveJobs.element().queuedTick;
     long endNs = runJobs(liveJobs, startNs);
     // The consumers of a region that catches up run as live jobs too, but say nothing about slack.
@@ -139,7 +128,6 @@ public final class JobScheduler {
       lastLiveNs = endNs;
       pacer.recordStep(timing, tick, endNs);
     }
-    return clock.getUnixUs() <= timing.getStartUs(sliceNewestTick) + timing.deadlineUs();
   }
 
   private void runCatchUpJobs() {
@@ -174,11 +162,8 @@ public final class JobScheduler {
         queue.add(job);
         break;
       } else {
-        long declaredEndNs = nowNs + 1000 * job.getWcetUs();
-        sliceNewestTick = job.queuedTick;
         runJob(job, endNs);
         nowNs = clock.getMonotonicNs();
-        endNs = Math.min(startNs + MAX_SLICE_NS, endNs + Math.max(0, nowNs - declaredEndNs));
         count++;
       }
     }

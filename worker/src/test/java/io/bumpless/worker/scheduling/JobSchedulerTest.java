@@ -262,11 +262,6 @@ class JobSchedulerTest {
     }
 
     @Override
-    public long getWcetUs() {
-      return stepCount * declaredNs / 1000;
-    }
-
-    @Override
     protected long getNextStepNs() {
       return declaredNs;
     }
