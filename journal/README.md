@@ -56,6 +56,7 @@ time; the [manual](../README.md#documentation) describes today's.
 ## Speed
 
 - [CPU time of the cycle path](cycle-path-cpu.md)
+- [The cost of small fragments](fragment-cost.md)
 - [Allocation on the cycle path](cycle-path-allocation.md)
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
@@ -84,6 +85,7 @@ time; the [manual](../README.md#documentation) describes today's.
 ## Measurements
 
 - [The first runs with fragments](first-runs-with-fragments.md)
+- [Fragments against `3faf640`](runs-against-the-release.md)
 - [The baseline](baseline.md)
 - [Scenarios with faults and large state, before fragments](performance-before-fragments.md)
 - [Benchmark results, before fragments](benchmark-results-before-fragments.md)

@@ -56,7 +56,7 @@ Seed numbers belong to the code of their time.
 | 10920, 16854 | A move dropped one component of a fragment. That closed the fragment's retained outputs, of which a gateway still needed the others | A log closes with its last replica, and a replica leaves only between ticks |
 | 13121 | The simulator restored one old disk twice, with a power loss still armed | It restores a copy |
 | 14884 | Two running replicas differed. The others loaded the cut, and then gave that state up for another copy that no quorum confirmed | After failed copies, a replica keeps its state until the next cut |
-| 18161 | A gateway that did not hear the leader started a ballot. The leader promised, the promise was lost, and two more ballots followed | Open. In 368b54e an idle leader ignored takeovers, which cured this seed, but a member then never recovered in `SealingFaultTest` |
+| 18161 | A gateway that did not hear the leader started a ballot. The leader promised, the promise was lost, and two more ballots followed | A takeover during the input wait leaves out the silent leader. Before that, in 368b54e an idle leader ignored takeovers, which cured this seed, but a member then never recovered in `SealingFaultTest` |
 | 8444 | A component with three replicas was added while one of three workers was down. Its two hosts got a quorum of one, and the one with wrong memory sent **a wrong command** | Two hosts of three declared replicas must agree |
 
 For 5533, a recomputation in temporary replicas, without a fence, would be the general cure; it was not built. Comparing the sources' digests during the
@@ -86,3 +86,5 @@ Each bug was planted alone in the Java code, and seeds ran from 0 until one fail
 
 Three more were not caught in 250 seeds: a copied state needs no quorum of digests, the quorum may be lowered onto an outvoted replica, and a replica counts as
 recovered without its snapshot. Each needs exact timing, which `DownloadTest`, `TrustRuleTest` and `SnapshotDurabilityTest` are meant to supply; those tests were not run against them.
+
+The answer of one frame is in force from 113e5cb on, and 10,000 seeds passed with it.

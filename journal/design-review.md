@@ -115,7 +115,7 @@ No manager reads a worker's incarnation. Removing it also removed a random draw,
 diverges. The unchanged code fails in the same way with seeds 2, 4 and 6 of the first ten. In seed 2, two cycles are late two seconds after the revert, when replicas
 replace their state. Apparently the next cut names one replica's state and the others discard theirs at once, which leaves no quorum. The field stays until that is fixed.
 
-The rest come from reading, and none was reproduced.
+The rest come from reading, and none was reproduced. The first two, and the repeated quorum rule, were fixed in e231d38.
 
 - With two hosts for three declared replicas, the analysis counts three and assumes pipelines. The routes count two, and every fragment waits for both
   copies. Across sites, the bound is then too low.

@@ -27,11 +27,30 @@ Larger C1 inlining limits and Netty's pooled allocator changed nothing beyond th
 ### The optimizing compiler for components
 
 Numeric components ran 3 to 9 times slower than in a plain JVM. Workers now use both compilers, and a node limit of 1 keeps their own packages with the baseline
-compiler; a directives file would do the same, but needs a path in every way of starting a node. Managers use both compilers for everything.
+compiler; a directives file would do the same, but needs a path in every way of starting a node.
 
-The gain in step time has not been measured here; the expectation rests on an earlier experiment with the same split (ratios of 1.1, 3.2, 3.8 and 0.6).
-The cost shows with cheap components: `larkmoor` on 32 cores missed no cycle, but ran 3,829 cycles/s per core, against 5,003 on fewer cores before. So a local cluster with
-more workers than cores keeps the baseline compiler alone. An attempt to compare four settings, with eight clusters side by side on one disk, gave only noise.
+Time per step over a plain JVM, both at 20 Hz. The plain relay itself took 27 to 60 µs, and the worker's 103 to 119.
+
+| | WLS | Kalman | power flow | relay |
+| --- | --- | --- | --- | --- |
+| That split | 1.0 | 3.7, and 9.0 in a profiled run | 0.5 | 1.7 |
+| The JDK left to the baseline compiler too; not kept | 1.0 | 8.9 | 0.7 | 4.4 |
+| The first row, with the meter's cache filled before each call | 1.0 | 4.1 | 0.4 | 3.3 |
+
+The meter takes 70% of the profiled Kalman step. Commons Math calls overridable accessors for each element, and each counts its call depth. The guess was that a cache miss in the
+profile keeps the compiler from merging those lookups. The last row does not confirm it: at most, it avoids the slow case.
+
+The cost shows with cheap components. These are cycles/s per core of `larkmoor` without its large state, over 50 s with four changes, on eight cores each:
+
+| | pinned | automatic placement |
+| --- | --- | --- |
+| Both compilers, in managers too | 2,997 | 4,385 |
+| The JDK and the manager's code left to the baseline compiler | 3,426 | |
+| The baseline compiler alone | 4,237 | 8,743 |
+
+In the first minute, compiler threads took half of a worker's time and half of the leader's. With automatic placement, the first swap took 1.13 s instead of 0.64. So managers
+use the baseline compiler again, as does a local cluster with more than one worker for every two cores. How much of the cost remains once compilation has ended was not measured.
+An attempt to compare four settings, with eight clusters side by side on one disk, gave only noise.
 
 ## Collector
 
