@@ -65,7 +65,7 @@ copy would cover only some runs, because a download ends at the second equal dig
 ## Retries on a slow link
 
 With 3 s of link delay, a subscriber's retries make its publishers send 13 times the live traffic. Commit f86537f answers a retry with one frame, and has a
-test. It was reverted because it changes when gaps are noticed, and no large range has run on it.
+test. It was reverted because it changes when gaps are noticed, and restored in 113e5cb, with which 10,000 seeds passed.
 
 ## Planted bugs
 
@@ -86,5 +86,3 @@ Each bug was planted alone in the Java code, and seeds ran from 0 until one fail
 
 Three more were not caught in 250 seeds: a copied state needs no quorum of digests, the quorum may be lowered onto an outvoted replica, and a replica counts as
 recovered without its snapshot. Each needs exact timing, which `DownloadTest`, `TrustRuleTest` and `SnapshotDurabilityTest` are meant to supply; those tests were not run against them.
-
-The answer of one frame is in force from 113e5cb on, and 10,000 seeds passed with it.

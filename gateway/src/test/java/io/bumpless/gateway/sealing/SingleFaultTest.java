@@ -1,13 +1,19 @@
 package io.bumpless.gateway.sealing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.protocol.GroupMessage;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.SimulatedNetwork.Conditions;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -50,6 +56,39 @@ class SingleFaultTest {
           InputFeed.ALL_PRESENT_MASK - 1,
           ScriptedManager.TIMING.inputWaitUs() + MAX_TAKEOVER_US);
     }
+  }
+
+  @Test
+  void leaderDoesNotYieldToAGatewayThatCannotHearIt() {
+    SealingCluster cluster = new SealingCluster(0, 3, 3);
+    int sentMask = InputFeed.ALL_PRESENT_MASK - 1;
+    cluster.feed.setSentMask(sentMask);
+    long firstTick = cluster.getTick() + 2;
+    cluster.runForMs(
+        (ScriptedManager.TIMING.getStartUs(firstTick) - cluster.simulation.getUnixUs()) / 1000);
+    long takeoverCount = cluster.getCount(SealingCounters.Event.BALLOT_TAKEOVER);
+    List<GroupMessage> lostMessages = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) -> {
+              boolean isLost =
+                  sender.equals(cluster.gateways.get(1).getName())
+                      && receiver.equals(cluster.gateways.get(2).getName());
+              if (isLost && message instanceof GatewayPeerMessage.Batch batch) {
+                batch.messages().forEach(addressed -> lostMessages.add(addressed.message()));
+              }
+              return !isLost;
+            });
+
+    cluster.runForMs(500);
+
+    assertThat(cluster.getCount(SealingCounters.Event.BALLOT_TAKEOVER))
+        .isGreaterThan(takeoverCount);
+    assertThat(lostMessages).noneMatch(GroupMessage.Promise.class::isInstance);
+    cluster.assertReleasedSince(
+        firstTick, sentMask, ScriptedManager.TIMING.inputWaitUs() + MAX_TAKEOVER_US);
   }
 
   static void runSeed(long seed, Fault fault, int sentMask, long maxLatencyUs) {
