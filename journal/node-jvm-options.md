@@ -49,7 +49,7 @@ The cost shows with cheap components. These are cycles/s per core of `larkmoor` 
 | The baseline compiler alone | 4,237 | 8,743 |
 
 In the first minute, compiler threads took half of a worker's time and half of the leader's. With automatic placement, the first swap took 1.13 s instead of 0.64. So managers
-use the baseline compiler again, as does a local cluster with more than one worker for every two cores. How much of the cost remains once compilation has ended was not measured.
+use the baseline compiler again, as does a local cluster with more workers than cores. How much of the cost remains once compilation has ended was not measured.
 An attempt to compare four settings, with eight clusters side by side on one disk, gave only noise.
 
 ## Collector

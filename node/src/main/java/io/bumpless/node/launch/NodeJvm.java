@@ -85,7 +85,7 @@ public final class NodeJvm {
   }
 
   private static boolean isSharingCores(long sameRoleCount) {
-    return sameRoleCount > Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    return sameRoleCount > Runtime.getRuntime().availableProcessors();
   }
 
   /** Returns the options of a node with a core of its own. */
