@@ -34,3 +34,16 @@ Each failure was one stall. In `sites-large`, it lasted 0.37 s and began 0.3 s a
 In `peak-faults-large`, it lasted 0.25 s in both regions, 12 s after a fault had ended. The logs show no cause for either.
 
 Minutes later, that machine had 39 and 49% steal. `larkmoor-large` then missed 375,744 cycles, and `single-faults-large` did not apply its first network.
+
+## Single faults
+
+`single-faults` with seed 2 missed 4,112 of 1,840,000 cycles, and the independent checker exited 3. Two more runs logged safepoints and timed an fsync every 10 ms.
+
+| event | first run | the same again | 15 gateway partitions at commit |
+| --- | --- | --- | --- |
+| One tick is 18 ms late while a killed worker recovers | 332 missed | 331 missed | |
+| All groups stall for 0.45 s as a gateway is partitioned | 3,780 missed | none | none |
+
+The first is a scheduled full collection of 140 to 150 ms on another worker, both times. `FullCollectionPolicy` infers a fault from its own node's promotion rate, and that
+did not show this one. A worker would have to defer the collection while a peer's frames are missing; that is not built. The second did not recur, and no fsync of those
+runs took over 40 ms, so its cause is open.
