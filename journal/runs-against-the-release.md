@@ -34,6 +34,8 @@ Each failure was one stall. In `sites-large`, it lasted 0.37 s and began 0.3 s a
 In `peak-faults-large`, it lasted 0.25 s in both regions, 12 s after a fault had ended. The logs show no cause for either.
 
 Minutes later, that machine had 39 and 49% steal. `larkmoor-large` then missed 375,744 cycles, and `single-faults-large` did not apply its first network.
+On another machine, with 9 and 12% steal, they missed 43,700 of 560,000 and 1,178,889 of 1,840,000. The second took 25 cores, and reported 400 cycles over a second after
+their deadline. Neither has had a run without steal, so the product's share of these failures is unknown.
 
 ## Single faults
 
