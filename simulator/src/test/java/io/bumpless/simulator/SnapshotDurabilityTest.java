@@ -24,13 +24,7 @@ class SnapshotDurabilityTest {
 
   @Test
   void workersThatAreReimagedInTurnKeepTheCut() {
-    FaultFixture fixture =
-        new FaultFixture(
-            1,
-            SimulatedCluster.createTopology(3, 3, 3, 0),
-            new ManagerSettings(Duration.ofSeconds(5), Duration.ofSeconds(40)));
-    fixture.testbed.operator.applyNetwork(createNetwork(createProbe("a-relay", 1, "a")));
-    fixture.waitForCutAfter(0);
+    FaultFixture fixture = createFixtureWithCut();
     long cutTick = fixture.fetchCutTick();
     for (String worker : fixture.testbed.getNames(NodeRole.WORKER)) {
       fixture.testbed.waitUntil(
@@ -68,13 +62,7 @@ class SnapshotDurabilityTest {
 
   @Test
   void aCorruptSnapshotIsReplacedBeforeItsWorkerCountsAsRecovered() throws IOException {
-    FaultFixture fixture =
-        new FaultFixture(
-            1,
-            SimulatedCluster.createTopology(3, 3, 3, 0),
-            new ManagerSettings(Duration.ofSeconds(5), Duration.ofSeconds(40)));
-    fixture.testbed.operator.applyNetwork(createNetwork(createProbe("a-relay", 1, "a")));
-    fixture.waitForCutAfter(0);
+    FaultFixture fixture = createFixtureWithCut();
     SimulatedNode node = fixture.simulation.getNode("worker-0");
     node.crash();
     assertThat(node.getStorage().list("checkpoint-")).isNotEmpty();
@@ -128,5 +116,16 @@ class SnapshotDurabilityTest {
     fixture.runSeconds(1);
     fixture.testbed.checkHistory();
     fixture.testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+  }
+
+  private static FaultFixture createFixtureWithCut() {
+    FaultFixture fixture =
+        new FaultFixture(
+            1,
+            SimulatedCluster.createTopology(3, 3, 3, 0),
+            new ManagerSettings(Duration.ofSeconds(5), Duration.ofSeconds(40)));
+    fixture.testbed.operator.applyNetwork(createNetwork(createProbe("a-relay", 1, "a")));
+    fixture.waitForCutAfter(0);
+    return fixture;
   }
 }
