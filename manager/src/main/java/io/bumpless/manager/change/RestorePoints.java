@@ -54,7 +54,8 @@ final class RestorePoints {
   }
 
   static String describeRetention() {
-    return ("the last %d are kept, and a change of more than %d components or %d MiB of state has one"
+    return ("the last %d are kept, with automatic ones counted separately, and a change of more than"
+            + " %d components or %d MiB of state has one"
             + " only if it was applied with --save-state")
         .formatted(
             SavedStates.MAX_RESTORE_POINT_COUNT,
