@@ -57,7 +57,7 @@ public final class Meter {
 
   /**
    * Like {@link #getCurrent}, before component code runs. The compiler then sees no cache miss in
-   * that method, and merges the lookups of the calls that it inlines.
+   * that method. A gain is not confirmed (journal/node-jvm-options.md).
    */
   static Meter prepareCurrent() {
     long threadId = Thread.currentThread().threadId();
