@@ -4,13 +4,13 @@ package io.bumpless.cli;
 public final class ExitCode {
   public static final int SUCCESS = 0;
 
-  /** The command ran, and its result is negative: a violation, or a change that was not applied. */
+  /** A violation, a change that was not applied, or a failed local I/O operation. */
   public static final int FAILURE = 1;
 
   /** An argument or an input file is invalid. Nothing was changed. */
   public static final int INVALID_INPUT = 2;
 
-  /** The cluster did not answer, or an I/O operation failed. */
+  /** The cluster did not answer. */
   public static final int UNAVAILABLE = 3;
 
   /** A defect in bumpless. */

@@ -2,6 +2,7 @@ package io.bumpless.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.client.operator.NoAnswerException;
 import io.bumpless.model.file.InvalidFileException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,9 +23,10 @@ final class FailureHandler implements IExecutionExceptionHandler {
       case InvalidFileException e -> printError(stderr, e.getMessage(), ExitCode.INVALID_INPUT);
       case UncheckedIOException e ->
           handleExecutionException(requireNonNull(e.getCause()), command, parsed);
+      case NoAnswerException e -> printError(stderr, e.getMessage(), ExitCode.UNAVAILABLE);
       // The message of a FileSystemException may be only a path; its class names the cause.
-      case FileSystemException e -> printError(stderr, e.toString(), ExitCode.UNAVAILABLE);
-      case IOException e -> printError(stderr, e.getMessage(), ExitCode.UNAVAILABLE);
+      case FileSystemException e -> printError(stderr, e.toString(), ExitCode.FAILURE);
+      case IOException e -> printError(stderr, e.getMessage(), ExitCode.FAILURE);
       default -> {
         failure.printStackTrace(stderr);
         yield ExitCode.INTERNAL_ERROR;

@@ -23,6 +23,8 @@ import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
 import io.bumpless.cli.state.StateCommand;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -72,7 +74,19 @@ public final class Main {
     if (arguments.length > 0 && arguments[0].equals("validate")) {
       ValidateCommand.startWarmUp(arguments);
     }
-    System.exit(createCommandLine(arguments).execute(arguments));
+    // Only a writer that wraps System.out directly sees its write errors.
+    PrintWriter stdout = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    System.exit(createCommandLine(arguments).setOut(stdout).execute(arguments));
+  }
+
+  private static int executeAndCheckOutput(CommandLine.ParseResult parsed) {
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.commandSpec().commandLine();
+    if (!command.getOut().checkError()) {
+      return exitCode;
+    }
+    command.getErr().println("the command has run, but writing to standard output failed");
+    return exitCode == ExitCode.SUCCESS ? ExitCode.FAILURE : exitCode;
   }
 
   /**
@@ -99,6 +113,7 @@ public final class Main {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::executeAndCheckOutput)
         .setExecutionExceptionHandler(new FailureHandler());
   }
 

@@ -108,8 +108,7 @@ public final class Leader {
     }
     // One timer after a poll, its answers have arrived.
     if (timerCount % TIMERS_PER_POLL == 1 && !context.monitor().isInGracePeriod()) {
-      reverter.revertDefects();
-      rollouts.advance();
+      rollouts.advance(reverter.revertDefects());
     }
     if (++timerCount % TIMERS_PER_MAINTENANCE == 0) {
       findCurrentLayout().ifPresent(maintainer::startRound);

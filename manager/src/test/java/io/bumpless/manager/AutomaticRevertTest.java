@@ -72,6 +72,32 @@ class AutomaticRevertTest {
     assertThat(getRunningVersion()).isEqualTo("1");
   }
 
+  @Test
+  void laterEditOfTheComponentDoesNotEndThePeriod() {
+    applyUpgrade(30_000);
+    cluster.network.getComponent("filter-0").params.put("gain", "3");
+    cluster.applyChange("setting");
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("1");
+    assertThat(cluster.getComponent("filter-0").spec().definition().params()).containsKey("gain");
+  }
+
+  @Test
+  void ignoresAChangeThatAnOperatorHasReverted() {
+    applyUpgrade(30_000);
+    cluster.submitRevert("undo", "upgrade", false);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+    cluster.applyChange("unwatched");
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
   private void applyUpgrade(long autoRevertMs) {
     cluster.network.getComponent("filter-0").version = "2";
     cluster.awaitResult(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.manager.state.Transition;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
@@ -201,6 +203,49 @@ class ConcurrentChangesTest {
 
     assertThat(cluster.getComponent("filter-0").cutTick()).isZero();
     assertThat(cluster.getComponent("filter-1").cutTick()).isEqualTo(tick);
+  }
+
+  @Test
+  void automaticGroupNameDiffersFromThoseOfHeldChanges() {
+    holdGroupWithSuffixedName();
+
+    cluster.submitNextEdit("second", false, network -> addRegion(network, "sub-1-2", null));
+    cluster.awaitState("second", ChangeState.APPLIED);
+    cluster.runSeconds(1);
+    commitChange("first");
+    cluster.awaitState("first", ChangeState.APPLIED);
+
+    assertThat(cluster.getDeployment().groups().values())
+        .extracting(GatewayAssignment.GroupPlan::name)
+        .hasSize(4)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesAGroupThatAHeldChangeCreatesAutomatically() {
+    holdGroupWithSuffixedName();
+
+    cluster.submitNextEdit("second", false, network -> addRegion(network, "mill", "group-sub-1-2"));
+
+    assertThat(cluster.awaitState("second", ChangeState.REFUSED).reason())
+        .contains("group-sub-1-2", "change first");
+  }
+
+  /**
+   * Holds the change {@code first}, whose group is group-sub-1-2 because group-sub-1 still runs.
+   */
+  private void holdGroupWithSuffixedName() {
+    cluster.network.removeRegion(1);
+    addRegion(cluster.network, "quarry", "group-sub-1");
+    cluster.applyChange("renaming");
+    cluster.submitNextEdit("first", true, network -> network.addRegion(1));
+    cluster.awaitState("first", ChangeState.HELD);
+  }
+
+  private static void addRegion(TestNetwork network, String substation, String group) {
+    network.addComponent("relay-" + substation, substation);
+    network.substations.put(
+        substation, new SubstationSpec(substation, "relay-" + substation, group));
   }
 
   private void holdEdit(String id, Consumer<TestNetwork> edit) {

@@ -133,4 +133,22 @@ class DegradedNodesTest {
     assertThat(starting.getComponent("filter-0").hosting().getHolders())
         .containsExactly("worker-0", "worker-1");
   }
+
+  @Test
+  void commitWaitsUntilAQuorumOfEachUneditedComponentHasThePlan() {
+    cluster.network.getComponent("control-0").nodes = List.of("worker-2", "worker-3");
+    cluster.applyChange("separation");
+    cluster.takeCheckpoint();
+    assertThat(cluster.getHosts("control-0")).containsOnly("worker-2", "worker-3");
+    cluster.workers.get(2).storesAssignments = false;
+    cluster.workers.get(3).storesAssignments = false;
+
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.submitChange("upgrade");
+    cluster.runSeconds(10);
+
+    assertThat(cluster.awaitState("upgrade", ChangeState.PREPARING).reason()).contains("control-0");
+    cluster.workers.get(3).storesAssignments = true;
+    cluster.awaitState("upgrade", ChangeState.APPLIED);
+  }
 }

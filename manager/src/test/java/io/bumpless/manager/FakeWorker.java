@@ -35,6 +35,7 @@ final class FakeWorker implements Role {
   boolean storesAssignments = true;
   boolean answersInspections = true;
   boolean storesCheckpoints = true;
+  int maxInspectionResultCount = Integer.MAX_VALUE;
   long checkpointTick;
   long clusterRevision;
   StepStatistics steps = StepStatistics.EMPTY;
@@ -74,7 +75,11 @@ final class FakeWorker implements Role {
       case WorkerCommand.Poll poll ->
           environment.transport().send(sender, createStatus(poll.sequence()));
       case WorkerCommand.Inspect inspect when answersInspections -> {
-        var results = inspect.candidates().stream().map(this::inspectCandidate).toList();
+        var results =
+            inspect.candidates().stream()
+                .limit(maxInspectionResultCount)
+                .map(this::inspectCandidate)
+                .toList();
         environment
             .transport()
             .send(sender, new WorkerReport.Inspection(inspect.requestId(), results));

@@ -89,6 +89,15 @@ final class ManagerFixture {
                 .withBase(editNetwork(_ -> {}))));
   }
 
+  /** Submits {@code edit} of {@link #network}, with that network as its base. */
+  ChangeStatus submitNextEdit(String id, boolean hold, Consumer<TestNetwork> edit) {
+    Network base = network.build();
+    edit.accept(network);
+    return awaitResult(
+        service.submitChange(
+            USER, new ChangeRequest(id, network.build(), null, hold, "").withBase(base)));
+  }
+
   ChangeStatus holdChange(String id) {
     awaitResult(service.submitChange(USER, new ChangeRequest(id, network.build(), null, true, "")));
     return awaitState(id, ChangeState.HELD);

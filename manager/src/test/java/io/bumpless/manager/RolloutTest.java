@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -87,6 +88,45 @@ class RolloutTest {
 
     assertThat(cluster.awaitState("upgrade-wave-1", ChangeState.APPLIED).substations())
         .containsExactly("sub-0", "sub-19");
+  }
+
+  @Test
+  void defectAfterALaterEditOfTheComponentFailsTheRollout() {
+    startRollout(List.of(), List.of());
+    cluster.runSeconds(2);
+    cluster.submitEdit(
+        "setting", false, network -> network.getComponent("filter-0").params.put("gain", "3"));
+    cluster.awaitState("setting", ChangeState.APPLIED);
+
+    cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2);
+    cluster.runSeconds(30);
+
+    assertThat(getRollout().state()).isEqualTo(RolloutState.FAILED);
+    assertThat(countUpgradedRegions()).isZero();
+  }
+
+  @Test
+  void waitsAfterAWaveThatRenamesItsSubstation() {
+    cluster.network.substations.remove("sub-0");
+    cluster.network.substations.put("mill", new SubstationSpec("mill", "control-0", null));
+    cluster.network.getComponent("filter-0").inputs = List.of("mill");
+
+    assertSecondWaveWaits();
+  }
+
+  @Test
+  void waitsAfterAWaveThatRemovesItsRegion() {
+    cluster.network.removeRegion(0);
+
+    assertSecondWaveWaits();
+  }
+
+  private void assertSecondWaveWaits() {
+    startRollout(List.of(), List.of("group-sub-0"));
+    cluster.runSeconds(9);
+    assertThat(getRollout().waves().get(1).state()).isNull();
+    cluster.runSeconds(6);
+    assertThat(getRollout().waves().get(1).state()).isEqualTo(ChangeState.APPLIED);
   }
 
   private RolloutStatus startRollout(List<Integer> waveSizes, List<String> firstRegions) {

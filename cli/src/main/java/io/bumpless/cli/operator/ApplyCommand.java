@@ -62,7 +62,7 @@ public final class ApplyCommand extends OperatorCommand {
         || !isApplied(client, request.id())) {
       client.submitChange(pinToPreview(request, preview));
     }
-    return ChangeProgress.followChange(client, request.id(), output);
+    return ChangeProgress.followChange(client, request.id(), request.hold(), output);
   }
 
   /** Returns a request that makes only the reviewed edits, whatever is applied before it. */

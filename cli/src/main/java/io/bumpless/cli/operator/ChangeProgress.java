@@ -23,11 +23,18 @@ public final class ChangeProgress {
   private long baselineBytes;
   private long baselineTotalBytes;
 
-  /** Follows a change until it ends or is held, prints the result, and returns the exit code. */
+  /** Follows a change that was submitted without {@code --hold}, and returns the exit code. */
   public static int followChange(OperatorClient client, String id, OutputOptions output)
       throws IOException {
+    return followChange(client, id, /* isHoldRequested= */ false, output);
+  }
+
+  /** Follows a change until it ends or is held, prints the result, and returns the exit code. */
+  static int followChange(
+      OperatorClient client, String id, boolean isHoldRequested, OutputOptions output)
+      throws IOException {
     ChangeState state = printOutcome(client, id, output);
-    return state == ChangeState.APPLIED || state == ChangeState.HELD
+    return state == ChangeState.APPLIED || (state == ChangeState.HELD && isHoldRequested)
         ? ExitCode.SUCCESS
         : ExitCode.FAILURE;
   }

@@ -42,7 +42,7 @@ public final class SetCommand extends OperatorCommand {
     }
     output.printProgress("submitting change " + request.id());
     client.submitChange(request);
-    return ChangeProgress.followChange(client, request.id(), output);
+    return ChangeProgress.followChange(client, request.id(), request.hold(), output);
   }
 
   private ComponentSpec setParams(ComponentSpec spec) {

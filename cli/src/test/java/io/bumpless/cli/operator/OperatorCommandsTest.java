@@ -281,6 +281,36 @@ class OperatorCommandsTest {
     assertThat(cluster.runForJson("state", "list")).isEmpty();
   }
 
+  @Test
+  void setEditsAComponentWhoseNameHasQueryDelimiters() throws IOException {
+    String name = "relay&2+%41";
+    runCommand(ExitCode.SUCCESS, "apply", writeNetwork(name, "1", "none"), "--yes");
+
+    runCommand(ExitCode.SUCCESS, "set", name, "output_bytes=16", "--id=setting");
+
+    assertThat(cluster.runForJson("history", "setting").at("/edits/0/name").asText())
+        .isEqualTo(name);
+  }
+
+  @Test
+  void asksBeforeARebuiltJarUndoesAnotherUsersEdit() throws IOException {
+    cluster.getDirectory().issueCredential(new Identity(Identity.Kind.OPERATOR, "engineer"));
+    runCommand(ExitCode.SUCCESS, "apply", writeNetworkWithJar("first.jar"));
+    runCommand(
+        ExitCode.SUCCESS, "apply", writeNetwork("relay", "1", "none"), "--user=engineer", "--yes");
+
+    assertThat(runCommand(ExitCode.FAILURE, "apply", writeNetworkWithJar("second.jar")))
+        .contains("undoes recent edits");
+  }
+
+  @Test
+  void changeThatOnlyTheSafeguardHoldsIsNoSuccess() {
+    runCommand(ExitCode.SUCCESS, "safeguard", "second_approver");
+
+    assertThat(runCommand(ExitCode.FAILURE, "set", "relay", "output_bytes=16", "--id=setting"))
+        .contains("change setting held");
+  }
+
   private String getRunningVersion() throws IOException {
     return getComponent().get("version").asText();
   }

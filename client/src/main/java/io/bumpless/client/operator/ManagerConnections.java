@@ -108,7 +108,7 @@ final class ManagerConnections implements AutoCloseable {
         }
       }
       if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
-        throw new IOException(describeFailures(lastFailures));
+        throw new NoAnswerException(describeFailures(lastFailures));
       }
       sleep(RETRY_INTERVAL);
     }

@@ -1,5 +1,6 @@
 package io.bumpless.client.substation;
 
+import io.bumpless.client.operator.NoAnswerException;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
@@ -120,7 +121,7 @@ public final class HistoryClient implements AutoCloseable {
         }
       }
     } while (System.nanoTime() - startNs < timeout.toNanos());
-    throw new IOException(
+    throw new NoAnswerException(
         "%s did not answer within %d ms".formatted(silentGateways, timeout.toMillis()));
   }
 

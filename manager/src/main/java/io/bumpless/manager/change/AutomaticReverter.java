@@ -6,12 +6,14 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.LogEntry;
-import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RevertRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -31,38 +33,59 @@ public final class AutomaticReverter {
 
   /**
    * Proposes each revert that is due. Its id follows from the log, so a repetition has no effect.
+   *
+   * @return by change id, a defect that began within that change's period
    */
-  public void revertDefects() {
+  public Map<String, String> revertDefects() {
+    Map<String, String> defectsByChange = new HashMap<>();
     if (context.getState().getChanges().getRevertible().stream()
         .allMatch(change -> change.submission().autoRevertMs() == 0)) {
-      return;
+      return defectsByChange;
     }
     Set<String> revertedIds = new HashSet<>();
     for (DefectDetector.Defect defect :
         new DefectDetector(
                 context.getState().getDesired().deployment(), context.monitor().observe())
             .findDefects()) {
-      findDefiningChange(defect.definition())
-          .filter(
-              change -> isInPeriod(change, defect.firstTick()) && revertedIds.add(change.getId()))
-          .ifPresent(change -> proposeRevert(change, defect));
+      List<Change> candidates = findWatchingChanges(defect);
+      candidates.forEach(
+          change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
+      // A defect that outlasts this revert is then attributed to the next candidate.
+      if (!candidates.isEmpty() && revertedIds.add(candidates.getFirst().getId())) {
+        proposeRevert(candidates.getFirst(), defect);
+      }
     }
+    return defectsByChange;
   }
 
-  /** Skips reverts, so that a defect that outlasts one is attributed to the change before. */
-  private Optional<Change> findDefiningChange(ComponentDefinition definition) {
+  /**
+   * Returns the changes in whose period {@code defect} began, and of which the component still has
+   * an edit, newest first.
+   */
+  private List<Change> findWatchingChanges(DefectDetector.Defect defect) {
     ChangeQueue changes = context.getState().getChanges();
-    return changes.getRevertible().reversed().stream()
-        .filter(change -> !change.isRevert())
-        .filter(
-            change ->
-                requireNonNull(changes.findDiff(change.getId())).components().stream()
-                    .anyMatch(
-                        edit ->
-                            edit.after() != null
-                                && edit.after().definition().equals(definition)
-                                && edit.changesDefinition()))
-        .findFirst();
+    List<Change> candidates = new ArrayList<>();
+    for (Change change : changes.getRevertible().reversed()) {
+      for (NetworkDiff.ComponentEdit edit :
+          requireNonNull(changes.findDiff(change.getId())).components()) {
+        if (!edit.name().equals(defect.component().name()) || isReverted(change)) {
+          continue;
+        }
+        if (isInPeriod(change, defect.firstTick()) && edit.isInEffect(defect.component())) {
+          candidates.add(change);
+        }
+        // Earlier changes edited another component of this name.
+        if (edit.before() == null && !change.isRevert()) {
+          return candidates;
+        }
+      }
+    }
+    return candidates;
+  }
+
+  private boolean isReverted(Change change) {
+    return context.getState().getChanges().findReverts(change.getId()).stream()
+        .anyMatch(revert -> revert.state() == ChangeState.APPLIED && !isReverted(revert));
   }
 
   private boolean isInPeriod(Change change, long tick) {

@@ -10,6 +10,7 @@ import io.bumpless.manager.planning.EditConflicts;
 import io.bumpless.manager.planning.Inspection;
 import io.bumpless.manager.planning.Plan;
 import io.bumpless.manager.planning.PlanningService;
+import io.bumpless.manager.planning.Refusals;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.ClusterState;
@@ -23,6 +24,8 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeDriver {
   private static final long PROPOSAL_RETRY_NS = 1_000_000_000;
-  private static final int MAX_REASON_COUNT = 20;
 
   /** How long a change that could be committed waits for the slowest nodes. */
   private static final long STRAGGLER_TIMEOUT_NS = 3_000_000_000L;
@@ -88,7 +90,28 @@ final class ChangeDriver {
 
   /** Proposes the next step if it is due. Preparation is checked only with a {@code layout}. */
   void advance(@Nullable Layout layout) {
-    if (getMonotonicNs() < nextProposalNs) {
+    if (getMonotonicNs() >= nextProposalNs) {
+      runStep(() -> takeNextStep(layout));
+    }
+  }
+
+  /** Every leader would repeat a defect in {@code step}, so it ends the change if it still can. */
+  private void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      if (change.isCommitted()) {
+        throw e;
+      }
+      planningStep = PlanningStep.NOT_STARTED;
+      abort(Refusals.reportInternalError(e));
+    }
+  }
+
+  private void takeNextStep(@Nullable Layout layout) {
+    // Log format 2 admits an empty id, with which no operator can commit or cancel.
+    if (!change.isCommitted() && change.getId().isEmpty()) {
+      abort("the id is empty");
       return;
     }
     if (!change.isCommitted() && context.getState().getAdministration().isFrozenFor(change)) {
@@ -141,7 +164,7 @@ final class ChangeDriver {
           inspected = new Inspected(inspection, replacement, epoch);
           planningStep = PlanningStep.INSPECTED;
           if (scheduler.isCurrent(this)) {
-            advancePlanning();
+            runStep(this::advancePlanning);
           }
         });
   }
@@ -176,7 +199,7 @@ final class ChangeDriver {
         change.request(),
         result.inspection(),
         result.epoch() == getRunningEpoch() ? result.inspection().network() : resolveNetwork(),
-        plan -> finishPlanning(result.replacement(), plan));
+        plan -> runStep(() -> finishPlanning(result.replacement(), plan)));
   }
 
   private void finishPlanning(StateReplacement replacement, Plan plan) {
@@ -186,6 +209,11 @@ final class ChangeDriver {
     }
 
     if (plan.transition() != null) {
+      List<String> sharedGroups = describeSharedGroups(plan.transition());
+      if (!sharedGroups.isEmpty()) {
+        refuse(sharedGroups);
+        return;
+      }
       HolderSelector holders = context.createHolderSelector();
       var originsByStream = replacement.getOriginsByStream(plan.transition());
       originsByStream.replaceAll((_, image) -> holders.addHolders(image));
@@ -204,16 +232,26 @@ final class ChangeDriver {
     }
   }
 
+  /** A scope cannot lock the name of an automatic group, which only planning chooses. */
+  private List<String> describeSharedGroups(Transition planned) {
+    Set<String> names = planned.groups().stream().map(GroupPlan::name).collect(Collectors.toSet());
+    return context.getState().getDesired().transitions().stream()
+        .filter(other -> !other.changeId().equals(change.getId()))
+        .flatMap(
+            other ->
+                other.groups().stream()
+                    .filter(group -> names.contains(group.name()))
+                    .map(
+                        group ->
+                            "group "
+                                + group.name()
+                                + " belongs to the unfinished change "
+                                + other.changeId()))
+        .toList();
+  }
+
   private void refuse(List<String> refusals) {
-    if (refusals.size() > MAX_REASON_COUNT) {
-      abort(
-          String.join("\n", refusals.subList(0, MAX_REASON_COUNT))
-              + "\nand "
-              + (refusals.size() - MAX_REASON_COUNT)
-              + " more");
-    } else {
-      abort(String.join("\n", refusals));
-    }
+    abort(String.join("\n", Refusals.truncateLines(refusals)));
   }
 
   private void checkPreparation(Layout layout) {

@@ -46,7 +46,9 @@ public final class ChangeScheduler {
     ClusterState state = context.getState();
     Map<String, ChangeDriver> drivers = new LinkedHashMap<>();
     for (Change change : state.getChanges().getUnfinished()) {
-      if (change.state() != ChangeState.QUEUED || state.getOrder().findBlocker(change) == null) {
+      if (change.state() != ChangeState.QUEUED
+          || state.getAdministration().isFrozenFor(change)
+          || state.getOrder().findBlocker(change) == null) {
         ChangeDriver driver = driversById.get(change.getId());
         drivers.put(
             change.getId(),

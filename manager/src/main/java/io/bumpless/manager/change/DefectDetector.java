@@ -3,7 +3,7 @@ package io.bumpless.manager.change;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
-import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class DefectDetector {
   private static final long MIN_OVERRUN_PERIOD_NS = 1_000_000_000;
 
   /** What is wrong with the running version of a component, from {@code firstTick} on. */
-  record Defect(ComponentDefinition definition, long firstTick, String description) {}
+  record Defect(ComponentSpec component, long firstTick, String description) {}
 
   private record Symptom(int streamId, StepStatistics.ProblemKind kind) {}
 
@@ -68,7 +68,7 @@ final class DefectDetector {
                     reports, Comparator.comparingLong(StepStatistics.Problem::firstTick));
             defects.add(
                 new Defect(
-                    component.spec().definition(),
+                    component.spec(),
                     first.firstTick(),
                     "%s %s on %d of %d replicas from tick %d: %s"
                         .formatted(
@@ -95,7 +95,7 @@ final class DefectDetector {
             && failure.lastEpoch() == component.revisions().getLast().epoch()) {
           defects.add(
               new Defect(
-                  component.spec().definition(),
+                  component.spec(),
                   failure.firstTick(),
                   "the replicas of %s diverge or exhaust their workers from tick %d"
                       .formatted(component.spec().name(), failure.firstTick())));

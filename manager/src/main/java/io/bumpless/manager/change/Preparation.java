@@ -70,7 +70,23 @@ public final class Preparation {
             () ->
                 findFirst(
                     differingStreamIds,
-                    streamId -> collectDigests(streamId).findUnmetPrecondition()));
+                    streamId -> collectDigests(streamId).findUnmetPrecondition()))
+        .or(this::findComponentWithoutPlan);
+  }
+
+  /** A worker steps no input of an unknown epoch, so unedited components need the plan too. */
+  private Optional<String> findComponentWithoutPlan() {
+    return layout.getRegions().stream()
+        .filter(region -> !region.findGroupIds(transition.epoch()).isEmpty())
+        .flatMap(region -> region.components().stream())
+        .filter(
+            component ->
+                !component.isRemoved()
+                    && !component.hosting().hasQuorum(observation.currentNodes()::contains))
+        .findFirst()
+        .map(
+            component ->
+                "no quorum of the replicas of " + component.spec().name() + " has the plan");
   }
 
   /** Returns a node or replica that is up but unprepared, although others could stand in for it. */

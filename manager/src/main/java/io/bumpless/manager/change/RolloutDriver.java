@@ -7,14 +7,18 @@ import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Rollout;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.Safeguard;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the waves of rollouts, and ends them. It keeps no state, so a new leader simply continues.
@@ -29,12 +33,20 @@ public final class RolloutDriver {
     this.context = context;
   }
 
-  /** Proposes each step that is due. */
-  public void advance() {
-    context.getState().getRollouts().getUnfinished().forEach(this::advanceRollout);
+  /**
+   * Proposes each step that is due.
+   *
+   * @param defectsByChange by change id, a defect that began within its automatic revert period
+   */
+  public void advance(Map<String, String> defectsByChange) {
+    context
+        .getState()
+        .getRollouts()
+        .getUnfinished()
+        .forEach(rollout -> advanceRollout(rollout, defectsByChange));
   }
 
-  private void advanceRollout(Rollout rollout) {
+  private void advanceRollout(Rollout rollout, Map<String, String> defectsByChange) {
     ChangeQueue changes = context.getState().getChanges();
     List<Change> waves =
         IntStream.range(0, rollout.startedWaveCount())
@@ -42,7 +54,9 @@ public final class RolloutDriver {
             .flatMap(id -> Stream.ofNullable(changes.find(id)))
             .toList();
     Optional<String> failure =
-        waves.stream().flatMap(wave -> findFailure(wave).stream()).findFirst();
+        waves.stream()
+            .flatMap(wave -> findFailure(wave, defectsByChange.get(wave.getId())).stream())
+            .findFirst();
     LogEntry.Origin origin = context.createOrigin(LogEntry.Origin.MANAGER);
     if (failure.isPresent()) {
       context.propose(
@@ -60,7 +74,7 @@ public final class RolloutDriver {
     }
   }
 
-  private Optional<String> findFailure(Change wave) {
+  private Optional<String> findFailure(Change wave, @Nullable String defect) {
     if (wave.state().isFinal() && wave.state() != ChangeState.APPLIED) {
       return Optional.of("change " + wave.getId() + " was not applied: " + wave.result().reason());
     }
@@ -73,10 +87,17 @@ public final class RolloutDriver {
                         revert.getId(),
                         revert.submission().origin().formatUser(),
                         wave.getId(),
-                        revert.submission().comment()));
+                        revert.submission().comment()))
+        .or(
+            () ->
+                Optional.ofNullable(defect)
+                    .map(text -> "after change " + wave.getId() + ", " + text));
   }
 
-  /** Counts the ticks that the wave's regions have sealed, so no wrong clock shortens the wait. */
+  /**
+   * Counts the ticks that the wave's groups have sealed, so no wrong clock shortens the wait. If
+   * none of them is left, any group counts.
+   */
   private boolean hasWaitElapsed(Change wave, long waitMs) {
     if (wave.state() != ChangeState.APPLIED) {
       return false;
@@ -86,15 +107,30 @@ public final class RolloutDriver {
         wave.result().epoch().activationTick()
             + desired.getTiming().countTicks(1000 * (waitMs + DETECTION_TIME_MS));
     Observation observation = context.monitor().observe();
+    Predicate<GroupPlan> hasSealedEnd =
+        group ->
+            observation.getMembers(group).values().stream()
+                .anyMatch(member -> member.sealedTick() >= endTick);
+    List<GroupPlan> runningGroups =
+        desired.deployment().groups().values().stream()
+            .filter(group -> !group.revisions().getLast().substations().isEmpty())
+            .toList();
+    List<GroupPlan> waveGroups = selectWaveGroups(wave, runningGroups);
+    return waveGroups.isEmpty()
+        ? runningGroups.isEmpty() || runningGroups.stream().anyMatch(hasSealedEnd)
+        : waveGroups.stream().allMatch(hasSealedEnd);
+  }
+
+  private static List<GroupPlan> selectWaveGroups(Change wave, List<GroupPlan> groups) {
     Set<String> regionNames = Set.copyOf(wave.regionNames());
-    return desired.deployment().groups().values().stream()
+    Change.Details details = wave.result().details();
+    Set<String> substations = details == null ? Set.of() : Set.copyOf(details.substations());
+    return groups.stream()
         .filter(
             group ->
                 regionNames.contains(group.name())
-                    && !group.revisions().getLast().substations().isEmpty())
-        .allMatch(
-            group ->
-                observation.getMembers(group).values().stream()
-                    .anyMatch(member -> member.sealedTick() >= endTick));
+                    || group.revisions().getLast().substations().stream()
+                        .anyMatch(substation -> substations.contains(substation.name())))
+        .toList();
   }
 }

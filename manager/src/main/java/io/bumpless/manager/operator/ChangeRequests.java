@@ -33,6 +33,7 @@ final class ChangeRequests {
   }
 
   CompletableFuture<ChangePreview> previewChange(String user, ChangeRequest request) {
+    RequestChecks.checkUniqueNames(request);
     ChangeRequest edits = request.withoutUneditedEntries();
     return requests.runRequest(
         _ -> {
@@ -47,6 +48,8 @@ final class ChangeRequests {
   }
 
   CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request) {
+    RequestChecks.checkId(request.id());
+    RequestChecks.checkUniqueNames(request);
     ChangeRequest edits = request.withoutUneditedEntries();
     CompletableFuture<StoredChange> result =
         requests.runRequest(
@@ -62,6 +65,8 @@ final class ChangeRequests {
   }
 
   CompletableFuture<ChangeStatus> revertChange(String user, RevertRequest request) {
+    RequestChecks.checkId(request.id());
+    RequestChecks.checkId(request.revertedId());
     return requests.runRequest(
         context -> {
           getChange(context, request.revertedId());

@@ -29,6 +29,7 @@ import io.bumpless.protocol.api.StopVerdict;
 import io.bumpless.protocol.api.SubstationStatus;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -87,6 +88,12 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public CompletableFuture<byte[]> readArtifact(String sha256) {
     return requests.runQuery(context -> context.getState().getArtifacts().readJar(sha256));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, List<String>>> listReplacedArtifacts() {
+    return requests.runQuery(
+        context -> Artifacts.collectReplacedSha256s(context.getState().getChanges()));
   }
 
   @Override

@@ -29,6 +29,9 @@ final class RolloutRequests {
 
   CompletableFuture<RolloutStatus> startRollout(String user, RolloutRequest request) {
     String id = request.change().id();
+    RequestChecks.checkId(id);
+    RequestChecks.checkUniqueNames(request.change());
+    RequestChecks.checkUniqueNames("network", request.change().network());
     String contentSha256 = Change.computeContentSha256(request.change());
     return requests.runRequest(
         context -> {

@@ -155,6 +155,10 @@ final class GroupPlanner {
   private void assignNewSubstations() {
     List<String> ungrouped = new ArrayList<>();
     Set<String> usedNames = new HashSet<>(runningGroups.keySet());
+    request
+        .desired()
+        .transitions()
+        .forEach(transition -> transition.groups().forEach(group -> usedNames.add(group.name())));
     for (SubstationSpec substation : request.network().substations()) {
       if (substation.group() != null) {
         groupNamesBySubstation.put(substation.name(), substation.group());

@@ -61,7 +61,18 @@ final class InspectionJob {
     context
         .environment()
         .scheduler()
-        .submit(Scheduler.Lane.COMPUTE, this::validate, this::startInspection);
+        .submit(Scheduler.Lane.COMPUTE, this::validateOrRefuse, this::startInspection);
+  }
+
+  private Validation validateOrRefuse() {
+    try {
+      return validate();
+    } catch (RuntimeException e) {
+      return new Validation(
+          new ArrayList<>(List.of(Refusals.reportInternalError(e))),
+          new NetworkDiff(network.timing(), network.timing(), List.of(), List.of()),
+          List.of());
+    }
   }
 
   private Validation validate() {

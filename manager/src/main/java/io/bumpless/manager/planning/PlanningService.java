@@ -89,13 +89,18 @@ public final class PlanningService {
         .submit(
             Scheduler.Lane.COMPUTE,
             () -> {
-              List<String> errors =
-                  inspection.errors().isEmpty() && network != inspection.network()
-                      ? NetworkValidator.validate(network)
-                      : inspection.errors();
-              return errors.isEmpty()
-                  ? new TransitionPlanner(request).createPlan(changeId)
-                  : Plan.createRefusal(request.desired().deployment().getEpoch().number(), errors);
+              long baseEpoch = request.desired().deployment().getEpoch().number();
+              try {
+                List<String> errors =
+                    inspection.errors().isEmpty() && network != inspection.network()
+                        ? NetworkValidator.validate(network)
+                        : inspection.errors();
+                return errors.isEmpty()
+                    ? new TransitionPlanner(request).createPlan(changeId)
+                    : Plan.createRefusal(baseEpoch, errors);
+              } catch (RuntimeException e) {
+                return Plan.createRefusal(baseEpoch, List.of(Refusals.reportInternalError(e)));
+              }
             },
             onPlan);
   }

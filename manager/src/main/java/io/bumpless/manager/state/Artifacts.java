@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
 import io.bumpless.protocol.api.ApiException;
 import java.nio.ByteBuffer;
@@ -52,13 +53,8 @@ public final class Artifacts {
         deployment.components().values().stream()
             .flatMap(component -> component.revisions().stream())
             .flatMap(revision -> Stream.ofNullable(revision.definition()));
-    Stream<ComponentDefinition> revertible =
-        changes.getRevertible().stream()
-            .flatMap(
-                change -> requireNonNull(changes.findDiff(change.getId())).components().stream())
-            .flatMap(edit -> Stream.ofNullable(edit.before()))
-            .map(ComponentSpec::definition);
-    List<String> sha256s = new ArrayList<>(collectSha256s(Stream.concat(deployed, revertible)));
+    List<String> sha256s = new ArrayList<>(collectSha256s(deployed));
+    collectReplacedSha256s(changes).values().forEach(sha256s::addAll);
     changes
         .getUnfinished()
         .forEach(change -> sha256s.addAll(change.submission().artifactSha256s()));
@@ -69,6 +65,21 @@ public final class Artifacts {
                   .map(ComponentSpec::definition)));
     }
     return sha256s;
+  }
+
+  /** Returns, by component, the hashes that revertible changes replaced, newest first. */
+  public static Map<String, List<String>> collectReplacedSha256s(ChangeQueue changes) {
+    Map<String, List<String>> sha256sByName = new TreeMap<>();
+    for (Change change : changes.getRevertible().reversed()) {
+      for (NetworkDiff.ComponentEdit edit :
+          requireNonNull(changes.findDiff(change.getId())).components()) {
+        String sha256 = edit.before() == null ? null : edit.before().definition().artifactSha256();
+        if (sha256 != null) {
+          sha256sByName.computeIfAbsent(edit.name(), _ -> new ArrayList<>()).add(sha256);
+        }
+      }
+    }
+    return sha256sByName;
   }
 
   public boolean isComplete(String sha256) {

@@ -33,6 +33,11 @@ public record NetworkDiff(
     public boolean changesDefinition() {
       return before == null || after == null || !before.definition().equals(after.definition());
     }
+
+    /** Returns true if reverting this edit would redefine or remove {@code current}. */
+    public boolean isInEffect(ComponentSpec current) {
+      return new ComponentEdit(name, current, revertComponent(this, current)).changesDefinition();
+    }
   }
 
   /** A substation that is added, removed or different. */

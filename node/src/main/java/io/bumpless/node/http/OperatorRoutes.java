@@ -123,7 +123,9 @@ final class OperatorRoutes {
         request ->
             service.previewChange(
                 request.user(),
-                repackedArtifacts.replaceHashes(request.readJson(ChangeRequest.class))));
+                repackedArtifacts.replaceHashesForPreview(
+                    request.readJson(ChangeRequest.class),
+                    () -> awaitResult(service.listReplacedArtifacts()))));
     addRoute(
         "POST",
         "/changes",

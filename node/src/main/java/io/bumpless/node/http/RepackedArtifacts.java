@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Replaces the hash of a JAR that was only repacked by that of the equal JAR that is already in
@@ -41,36 +43,59 @@ final class RepackedArtifacts {
   }
 
   Network replaceHashes(Network network) {
-    return network.components().stream()
-            .allMatch(spec -> spec.definition().artifactSha256() == null)
-        ? network
-        : replaceHashes(network, runningNetwork.get());
+    return hasArtifacts(network) ? replaceHashes(network, runningNetwork.get()) : network;
   }
 
   private Network replaceHashes(Network network, Network reference) {
-    Map<String, String> referenceHashes = new HashMap<>();
+    Map<String, List<String>> sha256sByName = new HashMap<>();
     reference
         .components()
-        .forEach(spec -> referenceHashes.put(spec.name(), spec.definition().artifactSha256()));
+        .forEach(
+            spec ->
+                sha256sByName.put(
+                    spec.name(), Stream.ofNullable(spec.definition().artifactSha256()).toList()));
+    return replaceHashes(network, sha256sByName);
+  }
+
+  private Network replaceHashes(Network network, Map<String, List<String>> candidatesByName) {
     Map<String, String> digests = new HashMap<>();
+    UnaryOperator<String> digest = sha256 -> digests.computeIfAbsent(sha256, this::getDigest);
     List<ComponentSpec> components = new ArrayList<>();
     for (ComponentSpec spec : network.components()) {
       String sha256 = spec.definition().artifactSha256();
-      String referenceSha256 = referenceHashes.get(spec.name());
-      if (sha256 != null
-          && referenceSha256 != null
-          && !sha256.equals(referenceSha256)
-          && digests
-              .computeIfAbsent(sha256, this::getDigest)
-              .equals(digests.computeIfAbsent(referenceSha256, this::getDigest))) {
-        components.add(
-            new ComponentSpec(
-                spec.definition().withArtifact(referenceSha256), spec.replicas(), spec.nodes()));
-      } else {
-        components.add(spec);
-      }
+      components.add(
+          candidatesByName.getOrDefault(spec.name(), List.of()).stream()
+              .filter(
+                  candidate ->
+                      sha256 != null
+                          && (sha256.equals(candidate)
+                              || digest.apply(sha256).equals(digest.apply(candidate))))
+              .findFirst()
+              .map(
+                  equal ->
+                      new ComponentSpec(
+                          spec.definition().withArtifact(equal), spec.replicas(), spec.nodes()))
+              .orElse(spec));
     }
     return new Network(network.timing(), network.substations(), components);
+  }
+
+  /**
+   * Like {@link #replaceHashes(ChangeRequest)}. In a request without a base, it also recognizes the
+   * JARs that recent changes have replaced, so that the preview reports their return as an undone
+   * edit.
+   */
+  ChangeRequest replaceHashesForPreview(
+      ChangeRequest request, Supplier<Map<String, List<String>>> replacedSha256s) {
+    return replaceHashes(
+        request.base() == null && hasArtifacts(request.network())
+            ? request.withNetworks(null, replaceHashes(request.network(), replacedSha256s.get()))
+            : request);
+  }
+
+  private static boolean hasArtifacts(Network network) {
+    return network.components().stream()
+        .anyMatch(spec -> spec.definition().artifactSha256() != null);
   }
 
   /** Returns {@code sha256} for a missing or corrupt JAR, which planning then refuses. */

@@ -23,14 +23,18 @@ import java.util.zip.InflaterInputStream;
 record Request(String user, HttpExchange exchange, MatchResult path) {
 
   String getPathParameter() {
-    return URLDecoder.decode(path.group(1).replace("+", "%2B"), StandardCharsets.UTF_8);
+    return decodeEscapes(path.group(1));
+  }
+
+  private static String decodeEscapes(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
   }
 
   Optional<String> findQueryParameter(String name) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
     return Arrays.stream(query.split("&", -1))
         .filter(pair -> pair.startsWith(name + "="))
-        .map(pair -> pair.substring(name.length() + 1))
+        .map(pair -> decodeEscapes(pair.substring(name.length() + 1)))
         .findFirst();
   }
 

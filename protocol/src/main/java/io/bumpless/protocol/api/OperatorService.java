@@ -3,12 +3,14 @@ package io.bumpless.protocol.api;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.FieldEdit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What operators can ask of a manager. Any thread may call it, and no method blocks. A future fails
- * with an {@link ApiException}. Every operation is idempotent, so a client may repeat it.
+ * with an {@link ApiException}, which a malformed request can also throw at once. Every operation
+ * is idempotent, so a client may repeat it.
  */
 public interface OperatorService {
 
@@ -16,6 +18,11 @@ public interface OperatorService {
   CompletableFuture<?> storeArtifact(String sha256, byte[] jar);
 
   CompletableFuture<byte[]> readArtifact(String sha256);
+
+  /**
+   * Returns, by component, the SHA-256 of each JAR that a revertible change replaced, newest first.
+   */
+  CompletableFuture<Map<String, List<String>>> listReplacedArtifacts();
 
   /** Returns the versions that ran at some tick from {@code fromTick} to {@code toTick}. */
   CompletableFuture<NetworkHistory> getNetworkHistory(long fromTick, long toTick);
