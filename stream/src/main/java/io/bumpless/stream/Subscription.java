@@ -22,6 +22,9 @@ public final class Subscription {
   /** How long a publisher that has answered without a frame is left alone. */
   private static final long UNAVAILABLE_RETRY_NS = 700_000_000;
 
+  /** After this many checks without progress, a publisher that is behind may never catch up. */
+  private static final int MAX_STALLED_CHECK_COUNT = 10;
+
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int MIN_WINDOW_TICKS = 4;
   private static final int MAX_WINDOW_TICKS = 128;
@@ -43,6 +46,7 @@ public final class Subscription {
   private long windowEndTick = Long.MAX_VALUE;
   private long endTickAtLastCheck;
   private boolean isStalled;
+  private long stalledCheckCount;
   private boolean isClosed;
 
   /**
@@ -214,6 +218,7 @@ public final class Subscription {
 
   void checkTimeouts(long nowNs, boolean isRenewalDue) {
     isStalled = getEndTick() == endTickAtLastCheck;
+    stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
     endTickAtLastCheck = getEndTick();
     boolean isOwnPipelineCurrent = false;
     for (Publisher publisher : publishers) {
@@ -261,7 +266,12 @@ public final class Subscription {
     long nowNs = hub.getMonotonicNs();
     long voteMask = 0;
     for (Publisher publisher : publishers) {
-      voteMask |= publisher.isExpired || publisher.peer.isSilent(nowNs) ? 0 : publisher.voteMask;
+      boolean isStuck =
+          isStalled
+              && stalledCheckCount >= MAX_STALLED_CHECK_COUNT
+              && voter.getMissingTick(publisher) == getEndTick();
+      voteMask |=
+          isStuck || publisher.isExpired || publisher.peer.isSilent(nowNs) ? 0 : publisher.voteMask;
     }
     return voteMask;
   }
