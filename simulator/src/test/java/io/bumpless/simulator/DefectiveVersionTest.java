@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The relay of region {@code a} passes its rehearsal, and shows a defect after its activation. */
 class DefectiveVersionTest {
@@ -52,6 +53,24 @@ class DefectiveVersionTest {
     new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
     testbed.checkDeadlines(
         result -> result.substation().equals("b") || result.tick() >= recoveredTick);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 8})
+  void changeDuringADisputeDeliversNoCommandFromFailedSteps(int leadTicks) {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
+    fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
+    testbed.waitUntil(
+        () -> testbed.getCurrentTick() >= defectTick - leadTicks, () -> "time has stopped");
+    fixture.applyNetwork(createRegions(2, Defect.NONE, 0));
+    fixture.runSeconds(5);
+
+    fixture.activations.set(
+        0,
+        new Activation(
+            createRegions(1, Defect.THROW, defectTick), fixture.activations.getFirst().status()));
+    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
   }
 
   /** The outputs agree, so commands are delivered until the differing snapshots cause a fence. */

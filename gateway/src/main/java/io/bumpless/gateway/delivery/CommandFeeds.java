@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The subscriptions to the command streams of one revision of a group. They open when the revision
  * is prepared, so that its first tick costs no round trip.
+ *
+ * <p>Its commands are withheld until every earlier tick of the group has its result. A resolution
+ * may still fail such a tick, which changes the states from which they were computed.
  */
 final class CommandFeeds {
   /** The group that the commands are for. */
@@ -57,6 +60,9 @@ final class CommandFeeds {
 
   private long endTick;
 
+  private boolean isWithheld = true;
+  private List<Long> generations;
+
   CommandFeeds(StreamHub hub, GatewayAssignment.GroupRevision revision, Receiver receiver) {
     this.hub = hub;
     this.receiver = receiver;
@@ -67,6 +73,7 @@ final class CommandFeeds {
             .toList();
     sources = new Source[streamIds.size()];
     nextTicks = new long[streamIds.size()];
+    generations = listGenerations();
     subscriptions = subscribe(null);
   }
 
@@ -80,7 +87,7 @@ final class CommandFeeds {
    */
   List<StreamReport.Position> listAcceptedEnds() {
     List<StreamReport.Position> ends = new ArrayList<>();
-    for (int index = 0; index < sources.length; index++) {
+    for (int index = 0; !isWithheld && index < sources.length; index++) {
       long acceptedEndTick = nextTicks[index];
       for (Source source = sources[index]; source != null; source = source.previous()) {
         Subscription subscription = source.subscription();
@@ -93,13 +100,45 @@ final class CommandFeeds {
     return ends;
   }
 
-  /** Follows the hub's routes. A command that was accepted on an earlier route stays as it is. */
+  /**
+   * Follows the hub's routes. A command of an earlier route stays as it is, unless it is withheld.
+   */
   void updateRoutes() {
     if (!subscriptions.hasCurrentRoutes(StreamRoute.NO_PIPELINE)) {
       subscriptions = subscribe(subscriptions);
+      if (!generations.equals(listGenerations())) {
+        generations = listGenerations();
+        discardWithheldCommands();
+      }
       releaseLoggedTicks();
       handleFrames();
     }
+  }
+
+  /** Requests the withheld commands again, because a resolution may have invalidated them. */
+  void discardWithheldCommands() {
+    if (isWithheld) {
+      subscriptions.close();
+      subscriptions = subscribe(null);
+    }
+  }
+
+  /** Starts to deliver commands. Every tick before the revision must have its result. */
+  void startDelivery() {
+    if (isWithheld) {
+      isWithheld = false;
+      handleFrames();
+    }
+  }
+
+  /** Returns true if every substation has been sent its command of {@code tick}. */
+  boolean isDelivered(long tick) {
+    for (long nextTick : nextTicks) {
+      if (nextTick <= tick) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Lets the commands of a range of ticks through, now that it is sealed. */
@@ -116,7 +155,7 @@ final class CommandFeeds {
    * @return the end of the ticks that have this command; {@code tick} if it has not arrived
    */
   long readCommand(int index, long tick, CycleRecord target) {
-    Source source = findSource(sources[index], tick);
+    Source source = isWithheld ? null : findSource(sources[index], tick);
     if (source != null) {
       frame.readValue(source.slot(), value);
       target.setCommand(frame.getEpoch(), frame.getProvenance(source.slot()), value);
@@ -175,7 +214,14 @@ final class CommandFeeds {
     }
   }
 
+  private List<Long> listGenerations() {
+    return streamIds.stream().map(streamId -> hub.getRoute(streamId).generation()).toList();
+  }
+
   private void deliverCommands() {
+    if (isWithheld) {
+      return;
+    }
     long pendingTick = Math.max(firstTick, receiver.getFirstPendingTick());
     for (int index = 0; index < sources.length; index++) {
       long availableEndTick = Math.min(endTick, sources[index].subscription().getEndTick());

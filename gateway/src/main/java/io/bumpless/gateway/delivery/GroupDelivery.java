@@ -54,8 +54,8 @@ final class GroupDelivery {
   void applyPlan(GroupPlan plan) {
     cutTick = plan.cutTick();
 
-    skipLoggedTicks();
     window.feeds.applyPlan(plan);
+    skipLoggedTicks();
   }
 
   /** Returns the tick up to which the results after the cut are durable at this gateway. */

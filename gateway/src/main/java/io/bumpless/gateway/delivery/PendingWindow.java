@@ -91,10 +91,32 @@ final class PendingWindow implements CommandFeeds.Receiver {
     ticks.put(pending.tick, pending);
     endTick = pending.endTick;
     feeds.getFeeds(pending.revision).admitTicks(pending.tick, pending.endTick);
+    advanceFeeds();
   }
 
   /** Drops the ticks before {@code tick}, whose results come from elsewhere. */
   void skipTo(long tick) {
+    if (tick > firstTick) {
+      boolean wasPending = !isEmpty();
+      removeTicksBefore(tick);
+      if (wasPending) {
+        // The results may follow from a resolution that this gateway has not learned of.
+        feeds.discardWithheldCommands();
+      }
+      advanceFeeds();
+    }
+  }
+
+  /** Frees the commands before the first tick, and delivers those of its revision. */
+  private void advanceFeeds() {
+    if (!isEmpty()) {
+      CommandFeeds first = feeds.getFeeds(getTick(firstTick).revision);
+      first.releaseLoggedTicks();
+      first.startDelivery();
+    }
+  }
+
+  private void removeTicksBefore(long tick) {
     while (!ticks.isEmpty() && ticks.firstEntry().getValue().endTick <= tick) {
       removeFromBacklog(ticks.pollFirstEntry().getValue());
     }
@@ -157,7 +179,9 @@ final class PendingWindow implements CommandFeeds.Receiver {
    * result log. Returns false if it is not complete.
    */
   boolean logFirstTick() {
-    if (isEmpty() || getTick(firstTick).missingCommandCount > 0 || !context.log().hasCapacity()) {
+    if (isEmpty()
+        || !feeds.getFeeds(getTick(firstTick).revision).isDelivered(firstTick)
+        || !context.log().hasCapacity()) {
       return false;
     }
     PendingTick pending = getTick(firstTick);
@@ -175,7 +199,9 @@ final class PendingWindow implements CommandFeeds.Receiver {
     }
     counters.failed.addTicks(firstTick, equalEndTick, failedCount);
     context.log().addTicks(groupId, pending.revision, firstTick, equalEndTick, bytes);
+    removeTicksBefore(equalEndTick);
     skipTo(context.log().findMissingTick(groupId, firstTick));
+    advanceFeeds();
     feeds.closeFeedsBefore(pending.revision.epoch().number());
     return true;
   }

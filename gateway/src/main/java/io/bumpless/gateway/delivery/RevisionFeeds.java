@@ -50,6 +50,11 @@ final class RevisionFeeds {
     return openFeeds.getLast();
   }
 
+  /** See {@link CommandFeeds#discardWithheldCommands}. */
+  void discardWithheldCommands() {
+    openFeeds.forEach(CommandFeeds::discardWithheldCommands);
+  }
+
   void closeFeedsBefore(long epoch) {
     firstEpoch = epoch;
     for (int index = openFeeds.size() - 1; index >= 0; index--) {
