@@ -3,7 +3,7 @@
  * justifies, and advances at its own pace. Every group must release a tick with the same epoch, and
  * a group in doubt must be able to learn the outcome once the deciding group has sealed it.
  *
- * Every scope has all groups.
+ * Every scope has all groups. A record is one tick, or a range of empty ticks without activation entries.
  *
  * A sent message stays deliverable, which covers loss, delay, duplication and reordering. A set of
  * messages is a bit mask over activation ticks. Each BUG_ macro plants a bug that the check must find.
@@ -27,7 +27,8 @@ typedef Group {
   byte newest;                  /* the last epoch with a go */
   byte activations[EPOCHS + 1]; /* the activation tick of each epoch up to newest */
   byte open_epoch;              /* the open attempt, or 0 */
-  byte open_tick
+  byte open_tick;
+  bool is_after_range           /* a range has left its own attempt open past the decision tick */
 };
 
 typedef Messages {
@@ -52,6 +53,7 @@ inline apply_outcome(is_go) {
   this.open_tick = 0
 }
 
+/* A proposer seals no go after the decision tick, but it may adopt one from a stored log. */
 inline seal_go_if_all_voted() {
   vote_count = 0;
   for (group_id : 0 .. GROUPS - 1) {
@@ -116,10 +118,12 @@ inline seal_attempt() {
   fi
 }
 
-#ifdef BUG_NO_GO_ANSWERED_A_TICK_EARLY
+#if defined(BUG_NO_GO_ANSWERED_A_TICK_EARLY)
 #define HAS_ENDED(t) (this.end_tick + DECISION_LEAD >= t)
-#else
+#elif defined(BUG_NO_GO_ANSWERED_AFTER_A_RANGE)
 #define HAS_ENDED(t) (this.end_tick + DECISION_LEAD > t)
+#else
+#define HAS_ENDED(t) (this.end_tick + DECISION_LEAD > t && this.open_tick != t)
 #endif
 
 /* ActivationParticipant.handleVote. A member that lags can answer from this state at any later time. */
@@ -167,8 +171,31 @@ inline check_outcomes_are_available() {
     epoch = groups[group_id].open_epoch;
     tick = groups[group_id].open_tick;
     assert(epoch == 0 || groups[DECIDER(epoch)].end_tick + DECISION_LEAD <= tick ||
+           (groups[DECIDER(epoch)].is_after_range && groups[DECIDER(epoch)].open_tick == tick) ||
            CONTAINS(sent[epoch].go | sent[epoch].no_go, tick))
   }
+}
+
+/* ActivationRules.expireAttempt, which looks at the first tick of a record. */
+inline expire_attempt() {
+  if
+  :: IS_DECIDING && this.end_tick + DECISION_LEAD >= this.open_tick -> apply_outcome(false)
+  :: else
+  fi
+}
+
+inline finish_record() {
+  this.is_after_range = IS_DECIDING && this.end_tick + DECISION_LEAD > this.open_tick;
+  send_outcomes();
+  release_ticks();
+  check_outcomes_are_available();
+  skip
+}
+
+inline seal_range(tick_count) {
+  expire_attempt();
+  this.end_tick = this.end_tick + tick_count;
+  finish_record()
 }
 
 /* Each iteration seals one record: ActivationRules.applyRecord. */
@@ -179,20 +206,21 @@ end:
   :: atomic {
        this.end_tick < TICKS ->
        seal_outcome();
+       if
+       :: this.is_after_range -> expire_attempt()
+       :: else
+       fi;
        seal_attempt();
        skip; /* Spin allows no jump from the loop above into a d_step. */
        d_step {
-         if
-         :: IS_DECIDING && this.end_tick + DECISION_LEAD >= this.open_tick -> apply_outcome(false)
-         :: else
-         fi;
+         expire_attempt();
          this.end_tick++;
-         send_outcomes();
-         release_ticks();
-         check_outcomes_are_available();
-         skip
+         finish_record()
        }
      }
+  /* Consecutive ranges of two and three ticks reach every end tick. */
+  :: d_step { this.end_tick + 2 <= TICKS -> seal_range(2) }
+  :: d_step { this.end_tick + 3 <= TICKS -> seal_range(3) }
   od
 }
 

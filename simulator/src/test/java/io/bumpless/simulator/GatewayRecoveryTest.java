@@ -54,6 +54,16 @@ class GatewayRecoveryTest {
     assertNoMissAfter(recoveredTick);
   }
 
+  @Test
+  void firstNetworkIsAppliedWhileAGatewayIsDown() {
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getNode("gateway-2").crash();
+
+    runNetwork(Duration.ofSeconds(1));
+
+    assertNoMissAfter(feed.getLastTick() - 10);
+  }
+
   /** Only managers know which components a worker runs. */
   @Test
   void theOnlyReplicaOnAnEmptyDiskWaitsForManagers() {

@@ -1,5 +1,6 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.Epoch;
@@ -21,10 +22,10 @@ final class ActivationParticipant {
   /** Attempt, votes, one spare tick, go, and the go at the other groups. */
   private static final int LEAD_TICKS = 5;
 
-  private static final int MAX_LEAD_DOUBLINGS = 4;
+  /** The lead doubles after each no-go, until it has reached both of these. */
+  private static final int MAX_LEAD_TICKS = 80;
 
-  /** A group that is further behind catches up before it starts an attempt. */
-  private static final int MAX_LAG_TICKS = 64;
+  private static final long MAX_LEAD_US = 4_000_000;
 
   private final int groupId;
   private final DecidedLog log;
@@ -61,6 +62,7 @@ final class ActivationParticipant {
     Epoch newest = log.getState().newest();
     if (newest.number() == epoch.number()
         || (newest.number() < epoch.number()
+            && !ActivationRules.isOpen(log.getState(), epoch)
             && log.getEndTick() > ActivationRules.getDecisionTick(epoch))) {
       context.links().send(gateway, vote.groupId(), createResolve(epoch));
     } else if (epoch.activationTick() >= votedActivationTick) {
@@ -72,8 +74,8 @@ final class ActivationParticipant {
     }
   }
 
-  /** Returns the outcome that the next record should carry, if any. */
-  ActivationAttempt.@Nullable Outcome proposeOutcome() {
+  /** Returns the outcome that the record of {@code tick} should carry, if any. */
+  ActivationAttempt.@Nullable Outcome proposeOutcome(long tick) {
     ActivationAttempt open = log.getState().openAttempt();
     if (open == null) {
       return null;
@@ -83,6 +85,9 @@ final class ActivationParticipant {
               && ActivationRules.isOpen(log.getState(), reportedOutcome.epoch())
           ? reportedOutcome
           : null;
+    }
+    if (tick > ActivationRules.getDecisionTick(open.epoch())) {
+      return null;
     }
     for (int scopeGroupId : open.scopeGroupIds()) {
       if (scopeGroupId != groupId
@@ -100,13 +105,19 @@ final class ActivationParticipant {
    * before its submission.
    */
   @Nullable ActivationAttempt proposeAttempt(
-      long tick, LongSupplier presentTick, ActivationAttempt.@Nullable Outcome outcome) {
+      long tick,
+      Timing timing,
+      LongSupplier presentTick,
+      ActivationAttempt.@Nullable Outcome outcome) {
     ActivationState state = ActivationRules.applyOutcome(log.getState(), outcome);
     ActivationAttempt attempt = requestedAttempt;
     if (request != null && request.epoch() > state.newest().number()) {
-      long leadTicks = (long) LEAD_TICKS << Math.min(state.noGoCount(), MAX_LEAD_DOUBLINGS);
+      long maxLeadTicks = Math.max(MAX_LEAD_TICKS, timing.countTicks(MAX_LEAD_US));
+      long leadTicks =
+          Math.min(maxLeadTicks, (long) LEAD_TICKS << Math.min(state.noGoCount(), Integer.SIZE));
       long lagTicks = Math.max(0, presentTick.getAsLong() - tick);
-      if (lagTicks > MAX_LAG_TICKS) {
+      // A group that is far behind catches up first. An incomplete tick lags by its input wait.
+      if (lagTicks > timing.countTicks(timing.inputWaitUs()) + maxLeadTicks) {
         return null;
       }
       Epoch epoch =

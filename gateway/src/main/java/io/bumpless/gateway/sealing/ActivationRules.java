@@ -23,16 +23,24 @@ final class ActivationRules {
   }
 
   static ActivationState applyRecord(ActivationState before, int groupId, SealRecord sealed) {
-    ActivationState state = applyOutcome(before, sealed.outcome());
+    // A range leaves an attempt open past its decision tick, because a stored log may have the go
+    // in the next record. Without one, that record finds the same state as after single records.
+    ActivationState state =
+        expireAttempt(applyOutcome(before, sealed.outcome()), groupId, sealed.tick() - 1);
     if (sealed.attempt() != null && canJoin(state, sealed.attempt().epoch(), sealed.tick())) {
       state =
           new ActivationState(
               state.previous(), state.newest(), sealed.attempt(), state.noGoCount());
     }
+    return expireAttempt(state, groupId, sealed.tick());
+  }
+
+  /** Ends the group's own attempt with a no-go if its decision tick is at most {@code tick}. */
+  private static ActivationState expireAttempt(ActivationState state, int groupId, long tick) {
     ActivationAttempt open = state.openAttempt();
     if (open != null
         && open.decidingGroupId() == groupId
-        && sealed.tick() >= getDecisionTick(open.epoch())) {
+        && tick >= getDecisionTick(open.epoch())) {
       return applyOutcome(state, new ActivationAttempt.Outcome(open.epoch(), false));
     }
     return state;

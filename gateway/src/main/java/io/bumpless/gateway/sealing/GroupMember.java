@@ -81,6 +81,9 @@ final class GroupMember implements Proposer.Host {
     this.pollQueue = pollQueue;
     members = new Members(plan, context.environment().nodeName(), context.links());
     decided = new DecidedLog(stored, plan.firstTick(), context, this::handleLoadedRecords);
+    if (members.getCount() == 1) {
+      sealLog.getIntegrity().checkComplete(plan, decided.getEndTick());
+    }
     timeline = new GroupTimeline(plan, decided);
     backlogLimit = new BacklogLimit(members);
     groupClock = new GroupClock(members.getCount());
@@ -204,6 +207,7 @@ final class GroupMember implements Proposer.Host {
     nextPollNs = nowNs + 1000 * (timing.getStartUs(expiringTick) + timing.inputWaitUs() - expiryUs);
     clockTick = timing.getTickAt(unixUs);
     groupClock.addReading(members.getOwnIndex(), expiryUs, nowNs);
+    collector.setDeadlineTicks(timing.countTicks(timing.deadlineUs()));
     collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
     if (!recovery.isVoter()) {
       recovery.finishIfComplete(this::requestPoll);
@@ -264,9 +268,12 @@ final class GroupMember implements Proposer.Host {
 
   @Override
   public SealRecord createRecord(long tick, boolean isLast) {
-    ActivationAttempt.Outcome outcome = isLast ? activation.proposeOutcome() : null;
+    ActivationAttempt.Outcome outcome = isLast ? activation.proposeOutcome(tick) : null;
     ActivationAttempt attempt =
-        isLast ? activation.proposeAttempt(tick, this::estimatePresentTick, outcome) : null;
+        isLast
+            ? activation.proposeAttempt(
+                tick, timeline.getTiming(), this::estimatePresentTick, outcome)
+            : null;
     TickInputs inputs =
         getRefusal() != GatewayReport.Refusal.NONE ? new TickInputs() : collector.getInputs(tick);
     return inputs.createRecord(tick, outcome, attempt);

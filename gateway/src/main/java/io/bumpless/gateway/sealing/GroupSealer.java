@@ -129,6 +129,7 @@ public final class GroupSealer implements Sealer {
     if (nowNs >= nextHeartbeatNs) {
       nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
       groups.values().forEach(GroupMember::sendHeartbeat);
+      context.links().probeUnknownPeers();
     }
     scheduleWake(wakeNs, nowNs);
     context.links().flush();

@@ -22,7 +22,10 @@ final class InputCollector {
   /** The payloads of one tick of one group. Inputs beyond this are refused. */
   private static final int MAX_TICK_BYTES = 4 << 20;
 
-  /** Inputs are kept for this many ticks after the decided ones, and for this many around now. */
+  /**
+   * Inputs are kept for this many ticks after the decided ones, ahead of the clock, and after their
+   * deadline.
+   */
   private static final int WINDOW_TICKS = 64;
 
   /** Ticks this close to the decided ones ignore the budget, so that no group can stop another. */
@@ -44,6 +47,7 @@ final class InputCollector {
   private final StalledLinks stalledLinks;
   private long firstTick;
   private long clockTick;
+  private long deadlineTicks;
   private long checkedFirstTick;
   private long checkedEndTick;
   private long reportedEndTick;
@@ -72,7 +76,8 @@ final class InputCollector {
   /** Keeps an input, unless its tick is decided, too far ahead or full. */
   void storeInput(long tick, int streamId, Value value) {
     if (tick < firstTick
-        || (tick > firstTick + WINDOW_TICKS && Math.abs(tick - clockTick) > WINDOW_TICKS)) {
+        || (tick > firstTick + WINDOW_TICKS
+            && (tick < getOldestRecentTick() || tick > clockTick + WINDOW_TICKS))) {
       return;
     }
     if (tick >= firstTick + RESERVED_TICKS && !budget.hasRoomFor(value.length())) {
@@ -164,8 +169,12 @@ final class InputCollector {
       firstTick = decidedEndTick;
       clockTick = currentTick;
       discardRange(0, firstTick);
-      discardRange(firstTick + WINDOW_TICKS + 1, clockTick - WINDOW_TICKS);
+      discardRange(firstTick + WINDOW_TICKS + 1, getOldestRecentTick());
     }
+  }
+
+  void setDeadlineTicks(long tickCount) {
+    deadlineTicks = tickCount;
   }
 
   void discardAll() {
@@ -198,6 +207,11 @@ final class InputCollector {
   /** Returns the newest undecided tick that has inputs, or 0. */
   long getNewestTick() {
     return inputsByTick.isEmpty() ? 0 : inputsByTick.lastKey();
+  }
+
+  /** The input wait and a takeover grow with the deadline, and no input may expire during them. */
+  private long getOldestRecentTick() {
+    return clockTick - deadlineTicks - WINDOW_TICKS;
   }
 
   private void discardRange(long fromTick, long endTick) {

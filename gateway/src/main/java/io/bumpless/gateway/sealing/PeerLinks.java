@@ -1,5 +1,6 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayPeerMessage.Addressed;
 import io.bumpless.protocol.GatewayPeerMessage.Batch;
@@ -27,13 +28,16 @@ final class PeerLinks {
     void handlePeerRestart(String peer);
   }
 
+  /** No gateway knows this group, so each answers a request to recover it. */
+  private static final int UNUSED_GROUP_ID = Integer.MAX_VALUE;
+
   private static final class Link {
     List<Addressed> unsent = new ArrayList<>();
     List<Addressed> lastSent = List.of();
     long receivedToken;
     long issuedToken;
     long peerIncarnation;
-    int initialMaxGroupId = Integer.MAX_VALUE;
+    int initialMaxGroupId = UNUSED_GROUP_ID;
   }
 
   private final Environment environment;
@@ -73,7 +77,21 @@ final class PeerLinks {
   void announceUnknownGroup(String peer, int groupId) {
     Link link = getLink(peer);
     if (groupId > maxGroupId) {
-      sendBatch(peer, link, link.lastSent);
+      environment
+          .transport()
+          .send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, List.of()));
+    }
+  }
+
+  /**
+   * Requests a batch from each gateway that has sent none to this incarnation, so that a group that
+   * is created later can start while that gateway is down.
+   */
+  void probeUnknownPeers() {
+    for (String peer : environment.transport().getNodeNames(NodeRole.GATEWAY)) {
+      if (!peer.equals(environment.nodeName()) && !isGroupNewerThanLink(peer, UNUSED_GROUP_ID)) {
+        send(peer, UNUSED_GROUP_ID, new GroupMessage.Recover());
+      }
     }
   }
 

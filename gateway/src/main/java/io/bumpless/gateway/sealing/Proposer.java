@@ -48,9 +48,10 @@ final class Proposer {
     void sendProgress();
 
     /**
-     * Builds the record of {@code tick}. Only the last of a proposal carries activation entries.
+     * Builds the record of {@code tick}. It has the activation entries that are due if {@code
+     * mayActivate}.
      */
-    SealRecord createRecord(long tick, boolean isLast);
+    SealRecord createRecord(long tick, boolean mayActivate);
 
     /** Gives {@code request} to this member's own acceptor. */
     void acceptLocally(GroupMessage.Accept request);
@@ -256,23 +257,25 @@ final class Proposer {
   private GroupMessage.Accept createProposal(long firstTick) {
     List<SealRecord> records = new ArrayList<>();
     long sizeBytes = 0;
+    boolean mayActivate = true;
     for (boolean isLast = false; !isLast; ) {
       long tick = firstTick + records.size();
       isLast = records.size() + 1 == MAX_PROPOSAL_TICKS || !isProposable(tick + 1);
       Proposal earlier = adopted.remove(tick);
-      records.add(earlier != null ? earlier.sealRecord() : createRecord(tick, isLast));
+      records.add(earlier != null ? earlier.sealRecord() : createRecord(tick, isLast, mayActivate));
+      mayActivate &= records.getLast().outcome() == null && records.getLast().attempt() == null;
       sizeBytes += records.getLast().payloads().length;
       isLast |= sizeBytes >= MAX_PROPOSAL_BYTES || records.getLast().extraTickCount() > 0;
     }
     return new GroupMessage.Accept(ballot, records);
   }
 
-  /** A range leaves out the last empty tick, whose own record can then carry activation entries. */
-  private SealRecord createRecord(long tick, boolean isLast) {
+  /** One record of a proposal carries activation entries: the last, or the one before a range. */
+  private SealRecord createRecord(long tick, boolean isLast, boolean mayActivate) {
     long endTick = host.findEmptyEndTick(tick) - 1;
-    return endTick - tick >= MIN_RANGE_TICKS
-        ? SealRecord.createEmpty(tick, endTick)
-        : host.createRecord(tick, isLast);
+    boolean isRange = endTick - tick >= MIN_RANGE_TICKS;
+    SealRecord single = host.createRecord(tick, mayActivate && (isLast || isRange));
+    return isRange && single.isEmpty() ? SealRecord.createEmpty(tick, endTick) : single;
   }
 
   private void sendAccept(GroupMessage.Accept request) {

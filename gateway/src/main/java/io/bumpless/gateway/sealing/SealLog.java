@@ -21,6 +21,7 @@ final class SealLog {
   private final InputArchive archive;
 
   private final ByteSink sink = new ByteSink();
+  private final SealLogIntegrity integrity = new SealLogIntegrity();
   private long lastPosition;
 
   SealLog(Environment environment, GatewaySettings settings) {
@@ -38,9 +39,15 @@ final class SealLog {
         (stored, position) -> {
           SealLogEntry entry = stored.decode(SealLogEntry.class);
           indexEntry(entry, position);
+          integrity.addEntry(entry);
           groups.computeIfAbsent(entry.groupId(), StoredGroup::new).applyEntry(entry, position);
         });
+    log.takeDamages().forEach(integrity::addDamage);
     return groups;
+  }
+
+  SealLogIntegrity getIntegrity() {
+    return integrity;
   }
 
   long append(SealLogEntry entry) {

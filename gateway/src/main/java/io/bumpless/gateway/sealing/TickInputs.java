@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** The inputs that a gateway has received for one undecided tick. The first copy of each counts. */
 final class TickInputs {
   private final IntHashSet absentStreamIds = new IntHashSet(4);
-  private int[] streamIds = new int[16];
-  private long[] extents = new long[16];
-  private byte[] payloads = new byte[1024];
+  private int[] streamIds = new int[4];
+  private long[] extents = new long[4];
+  private byte[] payloads = new byte[64];
   private int count;
   private int sizeBytes;
 

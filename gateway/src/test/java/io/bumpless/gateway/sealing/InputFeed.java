@@ -46,7 +46,7 @@ final class InputFeed implements Role {
 
   @Override
   public void start() {
-    scheduleTick(ScriptedManager.TIMING.getTickAt(environment.clock().getUnixUs()) + 1);
+    scheduleTick(manager.timing.getTickAt(environment.clock().getUnixUs()) + 1);
   }
 
   @Override
@@ -60,7 +60,7 @@ final class InputFeed implements Role {
   }
 
   private void scheduleTick(long tick) {
-    long delayUs = ScriptedManager.TIMING.getStartUs(tick) - environment.clock().getUnixUs();
+    long delayUs = manager.timing.getStartUs(tick) - environment.clock().getUnixUs();
     environment.scheduler().schedule(1000 * delayUs, () -> sendInputs(tick));
   }
 

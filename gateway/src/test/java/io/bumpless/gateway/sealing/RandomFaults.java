@@ -46,6 +46,8 @@ final class RandomFaults {
             this::skewClock,
             this::slowDisk,
             _ -> cluster.gateways.forEach(this::crashGateway),
+            _ -> silenceSubstations(),
+            _ -> interruptActivation(),
             _ -> cluster.manager.advanceCuts());
     // Each seed has its own weights, because frequent outages hide the races between the others.
     for (Consumer<SimulatedNode> action : allActions) {
@@ -135,6 +137,19 @@ final class RandomFaults {
       }
       cluster.manager.commitEpoch();
     }
+  }
+
+  private void silenceSubstations() {
+    cluster.feed.setSentMask(0);
+    scheduleUndo(() -> cluster.feed.setSentMask(InputFeed.ALL_PRESENT_MASK));
+  }
+
+  /** The outage is sealed as a range of empty ticks, which may span the decision tick. */
+  private void interruptActivation() {
+    startChange();
+    cluster.runForMs(random.nextInt(50, 250));
+    cluster.gateways.forEach(this::slowDisk);
+    cluster.gateways.forEach(random.nextBoolean() ? this::crashGateway : this::pauseGateway);
   }
 
   private SimulatedNode chooseGateway() {

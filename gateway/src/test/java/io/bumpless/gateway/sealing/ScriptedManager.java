@@ -30,6 +30,7 @@ final class ScriptedManager implements Role {
 
   record Group(int id, List<String> gateways, long firstTick, long firstEpoch) {}
 
+  final Timing timing;
   private final Environment environment;
   private final List<String> gateways;
   private final List<Group> groups = new ArrayList<>();
@@ -41,7 +42,8 @@ final class ScriptedManager implements Role {
   private long version;
   private int nextGroupId;
 
-  ScriptedManager(Environment environment, List<String> gateways) {
+  ScriptedManager(Environment environment, List<String> gateways, Timing timing) {
+    this.timing = timing;
     this.environment = environment;
     this.gateways = gateways;
   }
@@ -71,7 +73,7 @@ final class ScriptedManager implements Role {
     preparedEpoch = committedEpoch + 1;
     groups.add(
         new Group(
-            groupId, members, TIMING.getTickAt(environment.clock().getUnixUs()), preparedEpoch));
+            groupId, members, timing.getTickAt(environment.clock().getUnixUs()), preparedEpoch));
     version++;
   }
 
@@ -184,7 +186,7 @@ final class ScriptedManager implements Role {
     List<GroupRevision> revisions =
         LongStream.rangeClosed(group.firstEpoch(), preparedEpoch)
             .mapToObj(number -> new Epoch(number, Epoch.NOT_ACTIVATED))
-            .map(epoch -> new GroupRevision(epoch, TIMING, substations, List.of()))
+            .map(epoch -> new GroupRevision(epoch, timing, substations, List.of()))
             .toList();
     long cutTick = cutTicks.getOrDefault(group.id(), 0L);
     return new GroupPlan(

@@ -1,6 +1,7 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.gateway.delivery.SealedTick;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment;
@@ -17,17 +18,19 @@ final class SealHistory {
   record Release(int presentMask, long latencyUs) {}
 
   private final Simulation simulation;
+  private final Timing timing;
   private final Map<Integer, NavigableMap<Long, Release>> releasesByGroup = new TreeMap<>();
   private final NavigableMap<Long, Long> epochsByTick = new TreeMap<>();
 
-  SealHistory(Simulation simulation) {
+  SealHistory(Simulation simulation, Timing timing) {
+    this.timing = timing;
     this.simulation = simulation;
   }
 
   void addRelease(int groupId, long firstEpoch, long tick, SealedTick sealed) {
     GatewayAssignment.GroupRevision revision = sealed.getRevision();
     int presentMask = revision == null ? 0 : readPresentMask(groupId, tick, sealed);
-    long latencyUs = simulation.getUnixUs() - ScriptedManager.TIMING.getStartUs(tick);
+    long latencyUs = simulation.getUnixUs() - timing.getStartUs(tick);
     Release first = getReleases(groupId).putIfAbsent(tick, new Release(presentMask, latencyUs));
     checkInvariant(
         first == null || first.presentMask() == presentMask, "the inputs changed", groupId, tick);

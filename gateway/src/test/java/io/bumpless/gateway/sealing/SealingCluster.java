@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.model.Timing;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -35,10 +36,15 @@ final class SealingCluster {
     this(seed, gatewayCount, groupCount, Long.MAX_VALUE);
   }
 
-  /** Starts the cluster, and runs it until its first epoch is active. */
   SealingCluster(long seed, int gatewayCount, int groupCount, long sealLogLimitBytes) {
+    this(seed, gatewayCount, groupCount, sealLogLimitBytes, ScriptedManager.TIMING);
+  }
+
+  /** Starts the cluster, and runs it until its first epoch is active. */
+  SealingCluster(
+      long seed, int gatewayCount, int groupCount, long sealLogLimitBytes, Timing timing) {
     simulation = new Simulation(seed);
-    history = new SealHistory(simulation);
+    history = new SealHistory(simulation, timing);
     var settings =
         new GatewaySettings(
             sealLogLimitBytes, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention());
@@ -48,7 +54,7 @@ final class SealingCluster {
       gateways.getLast().start();
     }
     List<String> names = gateways.stream().map(SimulatedNode::getName).toList();
-    manager = startRole("manager", environment -> new ScriptedManager(environment, names));
+    manager = startRole("manager", environment -> new ScriptedManager(environment, names, timing));
     feed = startRole("feed", environment -> new InputFeed(environment, manager));
     for (int index = 0; index < groupCount; index++) {
       manager.addGroup();
@@ -57,7 +63,7 @@ final class SealingCluster {
   }
 
   long getTick() {
-    return ScriptedManager.TIMING.getTickAt(simulation.getUnixUs());
+    return manager.timing.getTickAt(simulation.getUnixUs());
   }
 
   void runForMs(long durationMs) {

@@ -2,6 +2,7 @@ package io.bumpless.runtime.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.Environment;
@@ -127,6 +128,11 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   @Override
   public boolean isWritable(String peer, TrafficClass trafficClass) {
     return simulation.findProcess(peer) != null;
+  }
+
+  @Override
+  public List<String> getNodeNames(NodeRole role) {
+    return simulation.listNodeNames(role);
   }
 
   @Override

@@ -2,10 +2,13 @@ package io.bumpless.runtime.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
@@ -57,6 +60,12 @@ public final class Simulation {
 
   public SimulatedNode getNode(String name) {
     return requireNonNull(nodes.get(name), name);
+  }
+
+  /** Returns the sorted names that start with that of {@code role}, such as {@code gateway-0}. */
+  List<String> listNodeNames(NodeRole role) {
+    String prefix = role.name().toLowerCase(Locale.ROOT) + "-";
+    return nodes.keySet().stream().filter(name -> name.startsWith(prefix)).sorted().toList();
   }
 
   public SimulatedNetwork getNetwork() {

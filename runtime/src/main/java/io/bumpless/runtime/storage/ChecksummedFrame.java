@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChecksummedFrame {
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+  private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
+
   private ChecksummedFrame() {}
 
   public static void put(ByteBuffer payload, ByteBuffer target) {
@@ -47,6 +49,40 @@ public final class ChecksummedFrame {
               .formatted(fileName, version, newestVersion));
     }
     return version;
+  }
+
+  /** Returns null unless an intact frame of at most {@code maxLength} starts at {@code offset}. */
+  static @Nullable ByteBuffer copyPayload(ByteBuffer bytes, int offset, int maxLength) {
+    int length = readLength(bytes, offset);
+    return length == 0 || length > maxLength || computeSyndrome(bytes, offset, length) != 0
+        ? null
+        : ByteBuffer.allocate(length).put(0, bytes, offset + HEADER_BYTES, length);
+  }
+
+  /** Returns true if one bit of the first frame's payload or checksum is inverted. */
+  static boolean hasOneFlippedBit(ByteBuffer bytes) {
+    int length = readLength(bytes, 0);
+    int syndrome = length == 0 ? 0 : computeSyndrome(bytes, 0, length);
+    int bitSyndrome = 1;
+    for (long bit = 0; bit < (long) Byte.SIZE * length; bit++) {
+      bitSyndrome = (bitSyndrome >>> 1) ^ (-(bitSyndrome & 1) & REFLECTED_CRC32C_POLYNOMIAL);
+      if (bitSyndrome == syndrome) {
+        return true;
+      }
+    }
+    return Integer.bitCount(syndrome) == 1;
+  }
+
+  /** Returns 0 if no frame at {@code offset} fits into {@code bytes}. */
+  private static int readLength(ByteBuffer bytes, int offset) {
+    int maxLength = bytes.limit() - offset - HEADER_BYTES;
+    int length = maxLength > 0 ? bytes.getInt(offset) : 0;
+    return length > 0 && length <= maxLength ? length : 0;
+  }
+
+  private static int computeSyndrome(ByteBuffer bytes, int offset, int length) {
+    return computeChecksum(bytes.slice(offset + HEADER_BYTES, length))
+        ^ bytes.getInt(offset + Integer.BYTES);
   }
 
   private static int computeChecksum(ByteBuffer payload) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,13 +69,13 @@ final class LogSegments {
   }
 
   /** Passes each entry before the first damaged or missing frame to {@code reader}. */
-  void scan(String name, int segment, ObjLongConsumer<Entry> reader) throws IOException {
+  @Nullable LogDamage scan(String name, int segment, ObjLongConsumer<Entry> reader)
+      throws IOException {
     try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
       long fileSize = file.getSize();
       ByteBuffer header = ChecksummedFrame.read(file, 0, fileSize);
       if (header == null) {
-        warnIfDamaged(file, name, 0);
-        return;
+        return findDamage(file, name, toPosition(segment, 0), formatVersion);
       }
       int version = ChecksummedFrame.checkVersion(name, header.getInt(), formatVersion);
       int offset = FIRST_OFFSET;
@@ -83,7 +84,7 @@ final class LogSegments {
         offset += ChecksummedFrame.HEADER_BYTES + entry.remaining();
         reader.accept(new Entry(version, entry), position);
       }
-      warnIfDamaged(file, name, offset);
+      return findDamage(file, name, toPosition(segment, offset), version);
     }
   }
 
@@ -110,14 +111,23 @@ final class LogSegments {
   }
 
   /** An intact segment ends in zeros or at the end of its file. */
-  private void warnIfDamaged(StorageFile file, String name, int endOffset) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES);
-    if (endOffset + header.capacity() <= file.getSize()) {
-      file.read(endOffset, header);
+  private static @Nullable LogDamage findDamage(
+      StorageFile file, String name, long endPosition, int version) throws IOException {
+    int endOffset = (int) endPosition;
+    ByteBuffer block = ByteBuffer.allocate(ZERO_BLOCK_BYTES / 16);
+    ByteBuffer zeros = ByteBuffer.allocate(block.capacity());
+    long fileSize = file.getSize();
+    for (long offset = endOffset; offset < fileSize; offset += block.capacity()) {
+      int length = (int) Math.min(block.capacity(), fileSize - offset);
+      file.read(offset, block.clear().limit(length));
+      if (!block.flip().equals(zeros.limit(length))) {
+        LOGGER.warn("Skipping {} from the torn or corrupt frame at offset={}", name, endOffset);
+        ByteBuffer tail = ByteBuffer.allocate((int) (fileSize - endOffset));
+        file.read(endOffset, tail);
+        return LogDamage.inspectTail(name, endPosition, version, tail.flip());
+      }
     }
-    if (header.getLong(0) != 0) {
-      LOGGER.warn("Skipping {} from the torn or corrupt frame at offset={}", name, endOffset);
-    }
+    return null;
   }
 
   Entry read(long position) throws IOException {

@@ -38,6 +38,7 @@ public final class WriteAheadLog {
   private final Scheduler scheduler;
   private final LogSegments segments;
   private final int segmentBytes;
+  private final List<LogDamage> damages = new ArrayList<>();
   private ByteBuffer buffer = ByteBuffer.allocate(4096);
   private ByteBuffer spareBuffer = ByteBuffer.allocate(4096);
   private List<Runnable> waiters = new ArrayList<>();
@@ -67,11 +68,21 @@ public final class WriteAheadLog {
       try (StorageFile storedFile = segments.open(storedSegment)) {
         storedFile.sync();
       }
-      segments.scan(getFileName(storedSegment), storedSegment, reader);
+      LogDamage damage = segments.scan(getFileName(storedSegment), storedSegment, reader);
+      if (damage != null) {
+        damages.add(damage);
+      }
     }
     firstSegment = stored.isEmpty() ? 0 : stored.getFirst();
     segment = stored.isEmpty() ? 0 : stored.getLast() + 1;
     segments.create(segment, segmentBytes);
+  }
+
+  /** Returns, once, where {@link #open} skipped the rest of a segment. */
+  public List<LogDamage> takeDamages() {
+    List<LogDamage> taken = List.copyOf(damages);
+    damages.clear();
+    return taken;
   }
 
   /** Buffers {@code entry} until the next {@link #flush}, and returns its position. */

@@ -1,0 +1,93 @@
+package io.bumpless.gateway.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.ActivationState;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.SealRecord;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ActivationTest {
+  private static final Epoch EPOCH = new Epoch(1, 105);
+
+  /** The history fails the test if two groups release a tick with different epochs. */
+  @Test
+  void outageDuringAnAttemptActivatesAllGroupsAtOneTick() {
+    for (int seed = 0; seed < 60; seed++) {
+      SealingCluster cluster = new SealingCluster(seed, 3, 3);
+      cluster.feed.setSentMask(seed % 2);
+      cluster.runForMs(500);
+      cluster.manager.commitEpoch();
+      cluster.runForMs(60 + 2L * seed);
+      cluster.gateways.forEach(SimulatedNode::crash);
+      cluster.runForMs(2000);
+      cluster.gateways.forEach(gateway -> gateway.setMaxTaskNs(40_000_000));
+      cluster.gateways.forEach(SimulatedNode::start);
+      cluster.waitUntilApplied();
+      cluster.waitUntilRecovered();
+    }
+  }
+
+  @Test
+  void storedGoAfterARangeStillActivates() {
+    ActivationState state =
+        replayRecords(
+            createAttempt(100, EPOCH),
+            SealRecord.createEmpty(101, 120),
+            new TickInputs().createRecord(120, new ActivationAttempt.Outcome(EPOCH, true), null));
+
+    assertThat(state.newest()).isEqualTo(EPOCH);
+  }
+
+  @Test
+  void mergingEmptyRecordsKeepsTheNextAttempt() {
+    SealRecord first = createAttempt(100, EPOCH);
+    SealRecord second = createAttempt(120, new Epoch(1, 130));
+
+    assertThat(replayRecords(first, SealRecord.createEmpty(101, 120), second))
+        .isEqualTo(
+            replayRecords(
+                first, SealRecord.createEmpty(101, 110), SealRecord.createEmpty(110, 120), second));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100, 700, 1, 1",
+    "1000, 3000, 1, 1",
+    "1000, 40, 0, 30",
+    "1000, 40, 0, 200",
+    "1000, 40, 15, 100"
+  })
+  void activatesWithAnyTiming(int rateHz, long inputWaitMs, int sentMask, long maxSyncMs) {
+    SealingCluster cluster =
+        new SealingCluster(
+            1, 3, 2, Long.MAX_VALUE, new Timing(rateHz, 2000 * inputWaitMs, 1000 * inputWaitMs));
+    cluster.feed.setSentMask(sentMask);
+    cluster.simulation.getNetwork().setLinkDelaysNs((_, _) -> 5_000_000);
+    cluster.gateways.forEach(gateway -> gateway.setMaxTaskNs(1_000_000 * maxSyncMs));
+    cluster.runForMs(500 + inputWaitMs);
+    long commitTick = cluster.getTick();
+
+    cluster.applyEpoch();
+
+    assertThat(cluster.manager.getAppliedEpoch().activationTick()).isGreaterThan(commitTick);
+  }
+
+  private static SealRecord createAttempt(long tick, Epoch epoch) {
+    return new TickInputs()
+        .createRecord(tick, null, new ActivationAttempt(epoch, 0, new int[] {0}));
+  }
+
+  private static ActivationState replayRecords(SealRecord... records) {
+    ActivationState state = ActivationState.INITIAL;
+    for (SealRecord sealed : records) {
+      state = ActivationRules.applyRecord(state, 0, sealed);
+    }
+    return state;
+  }
+}
