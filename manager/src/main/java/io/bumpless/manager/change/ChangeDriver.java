@@ -290,7 +290,13 @@ final class ChangeDriver {
 
   private void checkTimeout(Transition transition, String waitReason) {
     lastBlockedNs = getMonotonicNs();
-    if (lastBlockedNs - stateStartNs > transition.timeoutUs() * 1000) {
+    long overdueNs = lastBlockedNs - stateStartNs - transition.timeoutUs() * 1000;
+    Observation observation = context.monitor().observe();
+    // Each cut sends a new assignment, whose absence would briefly hide the lasting reason.
+    boolean areNodesCurrent =
+        observation.currentNodes().size()
+            == observation.gateways().size() + observation.workers().size();
+    if (overdueNs > (areNodesCurrent ? 0 : PROPOSAL_RETRY_NS)) {
       abort(
           "preparation timed out after "
               + transition.timeoutUs() / 1_000_000
