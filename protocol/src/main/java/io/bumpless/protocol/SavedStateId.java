@@ -36,6 +36,15 @@ public record SavedStateId(int streamId, long tick) {
     return new SavedStateId(-componentStreamId, epoch);
   }
 
+  public boolean isRestorePoint() {
+    return streamId < IMPORT_STREAM_ID && streamId > FIRST_PART_STREAM_ID;
+  }
+
+  /** Returns the stream of the component whose state this restore point holds. */
+  public int getComponentStreamId() {
+    return -streamId;
+  }
+
   /** The inverse of {@link #createSelector}. */
   public static SavedStateId ofSelector(TransferMessage.Selector selector) {
     return new SavedStateId(selector.streamId(), selector.minTick());

@@ -62,6 +62,7 @@ public record WorkerAssignment(
    * @param hosts the workers that run a replica
    * @param archives other workers that store its snapshots: former hosts that hold the last
    *     complete cut, and the second machine of a component with one replica
+   * @param archiveSource the only applied host, whose every snapshot the archives copy; else null
    * @param isExported true if a gateway or another fragment reads its output
    * @param revisions ascending by epoch, from the one in force at the cut
    * @param cutTick the last complete cut, or 0
@@ -72,6 +73,7 @@ public record WorkerAssignment(
       int streamId,
       List<String> hosts,
       List<String> archives,
+      @Nullable String archiveSource,
       boolean isExported,
       List<Revision> revisions,
       long cutTick,

@@ -17,6 +17,8 @@ import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.StateExport;
@@ -34,6 +36,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -57,8 +60,12 @@ final class SavedStateFixture {
   private int nextId = 1;
 
   SavedStateFixture(long seed) {
+    this(seed, 3);
+  }
+
+  SavedStateFixture(long seed, int workerCount) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, 3, 3);
+    cluster = new SimulatedCluster(simulation, 3, workerCount);
     feed = new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
   }
 
@@ -110,6 +117,42 @@ final class SavedStateFixture {
             new TreeMap<>(importedStates),
             saveState);
     return awaitChange(network, service -> service.submitChange("operator", request));
+  }
+
+  /** Holds a change, runs {@code whileHeld}, commits it, and runs {@code afterCommit} at once. */
+  ChangeStatus applyHeldNetwork(Network network, Runnable whileHeld, Runnable afterCommit) {
+    ChangeRequest request = new ChangeRequest("change-" + nextId++, network, null, true, "");
+    Function<OperatorService, CompletableFuture<? extends ChangeStatus>> submission =
+        service -> service.submitChange("operator", request);
+    waitUntil(() -> callLeader(submission).state() == ChangeState.HELD, "the change is held");
+    whileHeld.run();
+    callLeader(service -> service.commitChange("operator", request.id()));
+    afterCommit.run();
+    return awaitChange(network, submission);
+  }
+
+  void waitUntil(BooleanSupplier condition, String description) {
+    long deadlineNs = simulation.getNowNs() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.getNowNs()).as(description).isLessThan(deadlineNs);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  ClusterStatus fetchStatus() {
+    return callLeader(OperatorService::getStatus);
+  }
+
+  void waitForNextCut() {
+    long tick = NetworkGenerator.TIMING.getTickAt(simulation.getUnixUs());
+    waitUntil(() -> fetchStatus().regions().getFirst().cutTick() > tick, "a cut completes");
+  }
+
+  /** Returns the workers that run the only component. */
+  List<SimulatedNode> fetchHosts() {
+    String region = fetchStatus().regions().getFirst().name();
+    List<ComponentStatus> components = callLeader(service -> service.listComponents(region));
+    return components.getFirst().nodes().stream().map(simulation::getNode).toList();
   }
 
   ChangeStatus restoreState(ChangeStatus reverted, Network expectedNetwork) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,7 @@ final class DiskReconciler {
         if (generation > store.getGeneration()) {
           services.writer().discardPendingImages(plan.streamId());
           store.revokeRange(plan.streamId(), plan.cutTick() + 1, Long.MAX_VALUE);
+          services.savedStates().revokeVotes(plan.streamId());
         }
       }
     }
@@ -84,10 +87,14 @@ final class DiskReconciler {
       }
       missing.add(images);
     }
-    // A saved state gets its own file, which would otherwise outlive the other images in it.
-    assignment.savedStates().stream()
-        .filter(state -> isMissing(state.selector()))
-        .forEach(state -> missing.add(List.of(state)));
+    // Only the images of one import or change share a file, because they are deleted together.
+    missing.addAll(
+        assignment.savedStates().stream()
+            .filter(state -> state.selector().digest() != null && isMissing(state.selector()))
+            .collect(
+                Collectors.groupingBy(
+                    state -> state.selector().minTick(), TreeMap::new, Collectors.toList()))
+            .values());
     repair.copySnapshots(missing);
   }
 
@@ -111,7 +118,8 @@ final class DiskReconciler {
    */
   private Optional<WorkerAssignment.StoredImage> findNewerImage(
       WorkerAssignment.ComponentPlan plan) {
-    if (plan.hosts().size() != 1 || plan.hosts().contains(services.environment().nodeName())) {
+    String source = plan.archiveSource();
+    if (source == null || plan.hosts().contains(services.environment().nodeName())) {
       return Optional.empty();
     }
     NavigableSet<Long> ticks = store.getTicks(plan.streamId());
@@ -119,6 +127,6 @@ final class DiskReconciler {
     return Optional.of(
         new WorkerAssignment.StoredImage(
             new TransferMessage.Selector(plan.streamId(), minTick, Long.MAX_VALUE, null),
-            plan.hosts()));
+            List.of(source)));
   }
 }

@@ -176,7 +176,15 @@ final class WorkerFixture {
             ? null
             : new TransferMessage.Selector(streamId, cutTick, cutTick, cutDigests.get(streamId));
     return new ComponentPlan(
-        streamId, List.copyOf(hosts), List.of(), true, revisions, cutTick, baseImage, List.of());
+        streamId,
+        List.copyOf(hosts),
+        List.of(),
+        null,
+        true,
+        revisions,
+        cutTick,
+        baseImage,
+        List.of());
   }
 
   private static WorkerAssignment.RegionPlan createRegionPlan(

@@ -186,6 +186,28 @@ class WorkerTest {
     fixture.assertSequentialOutputs();
   }
 
+  @Test
+  void keepsAReplayWhoseStateLoadsSlowly() {
+    fixture.upstreamHosts.add("b");
+    prepareProbes(1, 0);
+    fixture.runTicks(SNAPSHOT_INTERVAL_TICKS + 2);
+    fixture.recordCut();
+    fixture.simulation.getNode("d").crash();
+    fixture.simulation.getNode("a").crash();
+    restartWorker("a");
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    fixture.simulation.getNode("b").crash();
+    Runnable finishLoad = network.addFilter((sender, _, message) -> !(sender.equals("a") && message instanceof TransferMessage.Chunk));
+
+    restartWorker("d");
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    finishLoad.run();
+    fixture.runTicks(100);
+
+    assertThat(fixture.simulation.getPathCount(RecoveryPath.REPLAYED_FOR_CONSUMER)).isOne();
+    fixture.assertSequentialOutputs();
+  }
+
   /** Without a cut, only the limit in bytes makes a producer discard outputs. */
   @ParameterizedTest
   @CsvSource({"64, 0", "1048576, 1"})

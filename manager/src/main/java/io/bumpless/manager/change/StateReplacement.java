@@ -106,7 +106,15 @@ final class StateReplacement {
     }
     SortedMap<String, SavedStates.Image> images = new TreeMap<>(point.get().imagesByComponent());
     images.keySet().retainAll(getComponentNames(network));
-    images.forEach(this::addOrigin);
+    images.forEach(
+        (name, image) -> {
+          if (image.isDiscarded()) {
+            refusals.add(
+                "change %s has no restore point of %s: its state was lost, or differed between all replicas"
+                    .formatted(changeId, name));
+          }
+          addOrigin(name, image);
+        });
   }
 
   private void addOrigin(String component, SavedStates.Image image) {

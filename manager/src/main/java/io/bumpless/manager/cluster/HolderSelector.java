@@ -15,20 +15,11 @@ import java.util.stream.Stream;
  */
 public record HolderSelector(
     Topology topology, Observation observation, Collection<String> drainedNodes) {
-  /**
-   * Adds holders to {@code image} until two are up, and the digest that a majority of its copies
-   * has.
-   */
+  /** Adds holders to {@code image} until two are up. The parts of an import get the same ones. */
   public SavedStates.Image addHolders(SavedStates.Image image) {
     SavedStateId id = image.id();
-    List<Integer> digests = observation.listDigests(image.holders(), id.createSelector(null));
-    Integer majority =
-        digests.stream()
-            .filter(digest -> 2 * Collections.frequency(digests, digest) > digests.size())
-            .findFirst()
-            .orElse(null);
-    return new SavedStates.Image(
-        id, image.sizeBytes(), addHolders(image.holders(), id.streamId()), majority);
+    return image.withHolders(
+        addHolders(image.holders(), id.isRestorePoint() ? id.streamId() : id.tick()));
   }
 
   /** Returns {@code holders} and those that they lack. {@code rotation} spreads the choice. */

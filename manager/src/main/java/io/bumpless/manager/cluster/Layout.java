@@ -195,11 +195,23 @@ public final class Layout {
             getCheckpointSchedule(region),
             preparations,
             streamIds.stream().filter(gatewayStreamIds::contains).collect(Collectors.toSet()),
-            origins);
+            origins,
+            findArchiveSources(streamIds));
     RegionLayout reused = previous == null ? null : previous.regionLayouts.get(region.getId());
     return reused != null && reused.source.equals(source)
         ? reused
         : new RegionLayout(source, overlap, reused);
+  }
+
+  private Map<Integer, String> findArchiveSources(Set<Integer> streamIds) {
+    Map<Integer, String> sources = new HashMap<>();
+    for (int streamId : streamIds) {
+      DeployedComponent applied = desired.deployment().components().get(streamId);
+      if (applied != null && applied.hosting().hosts().size() == 1) {
+        sources.put(streamId, applied.hosting().hosts().getFirst());
+      }
+    }
+    return sources;
   }
 
   private void addWorkerAssignments(List<String> workers) {

@@ -32,13 +32,15 @@ final class RegionLayout {
    *
    * @param gatewayStreamIds the components that a gateway reads
    * @param origins the saved states from which components start
+   * @param archiveSources the host of each component that has one, without those that a change adds
    */
   record Source(
       Region region,
       WorkerAssignment.CheckpointSchedule checkpoints,
       List<WorkerAssignment.Preparation> preparations,
       Set<Integer> gatewayStreamIds,
-      Map<Integer, TransferMessage.Selector> origins) {}
+      Map<Integer, TransferMessage.Selector> origins,
+      Map<Integer, String> archiveSources) {}
 
   /** One worker's encoded plan, the streams whose routes it needs, and the epochs of the region. */
   record Part(byte[] encoding, Set<Integer> streamIds, Set<Long> epochNumbers) {}
@@ -84,6 +86,7 @@ final class RegionLayout {
               streamId,
               hosting.hosts(),
               hosting.archives(),
+              source.archiveSources().get(streamId),
               isExported,
               component.revisions(),
               component.cutTick(),

@@ -1,35 +1,77 @@
 package io.bumpless.manager.cluster;
 
-import io.bumpless.manager.state.DeployedComponent;
-import io.bumpless.manager.state.Deployment;
-import io.bumpless.manager.state.DesiredState;
-import io.bumpless.manager.state.SavedStates;
-import io.bumpless.protocol.SavedStateId;
-import io.bumpless.protocol.TransferMessage;
-import io.bumpless.protocol.WorkerAssignment;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import io.bumpless.protocol.SavedStateId;
+import io.bumpless.manager.state.Deployment;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import io.bumpless.protocol.WorkerAssignment;
+import java.util.Map;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.SavedStates;
+import io.bumpless.protocol.TransferMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.Collection;
+import java.util.stream.Stream;
 
 /** Which workers store each saved state, and which components start from one. */
 public final class SavedStateLayout {
+  /**
+   * One saved state.
+   *
+   * @param description names it to an operator
+   * @param source the applied component from whose cut this restore point can still be computed, or
+   *     null
+   */
+  public record Entry(
+      String description, SavedStates.Image image, @Nullable DeployedComponent source) {}
+
+  private final Deployment deployment;
+  private final Deployment overlap;
+  private final Map<SavedStateId, Entry> entriesById = new LinkedHashMap<>();
   private final Map<SavedStateId, Set<String>> holdersById = new LinkedHashMap<>();
   private final Map<Integer, TransferMessage.Selector> originsByStream = new HashMap<>();
-  private final Map<SavedStateId, TransferMessage.Selector> selectorsById = new HashMap<>();
 
   SavedStateLayout(DesiredState desired, Deployment overlap) {
+    this.overlap = overlap;
+    deployment = desired.deployment();
     SavedStates saved = desired.savedStates();
-    saved.imports().forEach(stored -> stored.listImages().forEach(this::addImage));
-    saved.restorePoints().forEach(this::addRestorePoint);
+    for (SavedStates.Import stored : saved.imports()) {
+      stored
+          .listImages()
+          .forEach(image -> addEntry("imported state " + stored.request().id(), image));
+    }
+    for (SavedStates.RestorePoint point : saved.restorePoints()) {
+      point
+          .imagesByComponent()
+          .forEach(
+              (name, image) ->
+                  addEntry("the state of " + name + " before change " + point.changeId(), image));
+    }
     saved.pendingRestorePoints().stream()
         .filter(point -> desired.findTransition(point.changeId()) != null)
-        .forEach(this::addRestorePoint);
-    saved.originsByStream().forEach((streamId, image) -> addOrigin(overlap, streamId, image));
+        .forEach(point -> point.imagesByComponent().values().forEach(this::addImage));
+    saved.originsByStream().forEach(this::addOrigin);
+  }
+
+  /** Returns every saved state but the restore points of changes that are not applied yet. */
+  public Collection<Entry> getEntries() {
+    return entriesById.values();
+  }
+
+  /** Returns the restore points whose source is {@code component}, oldest first. */
+  public List<SavedStates.Image> listRestorePoints(DeployedComponent component) {
+    return component.revisions().stream()
+        .skip(1)
+        .map(revision -> SavedStateId.ofRestorePoint(component.streamId(), revision.epoch()))
+        .flatMap(id -> Stream.ofNullable(entriesById.get(id)))
+        .map(Entry::image)
+        .filter(image -> !image.isDiscarded())
+        .toList();
   }
 
   /** Returns the saved state from which a component starts, or null for its initial state. */
@@ -37,6 +79,7 @@ public final class SavedStateLayout {
     return originsByStream.get(streamId);
   }
 
+  /** Returns the logged holders, and the workers that compute that state or start from it. */
   public Set<String> getHolders(SavedStateId id) {
     return holdersById.getOrDefault(id, Set.of());
   }
@@ -48,38 +91,64 @@ public final class SavedStateLayout {
           if (holders.contains(worker)) {
             states.add(
                 new WorkerAssignment.StoredImage(
-                    selectorsById.getOrDefault(id, id.createSelector(null)), List.copyOf(holders)));
+                    id.createSelector(findDigest(id)), List.copyOf(holders)));
           }
         });
     return states;
   }
 
-  private void addRestorePoint(SavedStates.RestorePoint point) {
-    point.imagesByComponent().values().forEach(this::addImage);
+  private @Nullable Integer findDigest(SavedStateId id) {
+    Entry entry = entriesById.get(id);
+    return entry == null ? null : entry.image().digest();
   }
 
   /**
    * Until its first cut a component recovers from its origin, so its own workers store that too.
    */
-  private void addOrigin(Deployment overlap, int streamId, SavedStates.Image image) {
+  private void addOrigin(int streamId, SavedStates.Image image) {
     DeployedComponent component = overlap.components().get(streamId);
-    if (component == null) {
+    if (component == null || !overlap.hasNoCheckpoint(component)) {
       return;
     }
-    if (overlap.hasNoCheckpoint(component)) {
-      originsByStream.put(
-          streamId,
-          selectorsById.computeIfAbsent(image.id(), id -> id.createSelector(image.digest())));
-      addImage(image);
-      addHolders(image.id(), component.hosting().getHolders());
-    }
+    SavedStateId id = image.id();
+    addEntry("the saved state of " + component.spec().name(), image);
+    addHolders(id, component.hosting().getHolders());
+    // Until the digest is logged, the selector's range is empty, so that no worker loads the image.
+    Integer digest = findDigest(id);
+    originsByStream.put(
+        streamId,
+        new TransferMessage.Selector(
+            id.streamId(), id.tick(), id.tick() - (digest == null ? 1 : 0), digest));
   }
 
+  private void addEntry(String description, SavedStates.Image image) {
+    entriesById.putIfAbsent(
+        image.id(), new Entry(description, image, findSource(deployment, image)));
+    addImage(image);
+  }
+
+  /** The replicas that compute a restore point may have moved since its change was planned. */
   private void addImage(SavedStates.Image image) {
     addHolders(image.id(), image.holders());
+    DeployedComponent source = findSource(overlap, image);
+    if (source != null && image.digest() == null) {
+      addHolders(image.id(), source.hosting().getHolders());
+    }
   }
 
   private void addHolders(SavedStateId id, List<String> workers) {
     holdersById.computeIfAbsent(id, _ -> new LinkedHashSet<>()).addAll(workers);
+  }
+
+  private static @Nullable DeployedComponent findSource(
+      Deployment candidates, SavedStates.Image image) {
+    SavedStateId id = image.id();
+    DeployedComponent component =
+        id.isRestorePoint() && !image.isDiscarded()
+            ? candidates.components().get(id.getComponentStreamId())
+            : null;
+    return component != null && component.revisions().getFirst().epoch() < id.tick()
+        ? component
+        : null;
   }
 }

@@ -2,6 +2,8 @@ package io.bumpless.manager.health;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.SavedStateLayout;
+import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Region;
 import io.bumpless.model.NodeRole;
@@ -10,11 +12,14 @@ import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StopVerdict;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The one health function, which status, metrics, logs and {@code safe-to-stop} share. It depends
@@ -28,6 +33,7 @@ public record ClusterHealth(
     Topology topology,
     Deployment deployment,
     List<Region> regions,
+    SavedStateLayout savedStates,
     Observation observation,
     List<String> activeManagers,
     Map<String, String> versionMismatches,
@@ -45,6 +51,7 @@ public record ClusterHealth(
                     context.topology(),
                     context.getState().getDesired().deployment(),
                     layout.getRegions(),
+                    layout.getSavedStates(),
                     context.monitor().observe(),
                     context.log().getActiveVoters(),
                     findVersionMismatches(context),
@@ -79,6 +86,7 @@ public record ClusterHealth(
   public List<Problem> listNodeProblems() {
     List<Problem> problems = new ArrayList<>();
     topology.nodes().forEach(node -> findProblem(node).ifPresent(problems::add));
+    problems.addAll(listSavedStateProblems());
     repairRefusals.forEach(
         refusal -> problems.add(createProblem(Problem.Kind.REPAIR_REFUSED, refusal)));
     utilizationWarning.ifPresent(
@@ -102,7 +110,19 @@ public record ClusterHealth(
       region
           .components()
           .forEach(component -> component.findStopRefusal(node).ifPresent(reasons::add));
+      region.findPipelineRefusal(node).ifPresent(reasons::add);
     }
+    deployment.components().values().stream()
+        .filter(DeployedComponent::isRemoved)
+        .forEach(
+            removed ->
+                new ComponentHealth(removed, observation)
+                    .findStopRefusal(node)
+                    .ifPresent(reasons::add));
+    assessSavedStates()
+        .flatMap(state -> state.findStopRefusal(node).stream())
+        .distinct()
+        .forEach(reasons::add);
     int omittedCount = reasons.size() - MAX_REASON_COUNT;
     if (omittedCount > 0) {
       reasons.subList(MAX_REASON_COUNT, reasons.size()).clear();
@@ -111,10 +131,31 @@ public record ClusterHealth(
     return new StopVerdict(node, reasons.isEmpty(), reasons);
   }
 
+  private Stream<SavedStateHealth> assessSavedStates() {
+    return savedStates.getEntries().stream().map(entry -> new SavedStateHealth(entry, observation));
+  }
+
+  private Collection<Problem> listSavedStateProblems() {
+    Map<String, Problem> problemsByWorker = new TreeMap<>();
+    for (SavedStateHealth state : assessSavedStates().toList()) {
+      for (String worker : state.listIncompleteHolders()) {
+        problemsByWorker.computeIfAbsent(
+            worker,
+            _ ->
+                createProblem(
+                    Problem.Kind.SAVED_STATE_MISSING,
+                    worker,
+                    worker + " has not stored " + state.entry().description()));
+      }
+    }
+    return problemsByWorker.values();
+  }
+
   private RegionHealth assessRegion(Region region) {
     return new RegionHealth(
         region.getName(),
         region.getCutTick(),
+        region.isPipelined(),
         region.groups().stream()
             .map(group -> deployment.groups().get(group.groupId()))
             .filter(Objects::nonNull)

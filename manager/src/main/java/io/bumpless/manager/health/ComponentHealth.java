@@ -4,6 +4,7 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.protocol.StepStatistics;
+import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.Problem;
@@ -45,6 +46,17 @@ public record ComponentHealth(DeployedComponent component, Observation observati
     }
     return Optional.of(
         getName() + " needs a quorum of recovered replicas on other workers" + describeDeficit());
+  }
+
+  /**
+   * Returns the replica indexes that have recovered on a worker other than {@code excludedNode}.
+   */
+  long getRecoveredVoteMask(String excludedNode) {
+    StreamRoute route = component.hosting().createRoute(false, 0);
+    return route.publishers().stream()
+        .filter(host -> !host.equals(excludedNode) && isRecovered(host))
+        .mapToLong(route::getVoteMask)
+        .reduce(0, (first, second) -> first | second);
   }
 
   void collectProblems(ProblemList problems) {

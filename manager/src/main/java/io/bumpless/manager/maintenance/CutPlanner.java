@@ -7,9 +7,11 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
+import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -20,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds a region's complete cuts: ticks for which a quorum of each component's replicas has equal
- * snapshots, on two disks, and up to which every result is in the log of a majority of gateways.
+ * snapshots, on two disks, and up to which every result is in the log of a majority of gateways. A
+ * cut deletes the source of the restore points before it, so those must be on two disks too.
  */
 final class CutPlanner {
   private final Layout layout;
@@ -53,7 +56,9 @@ final class CutPlanner {
             candidates.addAll(snapshots.getTicks(component.streamId()).headSet(resultTick, true)));
     // A region whose components are all removed has no snapshots, but is retired by a cut too.
     candidates.add(layout.getCheckpointSchedule(region).getLastTick(resultTick));
-    return candidates.descendingSet().stream()
+    long endTick =
+        components.stream().mapToLong(this::findUnsavedActivationTick).min().orElse(Long.MAX_VALUE);
+    return candidates.headSet(endTick, false).descendingSet().stream()
         .takeWhile(tick -> tick > region.getCutTick() && tick >= firstActivationTick)
         .flatMap(tick -> createCut(region, components, tick).stream())
         .findFirst();
@@ -70,9 +75,28 @@ final class CutPlanner {
         ? hosting
         : hosting.withArchives(
             holders.stream()
+                .sorted(
+                    Comparator.comparing(
+                        holder ->
+                            hosting.archives().contains(holder)
+                                && layout.getDesired().drainedNodes().contains(holder)))
                 .limit(layout.getRequiredCopyCount())
                 .filter(hosting.archives()::contains)
                 .toList());
+  }
+
+  /** Returns the first activation whose restore point is not durable, or {@link Long#MAX_VALUE}. */
+  private long findUnsavedActivationTick(DeployedComponent component) {
+    for (SavedStates.Image image : layout.getSavedStates().listRestorePoints(component)) {
+      if (image.digest() == null
+          || observation
+                  .listDigests(image.holders(), image.id().createSelector(image.digest()))
+                  .size()
+              < layout.getRequiredCopyCount()) {
+        return deployment.getActivationTick(image.id().tick());
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private Optional<LogEntry.Cut> createCut(

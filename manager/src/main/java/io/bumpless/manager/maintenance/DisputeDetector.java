@@ -54,6 +54,8 @@ final class DisputeDetector {
       outputTick = Math.min(outputTick, findCrashTick(component));
       if (includesSnapshots) {
         snapshotTick = Math.min(snapshotTick, findDisputedSnapshotTick(component));
+        snapshotTick =
+            Math.min(snapshotTick, RestorePointVote.findDisputedTick(evidence, component));
       }
     }
     long tick = Math.min(outputTick, snapshotTick);

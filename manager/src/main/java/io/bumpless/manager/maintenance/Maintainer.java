@@ -8,6 +8,7 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
+import io.bumpless.manager.state.SavedStates;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.runtime.Scheduler;
 import java.util.ArrayList;
@@ -133,7 +134,10 @@ public final class Maintainer {
                 });
       }
     }
-    return new Round(resolution, new LogEntry.Maintain(desired.version(), hostings, cuts));
+    List<SavedStates.Image> savedImages =
+        new SavedStatePlanner(context.topology(), evidence).planImages();
+    return new Round(
+        resolution, new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages));
   }
 
   private void finishRound(Round round) {
@@ -158,7 +162,9 @@ public final class Maintainer {
     if (!maintenance.hostings().isEmpty()) {
       LOGGER.info("Changing the hosts or archives of {} components", maintenance.hostings().size());
     }
-    if (!maintenance.hostings().isEmpty() || !maintenance.cuts().isEmpty()) {
+    if (!maintenance.hostings().isEmpty()
+        || !maintenance.cuts().isEmpty()
+        || !maintenance.savedImages().isEmpty()) {
       context.propose(maintenance);
     }
   }

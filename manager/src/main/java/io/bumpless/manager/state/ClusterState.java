@@ -172,10 +172,7 @@ public final class ClusterState {
       case LogEntry.Abort abort -> abort(index, abort);
       case LogEntry.Maintain maintain -> {
         if (maintain.baseVersion() == desired.version()) {
-          desired =
-              desired.withDeployment(
-                  index,
-                  desired.deployment().withHostings(maintain.hostings()).withCuts(maintain.cuts()));
+          desired = desired.withMaintenance(index, maintain);
         }
       }
       case LogEntry.Resolve resolve -> {

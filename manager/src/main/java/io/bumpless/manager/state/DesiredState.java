@@ -76,6 +76,12 @@ public record DesiredState(
         savedStates);
   }
 
+  DesiredState withMaintenance(long index, LogEntry.Maintain maintain) {
+    return withDeployment(
+            index, deployment.withHostings(maintain.hostings()).withCuts(maintain.cuts()))
+        .withSavedStates(index, savedStates.withImages(maintain.savedImages()));
+  }
+
   DesiredState withTransition(long index, Transition newTransition) {
     return new DesiredState(
         index,

@@ -74,8 +74,16 @@ public sealed interface LogEntry {
   /** Refuses a queued change, or rolls back an uncommitted one. */
   record Abort(String changeId, String reason, Origin origin) implements LogEntry {}
 
-  /** Changes hosts and records cuts, if the desired state still has {@code baseVersion}. */
-  record Maintain(long baseVersion, Map<Integer, Hosting> hostings, List<Cut> cuts)
+  /**
+   * Changes hosts and records cuts, if the desired state still has {@code baseVersion}.
+   *
+   * @param savedImages the saved states whose digest or holders change
+   */
+  record Maintain(
+      long baseVersion,
+      Map<Integer, Hosting> hostings,
+      List<Cut> cuts,
+      @Since(3) List<SavedStates.Image> savedImages)
       implements LogEntry {}
 
   /**

@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,25 +35,57 @@ public record SavedStates(
       new SavedStates(List.of(), List.of(), List.of(), Collections.emptySortedMap());
 
   /**
-   * One image, and the workers that store it. {@code digest} is null until a component starts from
-   * it.
+   * One image, and the workers that store it.
+   *
+   * @param digest null until the managers have confirmed one; no worker copies or loads it before
    */
   public record Image(
       SavedStateId id, long sizeBytes, List<String> holders, @Since(2) @Nullable Integer digest) {
     public Image(SavedStateId id, long sizeBytes, List<String> holders) {
       this(id, sizeBytes, holders, null);
     }
+
+    /** Returns true for a restore point whose replicas had no common state. */
+    public boolean isDiscarded() {
+      return holders.isEmpty();
+    }
+
+    public Image withHolders(List<String> newHolders) {
+      return new Image(id, sizeBytes, newHolders, digest);
+    }
+
+    public Image withDigest(@Nullable Integer newDigest) {
+      return new Image(id, sizeBytes, holders, newDigest);
+    }
   }
 
-  /** An uploaded image. Its first holder receives the upload. */
-  public record Import(StateImport request, Image image) {
+  /** An uploaded image. Its first holder receives the upload. All parts have the same holders. */
+  public record Import(
+      StateImport request, Image image, @Since(3) Map<String, Integer> digestsByPart) {
+    public Import(StateImport request, Image image) {
+      this(request, image, Map.of());
+    }
+
+    private Import withImages(UnaryOperator<Image> update) {
+      Map<String, Integer> digests = new TreeMap<>();
+      splitParts()
+          .forEach((name, part) -> digests.compute(name, (_, _) -> update.apply(part).digest()));
+      Image first = update.apply(listImages().iterator().next());
+      return new Import(
+          request, image.withHolders(first.holders()).withDigest(first.digest()), digests);
+    }
+
     /** Returns the image of each part by component, or no entry if there are no parts. */
     public SortedMap<String, Image> splitParts() {
       SortedMap<String, Image> images = new TreeMap<>();
       for (StateImport.Part part : request.parts()) {
         images.put(
             part.component(),
-            new Image(image.id().selectPart(images.size()), part.sizeBytes(), image.holders()));
+            new Image(
+                image.id().selectPart(images.size()),
+                part.sizeBytes(),
+                image.holders(),
+                digestsByPart.get(part.component())));
       }
       return images;
     }
@@ -86,6 +120,35 @@ public record SavedStates(
     List<Import> newImports =
         imports.stream().filter(stored -> stored.request().id() != id).toList();
     return new SavedStates(newImports, restorePoints, pendingRestorePoints, originsByStream);
+  }
+
+  /** Replaces each image that has the id of one of {@code updates}. */
+  SavedStates withImages(List<Image> updates) {
+    if (updates.isEmpty()) {
+      return this;
+    }
+    Map<SavedStateId, Image> updatesById =
+        updates.stream().collect(Collectors.toMap(Image::id, image -> image));
+    UnaryOperator<Image> update = image -> updatesById.getOrDefault(image.id(), image);
+    return new SavedStates(
+        imports.stream().map(stored -> stored.withImages(update)).toList(),
+        restorePoints.stream()
+            .map(
+                point ->
+                    new RestorePoint(
+                        point.changeId(),
+                        mapImages(point.imagesByComponent(), update),
+                        point.isRequired()))
+            .toList(),
+        pendingRestorePoints,
+        mapImages(originsByStream, update));
+  }
+
+  private static <K> SortedMap<K, Image> mapImages(
+      SortedMap<K, Image> images, UnaryOperator<Image> update) {
+    SortedMap<K, Image> updated = new TreeMap<>(images);
+    updated.replaceAll((_, image) -> update.apply(image));
+    return updated;
   }
 
   /** Adds what a transition saves and loads, and drops the origins of components that are gone. */

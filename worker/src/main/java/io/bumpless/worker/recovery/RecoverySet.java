@@ -65,7 +65,7 @@ public final class RecoverySet {
       }
       if (replica.getReplayTick() == Replica.UNKNOWN_TICK) {
         unactivated.add(replica);
-      } else if (mustRecompute()) {
+      } else if (mustRecompute() || mustSaveRemovedState(replica)) {
         fromCut.add(replica);
       } else if (replica.getRemovalTick() != Epoch.NOT_ACTIVATED) {
         replica.retire();
@@ -168,6 +168,11 @@ public final class RecoverySet {
   /** Returns true if the purpose of the replicas is to step every tick after the cut. */
   private boolean mustRecompute() {
     return host.isTemporary() || host.getPlan().haltTick() != Long.MAX_VALUE;
+  }
+
+  private boolean mustSaveRemovedState(Replica replica) {
+    return replica.getRemovalTick() != Epoch.NOT_ACTIVATED
+        && services.savedStates().hasMissingVote(replica.getStreamId());
   }
 
   private static boolean isCopyFaster(Fragment fragment) {

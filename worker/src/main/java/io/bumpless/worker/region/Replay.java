@@ -3,6 +3,7 @@ package io.bumpless.worker.region;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Rehearsal;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
@@ -16,8 +17,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Recomputes outputs that a consumer needs and no publisher retains. It runs temporary replicas
- * from the cut, so the live ones are not disturbed, and ends once they have met.
+ * Recomputes a missing restore point, or outputs that a consumer needs and no publisher retains. It
+ * runs temporary replicas from the cut, so the live ones are not disturbed, and ends once they have
+ * met.
  */
 final class Replay {
   /** For this many timeout checks both run, so that their retained outputs overlap. */
@@ -64,6 +66,12 @@ final class Replay {
             || temporary.getNextTick() == Replica.UNKNOWN_TICK);
   }
 
+  /** Returns true if this replay has yet to save the restore point {@code id}. */
+  boolean willSave(SavedStateId id) {
+    Replica temporary = replicas.get(id.getComponentStreamId());
+    return temporary != null && !temporary.hasPassedActivation(id.tick());
+  }
+
   boolean isIn(RegionRunner region) {
     return region == live;
   }
@@ -82,9 +90,7 @@ final class Replay {
           || original.getPlan().cutTick() >= Math.min(requestedTick, temporary.getNextTick())) {
         return true;
       }
-      isFinished &=
-          temporary.getNextTick() != Replica.UNKNOWN_TICK
-              && temporary.getNextTick() + Rehearsal.MIN_STEP_COUNT >= original.getNextTick();
+      isFinished &= hasCaughtUp(temporary, original);
     }
     finishedCheckCount += isFinished ? 1 : 0;
     if (finishedCheckCount <= MAX_FINISHED_CHECK_COUNT
@@ -100,5 +106,16 @@ final class Replay {
   void close() {
     runner.close();
     replicas.values().forEach(replica -> replica.discardState(ReplicaState.RETIRED));
+  }
+
+  /** A replica that waits for its state, code or inputs has a next tick too, but no output. */
+  private boolean hasCaughtUp(Replica temporary, Replica original) {
+    if (original.getReplicaState() == ReplicaState.RETIRED) {
+      return temporary.getReplicaState() == ReplicaState.RETIRED;
+    }
+    return temporary.getReplicaState().isRunning()
+        && temporary.getNextTick() != Replica.UNKNOWN_TICK
+        && temporary.getNextTick() > requestedTick
+        && temporary.getNextTick() + Rehearsal.MIN_STEP_COUNT >= original.getNextTick();
   }
 }

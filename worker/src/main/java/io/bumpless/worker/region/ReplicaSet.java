@@ -3,6 +3,7 @@ package io.bumpless.worker.region;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
@@ -30,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,6 +125,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   public void checkTimeouts() {
     regions.values().forEach(RegionRunner::checkTimeouts);
     closeReplays(Replay::checkTimeouts);
+    replayMissingRestorePoints();
     exchange.checkTimeouts();
     services.outputLogs().trimLogs();
   }
@@ -229,6 +232,38 @@ public final class ReplicaSet implements StreamListener, LiveStates {
         .filter(replica -> !replica.isStepping())
         .flatMap(replica -> Stream.ofNullable(replica.getState()))
         .toList();
+  }
+
+  /** A replica that has skipped an activation, by copying its peers' state, has not saved it. */
+  private void replayMissingRestorePoints() {
+    record Activation(RegionRunner region, long tick) {}
+    Map<Activation, IntArrayList> streamIdsByActivation = new LinkedHashMap<>();
+    for (SavedStateId id : services.savedStates().listMissingVotes()) {
+      Member member = members.get(id.getComponentStreamId());
+      if (member != null
+          && member.replica.getPlan().revisions().getFirst().epoch() < id.tick()
+          && member.replica.hasPassedActivation(id.tick())
+          && replays.stream().noneMatch(replay -> replay.willSave(id))) {
+        streamIdsByActivation
+            .computeIfAbsent(
+                new Activation(member.region, services.epochs().getActivationTick(id.tick())),
+                _ -> new IntArrayList())
+            .addInt(id.getComponentStreamId());
+      }
+    }
+    streamIdsByActivation.forEach(
+        (activation, streamIds) -> {
+          if (replays.size() < MAX_REPLAY_COUNT) {
+            LOGGER.info(
+                "Replaying for a restore point: streamId={} tick={}",
+                streamIds.getInt(0),
+                activation.tick());
+            services.countPath(RecoveryPath.REPLAYED_FOR_RESTORE_POINT);
+            replays.add(
+                new Replay(
+                    services, activation.region(), streamIds.toIntArray(), activation.tick()));
+          }
+        });
   }
 
   private boolean isCovered(int streamId, long tick) {

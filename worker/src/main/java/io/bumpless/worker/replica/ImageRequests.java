@@ -34,7 +34,7 @@ public final class ImageRequests {
     if (replica.getState() == null) {
       onImage.accept(null);
     } else if (!replica.isStepping() && tick < replica.getNextTick()) {
-      onImage.accept(tick == replica.getNextTick() - 1 ? replica.openImage() : null);
+      onImage.accept(replica.hasStateAfter(tick) ? replica.openImage() : null);
     } else if (requests.size() == MAX_REQUEST_COUNT) {
       onImage.accept(null);
     } else {

@@ -53,6 +53,9 @@ public final class Replica {
   /** The state after the tick before {@link #nextTick}. */
   private @Nullable State state;
 
+  /** The tick for whose step the current state was last migrated, or 0. */
+  private long migrationTick;
+
   /** The revision that owns the state. */
   private @Nullable ReplicaRevision current;
 
@@ -140,7 +143,9 @@ public final class Replica {
     }
     if (handoff != null && handoff.getSuccessor() == revision && handoff.isPrepared()) {
       saveRestorePoint(revision);
+      State previous = state;
       state = handoff.finish();
+      migrationTick = state.equals(previous) ? migrationTick : tick;
       handoff = null;
       current = revision;
       reportChange();
@@ -202,6 +207,7 @@ public final class Replica {
   public void installState(State newState) {
     setReplicaState(nextTick == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
     state = newState;
+    migrationTick = 0;
     checksums.restartHistory();
     isAwaitingCut = false;
     current = revisions.getFirst();
@@ -270,6 +276,13 @@ public final class Replica {
     replicaState = next;
   }
 
+  /**
+   * Returns true if the state is that after {@code tick}, and not yet migrated for the next one.
+   */
+  boolean hasStateAfter(long tick) {
+    return tick == nextTick - 1 && migrationTick != nextTick;
+  }
+
   /** Returns an image of the current state. */
   public SnapshotImage openImage() {
     return new LiveImage(getStreamId(), nextTick - 1, requireNonNull(state).openSnapshot());
@@ -330,6 +343,11 @@ public final class Replica {
   /** Returns true if the current state follows from this replica's own step of {@code tick}. */
   public boolean hasStepped(long tick) {
     return state != null && tick >= startTick && tick < nextTick;
+  }
+
+  /** Returns true if the state from before the activation of {@code epoch} is gone. */
+  public boolean hasPassedActivation(long epoch) {
+    return replicaState == ReplicaState.RETIRED || (current != null && current.getEpoch() >= epoch);
   }
 
   public boolean retainsOutput(long tick) {

@@ -155,8 +155,8 @@ public final class CheckpointStore {
     if (stored == null || stored.digest() == digest) {
       return false;
     }
-    // The later snapshots follow from the same wrong state.
-    revokeRange(streamId, tick, Long.MAX_VALUE);
+    // A component's later snapshots follow from the same wrong state. Saved states are unrelated.
+    revokeRange(streamId, tick, SavedStateId.isReserved(streamId) ? tick + 1 : Long.MAX_VALUE);
     return true;
   }
 

@@ -1,0 +1,86 @@
+package io.bumpless.manager.maintenance;
+
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.model.plan.Replication;
+import io.bumpless.protocol.SavedStateId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Compares the restore points that the replicas of one component have computed. No worker copies
+ * one before its digest is logged, so each reported digest is a replica's own vote.
+ */
+final class RestorePointVote {
+  private final Evidence evidence;
+  private final Deployment deployment;
+  private final DeployedComponent component;
+  private final long stateTick;
+  private final Map<String, Integer> digestsByHost = new LinkedHashMap<>();
+
+  RestorePointVote(Evidence evidence, DeployedComponent component, SavedStateId id) {
+    this.evidence = evidence;
+    this.component = component;
+    deployment = evidence.layout.getDesired().deployment();
+    stateTick = deployment.getActivationTick(id.tick()) - 1;
+    Map<String, Integer> digests = evidence.snapshots.getDigests(id.streamId(), id.tick());
+    component.hosting().hosts().forEach(host -> digestsByHost.computeIfAbsent(host, digests::get));
+  }
+
+  /**
+   * Returns the first tick up to which the region must recompute to decide a restore point of
+   * {@code component}, or {@link Long#MAX_VALUE}.
+   */
+  static long findDisputedTick(Evidence evidence, DeployedComponent component) {
+    return evidence.layout.getSavedStates().listRestorePoints(component).stream()
+        .filter(image -> image.digest() == null)
+        .map(image -> new RestorePointVote(evidence, component, image.id()))
+        .filter(RestorePointVote::isDisputed)
+        .mapToLong(vote -> vote.stateTick)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  Optional<Integer> findDigest() {
+    Integer cutDigest = component.trust().cutDigest();
+    if (stateTick == component.cutTick()
+        && cutDigest != null
+        && digestsByHost.containsValue(cutDigest)) {
+      return Optional.of(cutDigest);
+    }
+    // The replicas of a component that was failed for diverging cannot agree, as at a cut.
+    boolean cannotVote =
+        deployment.isFailedAt(component, stateTick)
+            || component.trust().hasFailureBetween(component.cutTick(), Long.MAX_VALUE);
+    return SnapshotVote.findQuorumValue(component.hosting(), digestsByHost)
+        .or(
+            () ->
+                digestsByHost.values().stream()
+                    .findFirst()
+                    .filter(_ -> cannotVote && isComplete()));
+  }
+
+  /** Returns true if the state is lost, or if more replicas differ than one fault can explain. */
+  boolean isUndecidable() {
+    return component.trust().isStateLost()
+        || (digestsByHost.keySet().containsAll(component.hosting().hosts())
+            && (digestsByHost.size() >= Replication.MIN_VOTING_REPLICA_COUNT
+                || stateTick <= component.cutTick())
+            && findDigest().isEmpty());
+  }
+
+  private boolean isDisputed() {
+    return stateTick > component.cutTick()
+        && isComplete()
+        && findDigest().isEmpty()
+        && !isUndecidable();
+  }
+
+  /** Returns true if a quorum has voted, and no other host is up. */
+  private boolean isComplete() {
+    return component.hosting().hasQuorum(digestsByHost::containsKey)
+        && component.hosting().hosts().stream()
+            .allMatch(host -> digestsByHost.containsKey(host) || !evidence.observation.isUp(host));
+  }
+}

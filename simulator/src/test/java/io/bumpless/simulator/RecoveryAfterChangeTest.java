@@ -1,0 +1,68 @@
+package io.bumpless.simulator;
+
+import static io.bumpless.simulator.Probes.createNetwork;
+import static io.bumpless.simulator.Probes.createProbe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.StopVerdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** Cuts and {@code safe-to-stop} in regions whose components have different hosts. */
+class RecoveryAfterChangeTest {
+  @Test
+  void completesCutsWhileTheMoveOfASingleReplicaIsHeld() {
+    FaultFixture fixture = new FaultFixture(1, 4);
+    IntFunction<Network> placements =
+        index ->
+            createNetwork(
+                new ComponentSpec(
+                    createProbe("a-relay", 1, "a").definition(), 1, List.of("worker-" + index)));
+    fixture.applyNetwork(placements.apply(0));
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+
+    ChangeRequest move = new ChangeRequest("move", placements.apply(2), null, true, "");
+    fixture.testbed.callLeader(service -> service.submitChange("operator", move));
+    fixture.runSeconds(5);
+
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+    ChangeStatus status =
+        fixture.testbed.callLeader(service -> service.submitChange("operator", move));
+    assertThat(status.state()).isEqualTo(ChangeState.HELD);
+  }
+
+  @Test
+  void refusesToStopAWorkerOfASecondPipeline() {
+    FaultFixture fixture =
+        new FaultFixture(
+            1,
+            SimulatedCluster.createTopology(3, 6, 3, 0),
+            new ManagerSettings(Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    fixture.applyNetwork(
+        createNetwork(
+            createProbe("filter", 1, "a", 0, 1, 2), createProbe("a-relay", 1, "filter", 3, 4, 5)));
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+
+    fixture.simulation.getNode("worker-0").crash();
+    fixture.runSeconds(3);
+
+    assertThat(listStopRefusals(fixture, "worker-4"))
+        .singleElement()
+        .asString()
+        .contains("a quorum of pipelines");
+    assertThat(listStopRefusals(fixture, "worker-3")).isEmpty();
+  }
+
+  private static List<String> listStopRefusals(FaultFixture fixture, String worker) {
+    StopVerdict verdict = fixture.testbed.callLeader(service -> service.checkSafeToStop(worker));
+    return verdict.reasons();
+  }
+}
