@@ -15,6 +15,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -121,6 +122,7 @@ final class FakeWorker implements Role {
             List.of(),
             List.of(),
             StreamReport.EMPTY,
+            Map.of(),
             true),
         findStreamIds(
             plan ->
@@ -136,9 +138,13 @@ final class FakeWorker implements Role {
         IntStream.of(laggingIds)
             .mapToObj(id -> new WorkerReport.Transfer(id, false, 4, 8))
             .toList(),
-        listCheckpointTicks()
-            .mapToObj(
-                tick -> new WorkerReport.Checkpoint(tick, streamIds, new int[streamIds.length]))
+        Stream.concat(
+                listCheckpointTicks()
+                    .mapToObj(
+                        tick ->
+                            new WorkerReport.Checkpoint(
+                                tick, streamIds, new int[streamIds.length])),
+                listSavedStates())
             .toList(),
         List.of(),
         0,
@@ -173,6 +179,16 @@ final class FakeWorker implements Role {
                 .mapToLong(ComponentPlan::cutTick))
         .filter(tick -> tick > 0)
         .distinct();
+  }
+
+  private Stream<WorkerReport.Checkpoint> listSavedStates() {
+    return Stream.ofNullable(assignment)
+        .flatMap(stored -> stored.savedStates().stream())
+        .map(WorkerAssignment.StoredImage::selector)
+        .map(
+            image ->
+                new WorkerReport.Checkpoint(
+                    image.minTick(), new int[] {image.streamId()}, new int[1]));
   }
 
   private Stream<WorkerAssignment.RegionPlan> listRegions() {

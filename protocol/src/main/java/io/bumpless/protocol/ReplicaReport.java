@@ -1,6 +1,7 @@
 package io.bumpless.protocol;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The facts about a worker's replicas, from which a manager judges their health. Lists of streams
@@ -11,6 +12,7 @@ import java.util.List;
  * @param divergedStreamIds those of the latter whose state was found wrong
  * @param crashes the steps at which this machine failed, and which it has not passed since
  * @param haltChecksums the outputs at the halt tick of each region that a resolution recomputes
+ * @param unmigratedFormats by stream, the format of each state whose migration has failed
  * @param isDiskVerified false until the worker has read back the snapshots that it found at its
  *     start
  */
@@ -22,6 +24,7 @@ public record ReplicaReport(
     List<StreamReport.Position> crashes,
     List<Checksum> haltChecksums,
     StreamReport streams,
+    Map<Integer, String> unmigratedFormats,
     boolean isDiskVerified) {
   /** The lowest next tick of a region's live replicas, or {@link Long#MAX_VALUE} without any. */
   public record Progress(int regionId, long nextTick) {}

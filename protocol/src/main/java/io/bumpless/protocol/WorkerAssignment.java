@@ -79,6 +79,10 @@ public record WorkerAssignment(
       long cutTick,
       TransferMessage.@Nullable Selector baseImage,
       List<ForcedFailure> failures) {
+    public boolean startsFromSavedState() {
+      return baseImage != null && SavedStateId.isReserved(baseImage.streamId());
+    }
+
     /** Returns the hosts, then the archives. */
     public List<String> getHolders() {
       return Stream.concat(hosts.stream(), archives.stream()).toList();

@@ -18,7 +18,7 @@ import java.util.zip.ZipOutputStream;
 
 /** The JAR of {@link DefectiveType}. */
 final class DefectiveArtifact {
-  private static final byte[] JAR = createJar();
+  private static final byte[] JAR = createJar(DefectiveType.class);
   private static final String SHA256 = Sha256.computeHex(JAR);
   private static final ComponentCode CODE = ComponentCode.loadJar(JAR);
 
@@ -51,14 +51,14 @@ final class DefectiveArtifact {
         original.stepWhenAbsent());
   }
 
-  private static byte[] createJar() {
+  static byte[] createJar(Class<? extends ComponentType> type) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream jar = new ZipOutputStream(bytes)) {
       addEntry(
           jar,
           "META-INF/services/" + ComponentType.class.getName(),
-          DefectiveType.class.getName().getBytes(StandardCharsets.UTF_8));
-      for (Class<?> member : DefectiveType.class.getNestMembers()) {
+          type.getName().getBytes(StandardCharsets.UTF_8));
+      for (Class<?> member : type.getNestMembers()) {
         String path = member.getName().replace('.', '/') + ".class";
         try (InputStream classFile = requireNonNull(member.getResourceAsStream("/" + path))) {
           addEntry(jar, path, classFile.readAllBytes());

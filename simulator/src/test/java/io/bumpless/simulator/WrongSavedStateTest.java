@@ -10,10 +10,14 @@ import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.StateExport;
+import io.bumpless.protocol.api.StateExportRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +59,31 @@ class WrongSavedStateTest {
     assertThat(digestsByWorker.values())
         .hasSize(3)
         .allSatisfy(digests -> assertThat(digests).last().isEqualTo(expectedDigest));
+  }
+
+  @Test
+  void exportsTheStateOfAQuorum() {
+    fixture.applyNetwork(createNetwork(createProbe("a-relay", 1, "a", 0, 1, 2)));
+    // Without inputs, the state stays the same.
+    fixture.testbed.feed.setSubstations(List.of());
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+    long expectedCrc32c = exportState(1).crc32c();
+
+    corruptState();
+
+    assertThat(exportState(2).crc32c()).isEqualTo(expectedCrc32c);
+  }
+
+  private StateExport exportState(long exportId) {
+    Supplier<StateExport> export =
+        () ->
+            fixture.testbed.callLeader(
+                service ->
+                    service
+                        .getStateService()
+                        .startExport("operator", new StateExportRequest(exportId, "a-relay")));
+    fixture.testbed.waitUntil(() -> export.get().isReady(), () -> "the export is not ready");
+    return export.get();
   }
 
   private void corruptState() {

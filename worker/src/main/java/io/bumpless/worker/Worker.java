@@ -6,7 +6,6 @@ import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.Message;
-import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerCommand;
@@ -22,6 +21,7 @@ import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.shadow.ShadowRuns;
 import io.bumpless.worker.snapshot.StateOperations;
+import io.bumpless.worker.transfer.ExportCopier;
 import io.bumpless.worker.transfer.ImageServer;
 import java.io.IOException;
 import java.util.List;
@@ -64,9 +64,14 @@ public final class Worker implements Role {
     stateOperations =
         new StateOperations(
             environment,
-            replicas::openCurrentImage,
+            new ExportCopier(
+                environment,
+                replicas,
+                replicas::findRoute,
+                services.epochs()::getTiming,
+                services.store(),
+                services.imageClient()),
             services.store(),
-            services.writer(),
             services.savedStates(),
             services.pacer());
     shadows = new ShadowRuns(services);
@@ -127,10 +132,7 @@ public final class Worker implements Role {
       case WorkerCommand.Assign(long version, byte[] assignment) ->
           assignments.receive(version, assignment);
       case WorkerCommand.Inspect inspect -> inspector.handleInspect(manager, inspect);
-      case WorkerCommand.StateRequest request
-          when request.operation() instanceof StateOperation.OpenExport export ->
-          replicas.runBetweenTicks(
-              export.streamId(), () -> stateOperations.handleRequest(manager, request));
+
       case WorkerCommand.StateRequest request -> stateOperations.handleRequest(manager, request);
       case WorkerCommand.StartShadow start -> shadows.startRun(start.plan());
       case WorkerCommand.PollShadow poll -> shadows.handlePoll(manager, poll.id());

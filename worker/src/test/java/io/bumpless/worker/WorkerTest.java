@@ -197,7 +197,10 @@ class WorkerTest {
     restartWorker("a");
     fixture.simulation.runFor(Duration.ofSeconds(10));
     fixture.simulation.getNode("b").crash();
-    Runnable finishLoad = network.addFilter((sender, _, message) -> !(sender.equals("a") && message instanceof TransferMessage.Chunk));
+    Runnable finishLoad =
+        network.addFilter(
+            (sender, _, message) ->
+                !(sender.equals("a") && message instanceof TransferMessage.Chunk));
 
     restartWorker("d");
     fixture.simulation.runFor(Duration.ofSeconds(10));

@@ -9,6 +9,7 @@ import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.operator.StateClient;
 import io.bumpless.protocol.api.NetworkCut;
+import io.bumpless.protocol.api.Safeguard;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,6 +47,7 @@ public final class BackupCommand extends OperatorCommand {
     try {
       BackupManifest manifest = writeBackup(client, partial);
       partial.publishAs(target);
+      manifest.describeFailures().ifPresent(output::printProgress);
       long oldestTick = Collections.min(manifest.ticksByRegion().values());
       output.printResult(
           new Summary(
@@ -70,8 +73,20 @@ public final class BackupCommand extends OperatorCommand {
       throws IOException {
     StateClient states = client.getStateClient();
     try (RandomAccessFile file = new RandomAccessFile(directory.getStatesFile().toFile(), "rw")) {
-      CutDownload download = new CutDownload(states, file, output);
-      NetworkCut cut = download.copyRegions(Duration.ofSeconds(waitSeconds));
+      CutDownload download =
+          new CutDownload(
+              SnapshotSource.of(states),
+              file,
+              output::printProgress,
+              Duration.ofSeconds(waitSeconds));
+      NetworkCut cut;
+      List<Safeguard> safeguards;
+      byte[] auditRecord;
+      do {
+        cut = download.copyRegions();
+        safeguards = client.getAdministration().safeguards();
+        auditRecord = states.downloadAuditRecord();
+      } while (download.restartIfChanged());
       for (String sha256 : BackupDirectory.listJarSha256s(cut.network())) {
         Files.write(directory.getJarFile(sha256), client.downloadArtifact(sha256));
       }
@@ -83,8 +98,9 @@ public final class BackupCommand extends OperatorCommand {
               cut.network(),
               download.getParts(),
               directory.computeStatesCrc32c(),
-              client.getAdministration().safeguards(),
-              states.downloadAuditRecord()));
+              safeguards,
+              auditRecord,
+              download.getFailedComponents()));
     }
     return directory.verifyFiles();
   }

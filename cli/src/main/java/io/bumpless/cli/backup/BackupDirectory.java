@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.manager.state.Artifacts;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -46,7 +47,7 @@ record BackupDirectory(Path path) {
         path.resolve(CHECKSUM_NAME), Sha256.computeHex(json) + "  " + MANIFEST_NAME + "\n");
   }
 
-  /** Returns the manifest after checking every file against its checksum. */
+  /** Returns the manifest after checking every checksum, and that each component has a state. */
   BackupManifest verifyFiles() throws IOException {
     byte[] json = Files.readAllBytes(requireFile(path.resolve(MANIFEST_NAME)));
     String checksum =
@@ -65,6 +66,13 @@ record BackupDirectory(Path path) {
       checkIntact(jar, Sha256.computeHex(Files.readAllBytes(jar)).equals(sha256));
     }
     checkIntact(getStatesFile(), computeStatesCrc32c() == manifest.statesCrc32c());
+    checkIntact(getStatesFile(), Files.size(getStatesFile()) == manifest.sumStateBytes());
+    List<String> missingNames = manifest.listComponentsWithoutState();
+    if (!missingNames.isEmpty()) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          path + " is not a complete backup: it has no state of " + Text.formatNames(missingNames));
+    }
     return manifest;
   }
 

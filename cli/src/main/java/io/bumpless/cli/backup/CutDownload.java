@@ -2,9 +2,7 @@ package io.bumpless.cli.backup;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
-import io.bumpless.cli.OutputOptions;
 import io.bumpless.cli.Text;
-import io.bumpless.client.operator.StateClient;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.NetworkCut;
 import io.bumpless.protocol.api.NetworkCut.RegionCut;
@@ -25,7 +23,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Copies one cut of every region, all of the same epoch, into a file. A region whose snapshots
@@ -34,18 +34,30 @@ import java.util.stream.Collectors;
 final class CutDownload {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-  private final StateClient client;
+  private final SnapshotSource client;
   private final RandomAccessFile file;
-  private final OutputOptions output;
+  private final Consumer<String> progressListener;
+  private final Duration timeout;
+  private final long startNs = System.nanoTime();
   private final List<StateImport.Part> parts = new ArrayList<>();
+  private final Map<String, NetworkCut.Snapshot> copiedSnapshots = new TreeMap<>();
   private final NavigableMap<String, Long> ticksByRegion = new TreeMap<>();
   private final Set<RegionCut> attemptedCuts = new HashSet<>();
   private final Set<String> silentWorkers = new HashSet<>();
+  private NetworkCut cut;
 
-  CutDownload(StateClient client, RandomAccessFile file, OutputOptions output) {
+  /** No attempt starts after {@code timeout}. */
+  CutDownload(
+      SnapshotSource client,
+      RandomAccessFile file,
+      Consumer<String> progressListener,
+      Duration timeout)
+      throws IOException {
     this.client = client;
     this.file = file;
-    this.output = output;
+    this.progressListener = progressListener;
+    this.timeout = timeout;
+    cut = client.describeCut();
   }
 
   List<StateImport.Part> getParts() {
@@ -56,56 +68,67 @@ final class CutDownload {
     return ticksByRegion;
   }
 
-  /**
-   * Returns the epoch and network that the copied states belong to. No attempt starts after {@code
-   * timeout}.
-   */
-  NetworkCut copyRegions(Duration timeout) throws IOException {
-    long startNs = System.nanoTime();
+  List<String> getFailedComponents() {
+    return copiedSnapshots.values().stream()
+        .filter(NetworkCut.Snapshot::isFailed)
+        .map(NetworkCut.Snapshot::component)
+        .toList();
+  }
+
+  /** Returns the epoch and network that the copied states belong to. */
+  NetworkCut copyRegions() throws IOException {
+    if (cut.network().components().isEmpty()) {
+      throw new CommandException(ExitCode.FAILURE, "the cluster runs no network");
+    }
     List<String> reportedRegions = List.of();
-    for (NetworkCut cut = client.describeCut(); ; cut = refreshCut(cut)) {
-      if (cut.network().components().isEmpty()) {
-        throw new CommandException(ExitCode.FAILURE, "the cluster runs no network");
-      }
-      List<String> missingRegions = copyAvailableRegions(cut);
-      if (missingRegions.isEmpty()) {
+    while (true) {
+      copyAvailableRegions();
+      if (copiedSnapshots.size() == cut.network().components().size()) {
         return cut;
       }
-      if (System.nanoTime() - startNs > timeout.toNanos()) {
-        throw new CommandException(
-            ExitCode.FAILURE,
-            "no readable checkpoint of %s within %d s; see `bumpless status`, or raise --wait"
-                .formatted(Text.formatNames(missingRegions), timeout.toSeconds()));
-      }
+      List<String> missingRegions =
+          Stream.concat(cut.pendingRegions().stream(), listUncopiedRegions().map(RegionCut::name))
+              .toList();
+      checkTimeout("no readable checkpoint of " + Text.formatNames(missingRegions));
       if (!missingRegions.equals(reportedRegions)) {
         reportedRegions = missingRegions;
-        output.printProgress(
+        progressListener.accept(
             "waiting for the next checkpoint of " + Text.formatNames(missingRegions));
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      restartIfChanged();
     }
   }
 
-  private NetworkCut refreshCut(NetworkCut previous) throws IOException {
-    NetworkCut cut = client.describeCut();
-    if (cut.epoch() != previous.epoch()) {
-      output.printProgress("a change was applied; starting again with epoch " + cut.epoch());
-      parts.clear();
-      ticksByRegion.clear();
-      attemptedCuts.clear();
-      file.setLength(0);
+  /** Discards the copied states if a change has been applied since, and then returns true. */
+  boolean restartIfChanged() throws IOException {
+    long copiedEpoch = cut.epoch();
+    cut = client.describeCut();
+    if (cut.epoch() == copiedEpoch) {
+      return false;
     }
-    return cut;
+    checkTimeout("no copy without a concurrent change");
+    progressListener.accept("a change was applied; starting again with epoch " + cut.epoch());
+    parts.clear();
+    copiedSnapshots.clear();
+    ticksByRegion.clear();
+    attemptedCuts.clear();
+    file.setLength(0);
+    return true;
   }
 
-  /** Returns the names of the regions that are still missing. */
-  private List<String> copyAvailableRegions(NetworkCut cut) throws IOException {
+  /** A region can split at a cut, so its name does not tell whether it was copied. */
+  private Stream<RegionCut> listUncopiedRegions() {
+    return cut.regions().stream()
+        .filter(
+            region ->
+                region.snapshots().stream()
+                    .anyMatch(snapshot -> !copiedSnapshots.containsKey(snapshot.component())));
+  }
+
+  private void copyAvailableRegions() throws IOException {
     List<RegionCut> regions =
-        cut.regions().stream()
-            .filter(
-                region ->
-                    !ticksByRegion.containsKey(region.name()) && !attemptedCuts.contains(region))
-            .toList();
+        listUncopiedRegions().filter(region -> !attemptedCuts.contains(region)).toList();
     attemptedCuts.addAll(regions);
     silentWorkers.clear();
     Map<Integer, List<StoredSnapshot>> copiesByStream =
@@ -113,10 +136,6 @@ final class CutDownload {
     for (RegionCut region : regions) {
       copyRegion(region, copiesByStream);
     }
-    List<String> missingRegions = new ArrayList<>(cut.pendingRegions());
-    cut.regions().forEach(region -> missingRegions.add(region.name()));
-    missingRegions.removeIf(ticksByRegion::containsKey);
-    return missingRegions;
   }
 
   private Map<Integer, List<StoredSnapshot>> findCopies(List<RegionCut> regions)
@@ -126,7 +145,7 @@ final class CutDownload {
             .flatMap(region -> region.snapshots().stream())
             .map(NetworkCut.Snapshot::streamId)
             .toList();
-    output.printProgress("copying the state of " + streamIds.size() + " components");
+    progressListener.accept("copying the state of " + streamIds.size() + " components");
     long maxTick = regions.stream().mapToLong(RegionCut::tick).max().orElseThrow();
     return client.findSnapshots(new SnapshotQuery(streamIds, maxTick)).stream()
         .collect(Collectors.groupingBy(StoredSnapshot::streamId));
@@ -150,6 +169,7 @@ final class CutDownload {
       copied.add(new StateImport.Part(snapshot.component(), source.get().sizeBytes()));
     }
     parts.addAll(copied);
+    region.snapshots().forEach(snapshot -> copiedSnapshots.put(snapshot.component(), snapshot));
     ticksByRegion.put(region.name(), region.tick());
   }
 
@@ -162,11 +182,15 @@ final class CutDownload {
           return Optional.of(copy);
         }
       } catch (ApiException e) {
-        if (e.getCode() == ApiException.Code.UNAVAILABLE) {
-          silentWorkers.add(copy.worker());
-        } else if (e.getCode() != ApiException.Code.CONFLICT) {
+        if (e.getCode() != ApiException.Code.CONFLICT) {
           throw e;
         }
+      } catch (IOException _) {
+        // A silent worker and a silent leader fail the request alike. Only the latter fails this
+        // one.
+        client.describeCut();
+        progressListener.accept(copy.worker() + " does not answer; reading from another worker");
+        silentWorkers.add(copy.worker());
       }
       file.setLength(startOffset);
     }

@@ -7,14 +7,17 @@ import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.cli.state.CopyProgress;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.operator.StateClient;
+import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
-import io.bumpless.protocol.api.Safeguard;
-import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.StateImport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
@@ -23,7 +26,7 @@ import picocli.CommandLine.Parameters;
 
 /**
  * {@code bumpless restore}. It verifies the whole backup before it sends any of it, and can be
- * repeated after a failure.
+ * repeated after a failure or an interruption.
  */
 @Command(name = "restore", description = "Start a new cluster's network from a backup.")
 public final class RestoreCommand extends OperatorCommand {
@@ -40,6 +43,40 @@ public final class RestoreCommand extends OperatorCommand {
     BackupDirectory directory = new BackupDirectory(source);
     BackupManifest manifest = directory.verifyFiles();
     StateClient states = client.getStateClient();
+    manifest.describeFailures().ifPresent(output::printProgress);
+    OptionalLong interruptedId = findInterruptedRestore(client, manifest);
+    long importId =
+        interruptedId.isPresent()
+            ? interruptedId.getAsLong()
+            : submitRestore(client, directory, manifest);
+    int exitCode = ChangeProgress.followChange(client, getChangeId(importId), output);
+    states.deleteImport(importId);
+    return exitCode;
+  }
+
+  /** Returns the import of an earlier command whose change is applied or in progress. */
+  private static OptionalLong findInterruptedRestore(OperatorClient client, BackupManifest manifest)
+      throws IOException {
+    for (long importId : listImportIds(client.getStateClient(), manifest)) {
+      try {
+        ChangeState state = client.getChange(getChangeId(importId)).state();
+        if (state == ChangeState.APPLIED || !state.isFinal()) {
+          return OptionalLong.of(importId);
+        }
+      } catch (ApiException e) {
+        if (e.getCode() != ApiException.Code.NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the id of the import. */
+  private long submitRestore(
+      OperatorClient client, BackupDirectory directory, BackupManifest manifest)
+      throws IOException {
+    StateClient states = client.getStateClient();
     if (states.describeCut().epoch() != 0) {
       throw new CommandException(
           ExitCode.FAILURE, "this cluster already has a network; restore onto a new cluster");
@@ -49,27 +86,37 @@ public final class RestoreCommand extends OperatorCommand {
       client.uploadArtifact(sha256, Files.readAllBytes(directory.getJarFile(sha256)));
     }
     long importId = uploadStates(states, directory, manifest);
-    ChangeRequest request = createRequest(manifest, importId);
-    client.submitChange(request);
-    int exitCode = ChangeProgress.followChange(client, request.id(), output);
-    if (exitCode == ExitCode.SUCCESS) {
-      for (Safeguard safeguard : manifest.safeguards()) {
-        client.setSafeguard(new SafeguardRequest(safeguard, true, request.comment()));
-      }
-    }
-    states.deleteImport(importId);
-    return exitCode;
+    states.startRestore(
+        new RestoreRequest(
+            getChangeId(importId), manifest.safeguards(), manifest.failedComponents()));
+    client.submitChange(createRequest(manifest, importId));
+    return importId;
+  }
+
+  /** A command deletes its import last, so each of these belongs to an interrupted one. */
+  private static List<Long> listImportIds(StateClient states, BackupManifest manifest)
+      throws IOException {
+    return states.listImports().stream()
+        .filter(
+            stored ->
+                stored.crc32c() == manifest.statesCrc32c()
+                    && stored.parts().equals(manifest.listImportParts()))
+        .map(StateImport::id)
+        .toList();
+  }
+
+  private static String getChangeId(long importId) {
+    return "restore-" + importId;
   }
 
   private long uploadStates(StateClient states, BackupDirectory directory, BackupManifest manifest)
       throws IOException {
-    for (StateImport interrupted : states.listImports()) {
-      if (interrupted.parts().equals(manifest.states())) {
-        states.deleteImport(interrupted.id());
-      }
+    for (long importId : listImportIds(states, manifest)) {
+      states.deleteImport(importId);
     }
     StateImport created =
-        states.createImport(manifest.sumStateBytes(), manifest.statesCrc32c(), manifest.states());
+        states.createImport(
+            manifest.sumStateBytes(), manifest.statesCrc32c(), manifest.listImportParts());
     try (InputStream images = Files.newInputStream(directory.getStatesFile())) {
       states.uploadImport(created, images, new CopyProgress(output, created.sizeBytes()));
     }
@@ -83,7 +130,7 @@ public final class RestoreCommand extends OperatorCommand {
         .components()
         .forEach(component -> importedStates.put(component.name(), importId));
     return new ChangeRequest(
-        "restore-" + importId,
+        getChangeId(importId),
         manifest.network(),
         0L,
         false,

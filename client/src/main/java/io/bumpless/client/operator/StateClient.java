@@ -2,6 +2,7 @@ package io.bumpless.client.operator;
 
 import io.bumpless.client.operator.ManagerConnections.Call;
 import io.bumpless.protocol.api.NetworkCut;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExport;
 import io.bumpless.protocol.api.StateExportRequest;
@@ -146,6 +147,10 @@ public final class StateClient {
   public void restoreAuditRecord(byte[] encoded) throws IOException {
     connections.sendCall(
         new Call("PUT", "/audit-record", "application/octet-stream", encoded, RELAY_TIME));
+  }
+
+  public void startRestore(RestoreRequest request) throws IOException {
+    connections.sendCall(Call.createPost("/restores", request, RELAY_TIME));
   }
 
   private byte[] sendCall(String method, String path) throws IOException {

@@ -146,6 +146,17 @@ public record Observation(
     return stateBytes;
   }
 
+  /** Returns the format of the state, which is not the declared one after a failed migration. */
+  public String getStateFormat(DeployedComponent component) {
+    return component.hosting().hosts().stream()
+        .flatMap(host -> Stream.ofNullable(workers.get(host)))
+        .flatMap(
+            status ->
+                Stream.ofNullable(status.replicas().unmigratedFormats().get(component.streamId())))
+        .findFirst()
+        .orElse(component.profile().stateFormat());
+  }
+
   /** Returns the median of the gateways' wall clocks, so that no single wrong clock matters. */
   public long getMedianUnixUs(long ownUnixUs) {
     long[] times =

@@ -1,22 +1,22 @@
 package io.bumpless.manager.cluster;
 
-import java.util.List;
-import io.bumpless.protocol.SavedStateId;
-import io.bumpless.manager.state.Deployment;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import io.bumpless.protocol.WorkerAssignment;
-import java.util.Map;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.SavedStates;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which workers store each saved state, and which components start from one. */
 public final class SavedStateLayout {

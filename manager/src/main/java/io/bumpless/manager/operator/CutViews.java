@@ -22,7 +22,11 @@ final class CutViews {
         Integer digest = component.trust().cutDigest();
         if (digest != null && component.cutTick() == tick && component.revisions().size() == 1) {
           snapshots.add(
-              new NetworkCut.Snapshot(component.spec().name(), component.streamId(), digest));
+              new NetworkCut.Snapshot(
+                  component.spec().name(),
+                  component.streamId(),
+                  digest,
+                  deployment.isFailedAt(component, tick)));
         }
       }
       if (snapshots.size() == region.components().size()) {

@@ -14,6 +14,7 @@ import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.api.NetworkCut;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExport;
 import io.bumpless.protocol.api.StateExportRequest;
@@ -196,6 +197,20 @@ final class ManagerStateService implements StateService {
           }
           return requests.waitForProposal(
               () -> restored.isRestoredIn(context.getState().getChanges()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> startRestore(RestoreRequest request) {
+    return requests.runRequest(
+        context -> {
+          if (!context.getState().canStartRestore()) {
+            throw new ApiException(
+                Code.CONFLICT,
+                "this cluster has a network or an unfinished change; restore onto a new cluster");
+          }
+          context.propose(new LogEntry.StartRestore(request));
+          return requests.waitForProposal(() -> request.equals(getSavedStates(context).restore()));
         });
   }
 

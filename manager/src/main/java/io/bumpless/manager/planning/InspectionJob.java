@@ -3,6 +3,7 @@ package io.bumpless.manager.planning;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
@@ -32,6 +33,7 @@ final class InspectionJob {
 
   private final LeaderContext context;
   private final DesiredState desired;
+  private final Observation observation;
   private final long requestId;
   private final long startNs;
 
@@ -54,6 +56,7 @@ final class InspectionJob {
     this.replacedStateBytes = replacedStateBytes;
     this.onInspection = onInspection;
     desired = context.getState().getDesired();
+    observation = context.monitor().observe();
     startNs = context.environment().clock().getMonotonicNs();
   }
 
@@ -79,7 +82,7 @@ final class InspectionJob {
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
     Map<String, String> runningFormats = new HashMap<>();
     for (DeployedComponent component : desired.deployment().listRunningComponents()) {
-      runningFormats.put(component.spec().name(), component.profile().stateFormat());
+      runningFormats.put(component.spec().name(), observation.getStateFormat(component));
     }
     List<Candidate> candidates = new ArrayList<>();
     for (NetworkDiff.ComponentEdit edit : diff.components()) {

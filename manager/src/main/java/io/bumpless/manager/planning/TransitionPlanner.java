@@ -96,7 +96,9 @@ final class TransitionPlanner {
     List<GatewayAssignment.GroupPlan> groupPlans =
         groups.createPlans(regionKeysByGroup.keySet(), epoch);
     List<Integer> rehearsedIds =
-        graph.findBetween(request.profiles().keySet()).stream().map(streamIds::get).toList();
+        request.desired().findRestore(changeId).isPresent()
+            ? List.of()
+            : graph.findBetween(request.profiles().keySet()).stream().map(streamIds::get).toList();
     PlanReporter reporter = new PlanReporter(request, edits);
     long timeoutUs =
         BASE_TIMEOUT_US + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;

@@ -2,6 +2,7 @@ package io.bumpless.manager.state;
 
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import java.util.ArrayDeque;
@@ -83,6 +84,13 @@ public final class AdministrationLog {
     } else if (submission.stateMode() == Change.StateMode.RESTORE) {
       addAction(
           origin, "restored the state from before change " + submission.revertedId(), comment);
+    }
+  }
+
+  void restoreSafeguards(RestoreRequest restore, Change change, long unixUs) {
+    Origin origin = new Origin(change.submission().origin().user(), unixUs);
+    for (Safeguard safeguard : restore.safeguards()) {
+      setSafeguard(new SafeguardRequest(safeguard, true, "change " + change.getId()), origin);
     }
   }
 

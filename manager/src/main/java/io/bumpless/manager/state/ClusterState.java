@@ -13,6 +13,7 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.NetworkHistory;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.Safeguard;
@@ -114,6 +115,10 @@ public final class ClusterState {
     return order;
   }
 
+  public boolean canStartRestore() {
+    return desired.deployment().getEpoch().number() == 0 && changes.getUnfinished().isEmpty();
+  }
+
   public List<Transition> getCommittedTransitions() {
     return desired.transitions().stream()
         .filter(transition -> requireNonNull(changes.find(transition.changeId())).isCommitted())
@@ -203,6 +208,7 @@ public final class ClusterState {
           administration.addAction(origin, description, "");
       case LogEntry.RestoreAudit(AuditRecord restored, Origin origin) ->
           restoreAudit(restored, origin);
+      case LogEntry.StartRestore(RestoreRequest request) -> startRestore(index, request);
       case LogEntry.StoreArtifact(var chunk) ->
           artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence()));
     }
@@ -222,6 +228,12 @@ public final class ClusterState {
       changes.addAll(restored.changes());
       administration.prependActions(restored.actions());
       administration.addAction(origin, "restored the audit record of a backup", "");
+    }
+  }
+
+  private void startRestore(long index, RestoreRequest request) {
+    if (canStartRestore()) {
+      desired = desired.withSavedStates(index, desired.savedStates().withRestore(request));
     }
   }
 
@@ -365,6 +377,9 @@ public final class ClusterState {
     Network network = requireNonNull(resolveNetwork(change, desired.deployment().network()));
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
     administration.addStateReplacement(change, apply.unixUs());
+    desired
+        .findRestore(change.getId())
+        .ifPresent(restore -> administration.restoreSafeguards(restore, change, apply.unixUs()));
     history =
         HistoryRecorder.addActivation(
             history,

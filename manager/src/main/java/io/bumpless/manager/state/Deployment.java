@@ -10,6 +10,7 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.Revision;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -198,6 +200,22 @@ public record Deployment(
 
   Deployment withTrusts(Map<Integer, ComponentTrust> trusts) {
     return editComponents(trusts, DeployedComponent::withTrust);
+  }
+
+  /** Fails every step of the first revision of the components with {@code names}. */
+  Deployment withFailedComponents(Set<String> names) {
+    return withTrusts(
+        components.values().stream()
+            .filter(component -> names.contains(component.spec().name()))
+            .collect(
+                Collectors.toMap(
+                    DeployedComponent::streamId,
+                    component ->
+                        component
+                            .trust()
+                            .withFailure(
+                                new WorkerAssignment.ForcedFailure(0, component.creationEpoch()),
+                                false))));
   }
 
   private <T> Deployment editComponents(

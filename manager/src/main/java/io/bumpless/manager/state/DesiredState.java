@@ -5,8 +5,11 @@ import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.EndedGroup;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.api.RestoreRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +42,7 @@ public record DesiredState(
   public Deployment createOverlap() {
     Deployment overlap = deployment;
     for (Transition transition : transitions) {
-      overlap = overlap.merge(transition, Epoch.NOT_ACTIVATED, deployment.network());
+      overlap = mergeTransition(overlap, transition, Epoch.NOT_ACTIVATED, deployment.network());
     }
     return overlap;
   }
@@ -49,6 +52,13 @@ public record DesiredState(
         .filter(candidate -> candidate.changeId().equals(changeId))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the request by which {@code changeId} restores a backup, if it does. */
+  public Optional<RestoreRequest> findRestore(String changeId) {
+    return Optional.ofNullable(savedStates.restore())
+        .filter(
+            restore -> restore.changeId().equals(changeId) && deployment.getEpoch().number() == 0);
   }
 
   public Timing getTiming() {
@@ -101,7 +111,7 @@ public record DesiredState(
    */
   DesiredState withActivation(long index, Transition transition, long tick, Network network) {
     Epoch newest = deployment.getEpoch();
-    Deployment merged = deployment.merge(transition, tick, network);
+    Deployment merged = mergeTransition(deployment, transition, tick, network);
     if (transition.epoch() < newest.number() || tick < newest.activationTick()) {
       merged = merged.withEpoch(new Epoch(lastEpoch + 1, Math.max(tick, newest.activationTick())));
     }
@@ -162,6 +172,14 @@ public record DesiredState(
         endedGroups,
         drainedNodes,
         newSavedStates);
+  }
+
+  private Deployment mergeTransition(
+      Deployment base, Transition transition, long activationTick, Network network) {
+    Deployment merged = base.merge(transition, activationTick, network);
+    return findRestore(transition.changeId())
+        .map(restore -> merged.withFailedComponents(Set.copyOf(restore.failedComponents())))
+        .orElse(merged);
   }
 
   private List<Transition> listOthers(Transition excluded) {

@@ -5,6 +5,7 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.SafeguardRequest;
@@ -132,6 +133,10 @@ public sealed interface LogEntry {
   /** Adopts the audit record of a backup, if the cluster has had no change. */
   @Since(2)
   record RestoreAudit(AuditRecord auditRecord, Origin origin) implements LogEntry {}
+
+  /** Announces the restore of a backup, if the cluster has no network and no unfinished change. */
+  @Since(3)
+  record StartRestore(RestoreRequest request) implements LogEntry {}
 
   /** Stores part of a JAR. */
   record StoreArtifact(WorkerCommand.ArtifactChunk chunk) implements LogEntry {}

@@ -2,6 +2,7 @@ package io.bumpless.manager.state;
 
 import io.bumpless.model.Since;
 import io.bumpless.protocol.SavedStateId;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.StateImport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,17 +23,19 @@ import org.jspecify.annotations.Nullable;
  * @param restorePoints those of the latest applied changes that have one, oldest first
  * @param pendingRestorePoints those of transitions; each is valid while its transition runs
  * @param originsByStream the image that replaces the initial state of a component
+ * @param restore the last announced restore of a backup
  */
 public record SavedStates(
     List<Import> imports,
     List<RestorePoint> restorePoints,
     List<RestorePoint> pendingRestorePoints,
-    SortedMap<Integer, Image> originsByStream) {
+    SortedMap<Integer, Image> originsByStream,
+    @Since(3) @Nullable RestoreRequest restore) {
   public static final int MAX_IMPORT_COUNT = 16;
   public static final int MAX_RESTORE_POINT_COUNT = 4;
 
   static final SavedStates EMPTY =
-      new SavedStates(List.of(), List.of(), List.of(), Collections.emptySortedMap());
+      new SavedStates(List.of(), List.of(), List.of(), Collections.emptySortedMap(), null);
 
   /**
    * One image, and the workers that store it.
@@ -113,13 +116,19 @@ public record SavedStates(
 
   SavedStates withImport(Import added) {
     List<Import> newImports = Stream.concat(imports.stream(), Stream.of(added)).toList();
-    return new SavedStates(newImports, restorePoints, pendingRestorePoints, originsByStream);
+    return new SavedStates(
+        newImports, restorePoints, pendingRestorePoints, originsByStream, restore);
+  }
+
+  SavedStates withRestore(RestoreRequest request) {
+    return new SavedStates(imports, restorePoints, pendingRestorePoints, originsByStream, request);
   }
 
   SavedStates withoutImport(long id) {
     List<Import> newImports =
         imports.stream().filter(stored -> stored.request().id() != id).toList();
-    return new SavedStates(newImports, restorePoints, pendingRestorePoints, originsByStream);
+    return new SavedStates(
+        newImports, restorePoints, pendingRestorePoints, originsByStream, restore);
   }
 
   /** Replaces each image that has the id of one of {@code updates}. */
@@ -141,7 +150,8 @@ public record SavedStates(
                         point.isRequired()))
             .toList(),
         pendingRestorePoints,
-        mapImages(originsByStream, update));
+        mapImages(originsByStream, update),
+        restore);
   }
 
   private static <K> SortedMap<K, Image> mapImages(
@@ -165,7 +175,8 @@ public record SavedStates(
         imports,
         restorePoints,
         Stream.concat(pending, Stream.ofNullable(prepare.restorePoint())).toList(),
-        origins);
+        origins,
+        restore);
   }
 
   /**
@@ -183,6 +194,7 @@ public record SavedStates(
         points.remove(sameKind.getFirst());
       }
     }
-    return new SavedStates(imports, List.copyOf(points), List.copyOf(pending), originsByStream);
+    return new SavedStates(
+        imports, List.copyOf(points), List.copyOf(pending), originsByStream, restore);
   }
 }

@@ -4,6 +4,7 @@ import static io.bumpless.node.http.OperatorRoutes.awaitResult;
 
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
@@ -107,6 +108,15 @@ final class StateRoutes {
                                 (int) request.getQueryNumber("stream_id", Integer.MAX_VALUE, 0),
                                 request.getQueryNumber("tick", Long.MAX_VALUE, 0),
                                 getOffset(request))))),
+        Route.of(
+            "POST",
+            "/restores",
+            Permission.ADMINISTER,
+            request ->
+                awaitCompletion(
+                    service
+                        .getStateService()
+                        .startRestore(request.readJson(RestoreRequest.class)))),
         createRoute(
             "POST",
             "/state-imports",

@@ -13,6 +13,10 @@ public record NetworkCut(
   /** The snapshots of all components of a region after {@code tick}. */
   public record RegionCut(String name, long tick, List<Snapshot> snapshots) {}
 
-  /** A component's snapshot, with the digest on which its replicas agreed. */
-  public record Snapshot(String component, int streamId, int digest) {}
+  /**
+   * A component's snapshot, with the digest on which its replicas agreed.
+   *
+   * @param isFailed true if a resolution has failed the component, whose true state may be lost
+   */
+  public record Snapshot(String component, int streamId, int digest, boolean isFailed) {}
 }

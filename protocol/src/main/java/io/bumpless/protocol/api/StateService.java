@@ -47,4 +47,7 @@ public interface StateService {
    * Adopts another cluster's audit record. It is refused once this cluster has a change of its own.
    */
   CompletableFuture<?> restoreAuditRecord(String user, byte[] encoded);
+
+  /** Precedes the change that restores a backup. It is refused once the cluster has a network. */
+  CompletableFuture<?> startRestore(RestoreRequest request);
 }

@@ -32,6 +32,7 @@ public final class ApiJson {
           "autoRevertMs",
           "base",
           "baseEpoch",
+          "failedComponents",
           "group",
           "parts",
           "resetState",

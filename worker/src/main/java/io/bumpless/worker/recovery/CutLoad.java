@@ -3,17 +3,14 @@ package io.bumpless.worker.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
-import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Timing;
-import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.code.Outcome;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
-import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +32,7 @@ final class CutLoad extends StateLoad {
       replica.startLoading(replica.getReplayTick());
       if (replica.getPlan().baseImage() == null) {
         createInitialState(replica);
-      } else if (startsFromSavedState(replica)) {
-        readImages(List.of(replica));
+
       } else {
         snapshotReplicas.add(replica);
       }
@@ -53,38 +49,18 @@ final class CutLoad extends StateLoad {
    */
   static boolean isLoadable(ReplicaServices services, Replica replica) {
     TransferMessage.Selector image = replica.getPlan().baseImage();
-    ReplicaRevision first = replica.getRevision(0);
-    return first.getFailure() == null
-        && (image == null || services.store().findImage(image) != null)
-        && (!startsFromSavedState(replica) || first.getInstance() != null);
+    return replica.getRevision(0).getFailure() == null
+        && (image == null || services.store().findImage(image) != null);
   }
 
-  /** An operator chose a saved state, so one that has another format fails the change. */
+  /** An operator chose a saved state, so an invalid one fails the change. */
   @Override
-  void addState(Replica replica, State state) {
-    Instance instance = replica.getRevision(0).getInstance();
-    if (startsFromSavedState(replica) && instance != null && !instance.canRunOn(state)) {
-      handleInvalidImage(
-          List.of(replica),
-          "it has format \"%s\"; expected \"%s\""
-              .formatted(state.getFormat(), instance.getProfile().stateFormat()));
-      cancel();
-    }
-    super.addState(replica, state);
-  }
-
-  @Override
-  void handleInvalidImage(List<Replica> targets, String reason) {
-    if (startsFromSavedState(targets.getFirst())) {
-      targets.getFirst().getRevision(0).setFailure("cannot start from the saved state: " + reason);
+  void handleInvalidImage(Replica target, String reason) {
+    if (target.getPlan().startsFromSavedState()) {
+      target.getRevision(0).setFailure("cannot start from the saved state: " + reason);
     } else {
-      super.handleInvalidImage(targets, reason);
+      super.handleInvalidImage(target, reason);
     }
-  }
-
-  private static boolean startsFromSavedState(Replica replica) {
-    TransferMessage.Selector image = replica.getPlan().baseImage();
-    return image != null && SavedStateId.isReserved(image.streamId());
   }
 
   private void readImages(List<Replica> targets) {

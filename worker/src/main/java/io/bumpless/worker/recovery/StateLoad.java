@@ -84,10 +84,9 @@ abstract class StateLoad {
   /** Runs when the sources of a download have opened its images. */
   void handleOpened() {}
 
-  /** Runs when the images of {@code targets} have the right digests, but cannot become states. */
-  void handleInvalidImage(List<Replica> targets, String reason) {
-    LOGGER.error(
-        "Cannot restore the state of streamId={}: {}", targets.getFirst().getStreamId(), reason);
+  /** Runs when the image of {@code target} has the right digest, but cannot become a state. */
+  void handleInvalidImage(Replica target, String reason) {
+    LOGGER.error("Cannot restore the state of streamId={}: {}", target.getStreamId(), reason);
   }
 
   /** Takes over {@code state}, and installs all states once it is the last. */
@@ -123,7 +122,7 @@ abstract class StateLoad {
       if (getImageCount() != targets.size()) {
         cancel();
       } else if (error != null) {
-        handleInvalidImage(targets, error);
+        handleInvalidImage(targets.get(getInvalidImageIndex()), error);
         cancel();
       } else {
         List<State> finished = finishStates();

@@ -22,6 +22,7 @@ public abstract class StateSink implements ImageSink {
   private final Queue<StateBuilder> builders = new ConcurrentLinkedQueue<>();
   private volatile @Nullable StateBuilder current;
   private volatile @Nullable String error;
+  private volatile int errorIndex;
   private @Nullable Download download;
 
   protected StateSink(Scheduler scheduler) {
@@ -47,6 +48,7 @@ public abstract class StateSink implements ImageSink {
         requireNonNull(current).write(ByteBuffer.wrap(bytes, offset, length));
       }
     } catch (ComponentException e) {
+      errorIndex = builders.size() - 1;
       error = e.getMessage();
     }
   }
@@ -69,6 +71,13 @@ public abstract class StateSink implements ImageSink {
     return error == null && !builders.stream().allMatch(StateBuilder::isComplete)
         ? "the state is incomplete"
         : error;
+  }
+
+  /** Returns the index of the image that {@link #findError} describes. */
+  int getInvalidImageIndex() {
+    return error != null
+        ? errorIndex
+        : (int) builders.stream().takeWhile(StateBuilder::isComplete).count();
   }
 
   /** Returns the state of each image. The caller then owns them. */

@@ -1,5 +1,7 @@
 package io.bumpless.worker.region;
 
+import io.bumpless.engine.Instance;
+import io.bumpless.engine.State;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.worker.rehearsal.RehearsalRound;
 import io.bumpless.worker.rehearsal.ReplicaRehearsal;
@@ -28,7 +30,7 @@ final class PreparationStatus {
         boolean isRevisionPrepared =
             replica.getNewestRevision().getEpoch() != round.getEpoch() || addRevision(replica);
         boolean isRehearsed =
-            !round.isRehearsed(replica.getStreamId()) || addRehearsal(round, replica.getStreamId());
+            !round.isRehearsed(replica.getStreamId()) || addRehearsal(round, replica);
         if (!isRevisionPrepared || !isRehearsed) {
           unpreparedStreamIds.add(replica.getStreamId());
         }
@@ -49,7 +51,9 @@ final class PreparationStatus {
   }
 
   /** Returns true if the rehearsal has passed. */
-  private boolean addRehearsal(RehearsalRound round, int streamId) {
+  private boolean addRehearsal(RehearsalRound round, Replica replica) {
+    int streamId = replica.getStreamId();
+    addFailure(round.getEpoch(), streamId, findFormatMismatch(replica));
     ReplicaRehearsal rehearsal = round.findRehearsal(streamId);
     if (rehearsal == null) {
       return false;
@@ -60,6 +64,21 @@ final class PreparationStatus {
       rehearsals.add(report);
     }
     return report != null;
+  }
+
+  /** Returns why a new component cannot run on the saved state that it has loaded, or null. */
+  private static @Nullable String findFormatMismatch(Replica replica) {
+    State state = replica.getState();
+    Instance instance = replica.getNewestRevision().getInstance();
+    if (replica.getPlan().revisions().size() > 1
+        || replica.getNextTick() != Replica.UNKNOWN_TICK
+        || state == null
+        || instance == null
+        || instance.canRunOn(state)) {
+      return null;
+    }
+    return "cannot start from the saved state: it has format \"%s\"; expected \"%s\""
+        .formatted(state.getFormat(), instance.getProfile().stateFormat());
   }
 
   private void addFailure(long epoch, int streamId, @Nullable String reason) {

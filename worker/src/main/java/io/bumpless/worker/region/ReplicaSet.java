@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
 import io.bumpless.stream.RouteIndex;
@@ -218,12 +219,9 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     requireNonNull(members.get(streamId)).replica.getImageRequests().addRequest(tick, onImage);
   }
 
-  /** Returns an image of a replica that is between two ticks, or null if it has no state. */
-  public @Nullable SnapshotImage openCurrentImage(int streamId) {
-    Member member = members.get(streamId);
-    return member != null && isStarted(member.replica) && !member.replica.isStepping()
-        ? member.replica.openImage()
-        : null;
+  /** Returns null unless this worker has a replica of {@code streamId}. */
+  public @Nullable StreamRoute findRoute(int streamId) {
+    return members.containsKey(streamId) ? services.hub().getRoute(streamId) : null;
   }
 
   public List<State> listIdleStates() {

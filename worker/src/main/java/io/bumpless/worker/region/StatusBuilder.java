@@ -1,15 +1,19 @@
 package io.bumpless.worker.region;
 
+import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.worker.replica.Replica;
+import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
@@ -35,6 +39,7 @@ public final class StatusBuilder {
   private final List<WorkerReport.Rehearsal> rehearsals = new ArrayList<>();
   private final List<WorkerReport.Transfer> transfers = new ArrayList<>();
   private final List<WorkerReport.StateSize> stateSizes = new ArrayList<>();
+  private final Map<Integer, String> unmigratedFormats = new TreeMap<>();
 
   public StatusBuilder(ReplicaServices services) {
     this.services = services;
@@ -55,6 +60,7 @@ public final class StatusBuilder {
             crashes,
             haltChecksums,
             services.hub().getReport(),
+            unmigratedFormats,
             services.store().isVerified()),
         sortIds(unpreparedStreamIds),
         failures,
@@ -83,6 +89,11 @@ public final class StatusBuilder {
         case RETIRED -> {}
       }
       State state = replica.getState();
+      ReplicaRevision revision = replica.getCurrentRevision();
+      Instance instance = revision == null ? null : revision.getInstance();
+      if (state != null && instance != null && !instance.canRunOn(state)) {
+        unmigratedFormats.put(replica.getStreamId(), state.getFormat());
+      }
       if (state != null && state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES) {
         stateSizes.add(new WorkerReport.StateSize(replica.getStreamId(), state.getSizeBytes()));
       }

@@ -119,8 +119,8 @@ public final class CheckpointWriter {
     return false;
   }
 
-  /** Keeps an unfinished {@code image} out of the store. Returns false if it was not pending. */
-  boolean removePendingImage(SnapshotImage image) {
+  /** Returns false if {@code image} was discarded. */
+  private boolean removePendingImage(SnapshotImage image) {
     List<SnapshotImage> pendingImages = pendingImagesByStream.get(image.getStreamId());
     if (pendingImages == null || !pendingImages.remove(image)) {
       return false;

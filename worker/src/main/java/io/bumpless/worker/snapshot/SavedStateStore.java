@@ -1,15 +1,15 @@
 package io.bumpless.worker.snapshot;
 
-import java.util.Set;
-import io.bumpless.protocol.SavedStateId;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.engine.State;
+import io.bumpless.protocol.SavedStateId;
+import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the imports and restore points on this worker's disk that its assignment lists. */
 public final class SavedStateStore {

@@ -11,10 +11,10 @@ import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,71 +30,96 @@ final class StateExporter {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Environment environment;
-  private final IntFunction<@Nullable SnapshotImage> currentImages;
+  private final ExportSource source;
   private final CheckpointStore store;
-  private final CheckpointWriter writer;
   private final Pacer pacer;
   private final Map<Long, Export> exports = new TreeMap<>();
 
-  private static final class Export {
-    final long stateTick;
-    final ChecksummedImage source;
-    @Nullable SnapshotImage file;
+  private final class Export implements ExportSource.Listener {
+    final long id;
+    long stateTick;
+    long sizeBytes;
+    long crc32c;
     long lastRequestNs;
+    @Nullable SnapshotImage file;
+    @Nullable String failure;
 
-    Export(long stateTick, ChecksummedImage source) {
-      this.stateTick = stateTick;
-      this.source = source;
+    /** The newest request that waits for the tick and the size. */
+    @Nullable Consumer<StateResult> pendingRequest;
+
+    Export(long id) {
+      this.id = id;
+    }
+
+    @Override
+    public void handleOpened(long tick, long imageBytes) {
+      stateTick = tick;
+      sizeBytes = imageBytes;
+      answerIfOpened();
+    }
+
+    @Override
+    public void handleCompletion(long imageCrc32c) {
+      crc32c = imageCrc32c;
+      file = store.findImage(SavedStateId.ofExport(id).createSelector(null));
+    }
+
+    @Override
+    public void handleFailure(String reason) {
+      failure = reason;
+      answerIfOpened();
+    }
+
+    void answerIfOpened() {
+      if (pendingRequest != null && (failure != null || sizeBytes > 0)) {
+        pendingRequest.accept(
+            failure != null
+                ? new StateResult.Refused(failure)
+                : new StateResult.Described(
+                    new StateExport(
+                        id, environment.nodeName(), stateTick, sizeBytes, file != null, crc32c)));
+        pendingRequest = null;
+      }
     }
   }
 
-  StateExporter(
-      Environment environment,
-      IntFunction<@Nullable SnapshotImage> currentImages,
-      CheckpointStore store,
-      CheckpointWriter writer,
-      Pacer pacer) {
+  StateExporter(Environment environment, ExportSource source, CheckpointStore store, Pacer pacer) {
     this.environment = environment;
-    this.currentImages = currentImages;
+    this.source = source;
     this.store = store;
-    this.writer = writer;
     this.pacer = pacer;
   }
 
-  StateResult openExport(long exportId, int streamId) {
+  void openExport(long exportId, int streamId, Consumer<StateResult> onResult) {
     if (!exports.containsKey(exportId)) {
-      long openBytes =
-          exports.values().stream().mapToLong(open -> open.source.getSizeBytes()).sum();
-      if (exports.size() >= MAX_EXPORT_COUNT || openBytes >= MAX_OPEN_BYTES) {
-        return new StateResult.Refused(
-            "%d exports of %d bytes in all are open already; an unread one expires after %d minutes"
-                .formatted(exports.size(), openBytes, IDLE_TIMEOUT.toMinutes()));
+      LongSummaryStatistics openSizes =
+          exports.values().stream()
+              .filter(open -> open.failure == null)
+              .mapToLong(open -> open.sizeBytes)
+              .summaryStatistics();
+      if (openSizes.getCount() >= MAX_EXPORT_COUNT || openSizes.getSum() >= MAX_OPEN_BYTES) {
+        onResult.accept(
+            new StateResult.Refused(
+                "%d exports of %d bytes in all are open already; an unread one expires after %d minutes"
+                    .formatted(
+                        openSizes.getCount(), openSizes.getSum(), IDLE_TIMEOUT.toMinutes())));
+        return;
       }
-      SnapshotImage image = currentImages.apply(streamId);
-      if (image == null) {
-        return new StateResult.Refused("the replica has no state at present");
-      }
-      ChecksummedImage source = new ChecksummedImage(SavedStateId.ofExport(exportId), image);
-      exports.put(exportId, new Export(image.getTick(), source));
-      writer.write(source);
+      Export export = new Export(exportId);
+      exports.put(exportId, export);
+      source.startCopy(streamId, SavedStateId.ofExport(exportId), export);
     }
-    return describeExport(exportId);
+    describeExport(exportId, onResult);
   }
 
-  StateResult describeExport(long exportId) {
+  void describeExport(long exportId, Consumer<StateResult> onResult) {
     Export export = renewExport(exportId);
     if (export == null) {
-      return refuseUnknownExport(exportId);
+      onResult.accept(refuseUnknownExport(exportId));
+    } else {
+      export.pendingRequest = onResult;
+      export.answerIfOpened();
     }
-    boolean isReady = export.file != null;
-    return new StateResult.Described(
-        new StateExport(
-            exportId,
-            environment.nodeName(),
-            export.stateTick,
-            export.source.getSizeBytes(),
-            isReady,
-            isReady ? export.source.getCrc32c() : 0));
   }
 
   void readExport(long exportId, long offset, Consumer<StateResult> onResult) {
@@ -112,7 +137,7 @@ final class StateExporter {
   StateResult closeExport(long exportId) {
     Export export = exports.remove(exportId);
     if (export != null) {
-      writer.removePendingImage(export.source);
+
       store.deleteSavedState(SavedStateId.ofExport(exportId));
       if (export.file != null) {
         environment.scheduler().execute(export.file.getLane(), export.file::close, () -> {});
@@ -133,14 +158,11 @@ final class StateExporter {
     return exports.containsKey(id.tick()) && id.equals(SavedStateId.ofExport(id.tick()));
   }
 
-  /** Returns an open export, or null. Restarts its idle timeout, and finds its finished file. */
+  /** Returns an open export, or null. Restarts its idle timeout. */
   private @Nullable Export renewExport(long exportId) {
     Export export = exports.get(exportId);
     if (export != null) {
       export.lastRequestNs = environment.clock().getMonotonicNs();
-      if (export.file == null) {
-        export.file = store.findImage(SavedStateId.ofExport(exportId).createSelector(null));
-      }
     }
     return export;
   }

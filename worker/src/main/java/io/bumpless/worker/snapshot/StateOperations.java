@@ -11,8 +11,6 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of operators' state exports and imports. */
 public final class StateOperations {
@@ -22,18 +20,16 @@ public final class StateOperations {
   private final StateExporter exporter;
   private final StateImporter importer;
 
-  /** {@code currentImages} opens the current state of a replica, or returns null. */
   public StateOperations(
       Environment environment,
-      IntFunction<@Nullable SnapshotImage> currentImages,
+      ExportSource exportSource,
       CheckpointStore store,
-      CheckpointWriter writer,
       SavedStateStore savedStates,
       Pacer pacer) {
     this.environment = environment;
     this.store = store;
     this.savedStates = savedStates;
-    exporter = new StateExporter(environment, currentImages, store, writer, pacer);
+    exporter = new StateExporter(environment, exportSource, store, pacer);
     importer = new StateImporter(environment, store, savedStates, pacer);
   }
 
@@ -49,9 +45,9 @@ public final class StateOperations {
                     new WorkerReport.StateReply(request.requestId(), result));
     switch (request.operation()) {
       case StateOperation.OpenExport(long exportId, int streamId) ->
-          onResult.accept(exporter.openExport(exportId, streamId));
+          exporter.openExport(exportId, streamId, onResult);
       case StateOperation.DescribeExport(long exportId) ->
-          onResult.accept(exporter.describeExport(exportId));
+          exporter.describeExport(exportId, onResult);
       case StateOperation.ReadExport(long exportId, long offset) ->
           exporter.readExport(exportId, offset, onResult);
       case StateOperation.CloseExport(long exportId) ->

@@ -151,10 +151,13 @@ final class ChunkReader {
     client.submitWrite(
         sink.getLane(),
         () -> writeChunk(chunk),
-        () -> {
-          writtenBytes += chunk.bytes().length;
-          onWritten.run();
-        });
+        () ->
+            sink.paceWrite(
+                chunk.bytes().length,
+                () -> {
+                  writtenBytes += chunk.bytes().length;
+                  onWritten.run();
+                }));
   }
 
   private void writeChunk(Received chunk) throws IOException {

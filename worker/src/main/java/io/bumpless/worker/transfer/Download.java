@@ -74,6 +74,11 @@ public final class Download implements Exchange {
     }
   }
 
+  /** Returns the images, from {@link ImageSink#handleOpened} on. */
+  List<TransferMessage.Image> getImages() {
+    return requireNonNull(reader).getImages();
+  }
+
   /** Ends the transfer and frees the sources' images. The sink gets no further callback. */
   public void close() {
     isClosed = true;

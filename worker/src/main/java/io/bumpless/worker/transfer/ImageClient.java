@@ -96,6 +96,16 @@ public final class ImageClient {
     }
   }
 
+  /** Like {@link #downloadLive}, but this worker's replica votes too. */
+  Download downloadFromAllReplicas(StreamRoute route, int streamId, long tick, ImageSink sink) {
+    return new Download(
+        this,
+        route,
+        route.publishers(),
+        new TransferMessage.OpenLive(createId(), List.of(streamId), route.generation(), tick),
+        sink);
+  }
+
   List<String> listPeers(StreamRoute route) {
     return route.publishers().stream()
         .filter(worker -> !worker.equals(environment.nodeName()))

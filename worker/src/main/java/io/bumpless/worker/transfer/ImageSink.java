@@ -14,6 +14,11 @@ public interface ImageSink {
   /** Appends whole blocks, or the rest, of the current image. It must not retain {@code bytes}. */
   void writeBlocks(byte[] bytes, int offset, int length) throws IOException;
 
+  /** Runs {@code release}, which lets the download request {@code writtenBytes} more. */
+  default void paceWrite(int writtenBytes, Runnable release) {
+    release.run();
+  }
+
   /** Runs on the event loop once enough sources have opened the images. */
   default void handleOpened() {}
 

@@ -1,0 +1,149 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.NetworkCut;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.PlanReport;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.protocol.api.RestoreRequest;
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.StateService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A component whose steps fail keeps its state through plans and through a restore. */
+class FailingComponentTest {
+  private static final byte[] JAR = DefectiveArtifact.createJar(LastTickType.class);
+  private static final String SHA256 = Sha256.computeHex(JAR);
+
+  private final SavedStateFixture fixture = createCluster();
+
+  @Test
+  @ExpectedToFail("Bug 8: a converter that throws after the commit leaves its component failing")
+  void keepsCommandingWhenAMigrationFailsAfterTheCommit() {
+    failMigration();
+
+    assertThat(listProblemKinds(fixture)).isEmpty();
+  }
+
+  @Test
+  void plansWithTheFormatThatAFailedMigrationLeft() {
+    failMigration();
+
+    PlanReport plan = fixture.callLeader(service -> service.planChange(createNetwork(3, 0)));
+
+    assertThat(plan.deletedState()).containsOnlyKeys(SavedStateFixture.COMPONENT);
+  }
+
+  @Test
+  void restoresAStateThatAFailedMigrationLeft() {
+    Network network = failMigration();
+    byte[] image = exportImage(fixture);
+
+    SavedStateFixture restored = restoreCluster(network, image, List.of());
+
+    assertThat(listProblemKinds(restored)).contains(Problem.Kind.STEPS_FAILING);
+    assertThat(exportImage(restored)).isEqualTo(image);
+    restored.applyNetwork(createNetwork(3, Long.MAX_VALUE));
+    restored.waitUntil(() -> listProblemKinds(restored).isEmpty(), "the corrected version runs");
+  }
+
+  @Test
+  void restoresResolutionsAndSafeguardsWithTheNetwork() {
+    Network network = createNetwork(1, 0);
+    fixture.applyNetwork(network);
+
+    SavedStateFixture restored =
+        restoreCluster(network, exportImage(fixture), List.of(SavedStateFixture.COMPONENT));
+
+    Administration administration = restored.callLeader(OperatorService::getAdministration);
+    assertThat(administration.safeguards()).containsExactly(Safeguard.AUTO_REVERT);
+    assertThat(listProblemKinds(restored))
+        .contains(Problem.Kind.COMPONENT_FAILED, Problem.Kind.COMMANDS_STOPPED);
+    NetworkCut cut = restored.callStateService(StateService::describeCut);
+    assertThat(cut.regions().getFirst().snapshots().getFirst().isFailed()).isTrue();
+  }
+
+  private Network failMigration() {
+    fixture.applyNetwork(createNetwork(1, 0));
+    long limitTick = getCurrentTick() + 100;
+    Network network = createNetwork(2, limitTick);
+    ChangeStatus change =
+        fixture.applyHeldNetwork(
+            network,
+            () ->
+                fixture.simulation.runUntil(
+                    () -> getCurrentTick() >= limitTick - 1, Duration.ofSeconds(10)),
+            () -> {});
+    assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
+    fixture.waitForNextCut();
+    return network;
+  }
+
+  private long getCurrentTick() {
+    return NetworkGenerator.TIMING.getTickAt(fixture.simulation.getUnixUs());
+  }
+
+  private static SavedStateFixture restoreCluster(
+      Network network, byte[] image, List<String> failedComponents) {
+    SavedStateFixture restored = createCluster();
+    long importId = restored.importImage(image);
+    RestoreRequest request =
+        new RestoreRequest(
+            "change-" + (importId + 1), List.of(Safeguard.AUTO_REVERT), failedComponents);
+    restored.callStateService(service -> service.startRestore(request));
+    ChangeStatus change =
+        restored.applyNetwork(network, Map.of(SavedStateFixture.COMPONENT, importId), false);
+    assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
+    restored.waitForNextCut();
+    return restored;
+  }
+
+  private static SavedStateFixture createCluster() {
+    SavedStateFixture cluster = new SavedStateFixture(1);
+    cluster.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    return cluster;
+  }
+
+  private static byte[] exportImage(SavedStateFixture cluster) {
+    return cluster.downloadExport(cluster.createExport(), () -> {});
+  }
+
+  /** Waits for the gateways' statistics, which cover the last three seconds. */
+  private static List<Problem.Kind> listProblemKinds(SavedStateFixture cluster) {
+    cluster.simulation.runFor(Duration.ofSeconds(4));
+    return cluster.fetchStatus().problems().stream().map(Problem::kind).toList();
+  }
+
+  private static Network createNetwork(int version, long limitTick) {
+    ComponentDefinition definition =
+        new ComponentDefinition(
+            SavedStateFixture.COMPONENT,
+            LastTickType.NAME,
+            SHA256,
+            Integer.toString(version),
+            List.of("north"),
+            List.of(),
+            200,
+            new TreeMap<>(Map.of("limit_tick", Long.toString(limitTick))),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", definition.name(), null)),
+        List.of(new ComponentSpec(definition, 3, List.of())));
+  }
+}
