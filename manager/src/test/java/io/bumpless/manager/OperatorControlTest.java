@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bumpless.manager.state.Artifacts;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -162,7 +163,7 @@ class OperatorControlTest {
     entry[0] = 9;
 
     assertThatThrownBy(() -> VersionedCodec.ENTRY.decode(entry))
-        .hasMessageContainingAll("version 9", "versions 1 to 2");
+        .hasMessageContainingAll("version 9", "versions 1 to " + FormatVersions.MANAGER_LOG);
   }
 
   private boolean hasArtifact(String sha256) {

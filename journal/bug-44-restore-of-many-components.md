@@ -1,0 +1,11 @@
+# Bug 44: a restore of 2,400 components timed out
+
+Found by a model that tested the operator's tools. Workers had thousands of files after 60 s.
+
+**Cause.** Each image of an import had its own transfer, file and fsync, and its own load.
+
+**Fix.** The images of one import or change are copied together into one file, and loaded together.
+
+**Cost.** Such a file stays until its last image expires.
+
+**Test.** `SnapshotFileCountTest`.
