@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Random changes of a random network, under faults. Then the faults end, the cluster must make
@@ -26,6 +28,8 @@ final class FaultScenario {
   private final RandomGenerator random;
   private final NetworkGenerator generator;
   private final FaultInjector faults;
+  private final SavedStateMonitor savedStates = new SavedStateMonitor();
+  private Set<String> componentNames = Set.of();
 
   FaultScenario(Testbed testbed, int minReplicas) {
     this.testbed = testbed;
@@ -35,6 +39,7 @@ final class FaultScenario {
         new NetworkGenerator(
             testbed.simulation.splitRandom(), testbed.getNames(NodeRole.WORKER), minReplicas);
     faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
+    testbed.simulation.getNetwork().addFilter(savedStates);
   }
 
   void runWithoutFaults() {
@@ -76,7 +81,12 @@ final class FaultScenario {
     Set<NodeRole> rolesWithLostDisk = EnumSet.noneOf(NodeRole.class);
     runRounds(
         () -> {
-          if (random.nextInt(6) == 0) {
+          if (hasNewRemoval() && random.nextBoolean()) {
+            testbed.log.incrementCounter("fault RESTART_AFTER_REMOVAL");
+            testbed
+                .getNames(NodeRole.WORKER)
+                .forEach(worker -> faults.injectFault(worker, Fault.CRASH));
+          } else if (random.nextInt(6) == 0) {
             Topology.Node node = faults.chooseNode();
             Fault fault = faults.chooseFault(Fault.ALL);
             boolean isCovered =
@@ -87,6 +97,16 @@ final class FaultScenario {
           }
         });
     checkRecovery(0);
+  }
+
+  /** Returns true if a change has removed a component since the previous call. */
+  private boolean hasNewRemoval() {
+    Set<String> previousNames = componentNames;
+    componentNames =
+        operator.getActivations().getLast().network().components().stream()
+            .map(ComponentSpec::name)
+            .collect(Collectors.toSet());
+    return !componentNames.containsAll(previousNames);
   }
 
   private void runRounds(Runnable injectFaults) {
@@ -119,6 +139,9 @@ final class FaultScenario {
     applyValidChange();
     testbed.simulation.runFor(FINAL_LOAD);
     testbed.waitUntilHealthy();
+    testbed.waitUntil(
+        () -> savedStates.listMissingCopies().isEmpty(),
+        () -> savedStates.listMissingCopies().toString());
     testbed.checkHistory();
     testbed.checkDeadlines(
         result -> result.tick() < firstExemptTick || result.tick() >= recoveredTick);

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.StateImport;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Small snapshots share files, because each file costs an fsync. */
@@ -46,6 +49,28 @@ class SnapshotFileCountTest {
     applyOnOneWorker(new RegionalNetwork(100, 1, 0));
 
     assertThat(countSyncsOfTwoCuts("worker-0")).isBetween(1L, 50L);
+  }
+
+  @Test
+  void partsOfAnImportShareOneFileOnEachHolder() {
+    SavedStateFixture fixture = new SavedStateFixture(1, 2);
+    byte[] images = new byte[100];
+    CRC32C checksum = new CRC32C();
+    checksum.update(images);
+    List<StateImport.Part> parts =
+        IntStream.range(0, images.length)
+            .mapToObj(index -> new StateImport.Part("part-" + index, 1))
+            .toList();
+
+    fixture.callStateService(
+        service ->
+            service.startImport(
+                "operator", new StateImport(1, images.length, checksum.getValue(), parts)));
+    fixture.callStateService(service -> service.writeImport(1, 0, images));
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.getNodes(NodeRole.WORKER))
+        .allSatisfy(worker -> assertThat(worker.getStorage().list("checkpoint-")).hasSize(1));
   }
 
   private void applyOnOneWorker(RegionalNetwork network) {

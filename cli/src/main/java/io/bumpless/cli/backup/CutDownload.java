@@ -117,6 +117,15 @@ final class CutDownload {
     return true;
   }
 
+  private void checkTimeout(String obstacle) {
+    if (System.nanoTime() - startNs > timeout.toNanos()) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "%s within %d s; see `bumpless status`, or raise --wait"
+              .formatted(obstacle, timeout.toSeconds()));
+    }
+  }
+
   /** A region can split at a cut, so its name does not tell whether it was copied. */
   private Stream<RegionCut> listUncopiedRegions() {
     return cut.regions().stream()

@@ -54,7 +54,7 @@ record CycleExplanation(
         substation,
         tick,
         cycle.epoch(),
-        changes.stream().filter(change -> change.epoch() == cycle.epoch()).findFirst().orElse(null),
+        findChange(changes, cycle.epoch()),
         digest == CycleRecord.NO_INPUT
             ? null
             : new Input(CycleRecord.getInputBytes(digest), CycleRecord.getInputCrc(digest)),
@@ -67,6 +67,14 @@ record CycleExplanation(
         cycle.absentInputs(),
         cycle.absentLinks(),
         upstream);
+  }
+
+  /** Epochs start again at a restore, and only the cycles since the last one can be explained. */
+  private static @Nullable ChangeStatus findChange(List<ChangeStatus> changes, long epoch) {
+    return changes.reversed().stream()
+        .filter(change -> change.epoch() == epoch)
+        .findFirst()
+        .orElse(null);
   }
 
   String formatText() {

@@ -36,6 +36,11 @@ record ReplayStart(
     NavigableSet<Long> ticks = new TreeSet<>();
     snapshots.forEach(snapshot -> ticks.add(snapshot.tick()));
     history.components().forEach(version -> ticks.add(version.firstTick() - 1));
+    if (history.components().stream()
+        .noneMatch(version -> version.firstTick() < fromTick && version.endTick() >= fromTick)) {
+      // The region is created within the range, and has no state before.
+      ticks.add(fromTick - 1);
+    }
     return ticks.headSet(fromTick, false).descendingSet().stream()
         .filter(tick -> tick >= history.firstTick())
         .map(

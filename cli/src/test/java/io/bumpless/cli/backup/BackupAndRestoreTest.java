@@ -86,6 +86,7 @@ class BackupAndRestoreTest {
         new InProcessCluster(root.resolve("new"), new ClusterSize(1, 1, 3))) {
       assertDamageIsRefused(restored, backup.resolve("states"));
       assertDamageIsRefused(restored, backup.resolve("manifest.json"));
+      interruptRestore(restored, backup);
       restored.runForJson("restore", backup, "--timeout=60");
 
       assertThat(exportFilter(restored)).isEqualTo(filterImage);
@@ -93,6 +94,12 @@ class BackupAndRestoreTest {
       assertThat(
               ByteBuffer.wrap(first.command().payload()).order(ByteOrder.LITTLE_ENDIAN).getLong())
           .isEqualTo(savedCount + 1);
+      assertThat(
+              restored
+                  .runForJson("explain", "north", first.tick(), "--no-outputs")
+                  .at("/change/id")
+                  .asText())
+          .startsWith("restore-");
       JsonNode restoredHistory = restored.runForJson("history", "second");
       for (String key : new String[] {"comment", "submitted_by", "submitted_us", "state"}) {
         assertThat(restoredHistory.get(key)).isNotNull().isEqualTo(history.get(key));
@@ -100,6 +107,18 @@ class BackupAndRestoreTest {
       assertThat(restored.runForJson("safeguard").at("/safeguards/0").asText()).isEqualTo("freeze");
       assertThat(restored.runForJson("state", "list")).isEmpty();
     }
+  }
+
+  /** Interrupts the command while its change waits for a gateway. */
+  private static void interruptRestore(InProcessCluster cluster, Path backup) throws Exception {
+    cluster.stopNode("gateway-0");
+    Thread command =
+        Thread.ofPlatform().start(() -> cluster.runCommand("restore", backup, "--timeout=60"));
+    InProcessCluster.waitUntil(
+        () -> cluster.runCommand("history", "--timeout=60").stdout().contains("restore-"));
+    command.interrupt();
+    command.join();
+    cluster.startNode("gateway-0");
   }
 
   private static long getCutTick(InProcessCluster cluster, String regionName) throws IOException {

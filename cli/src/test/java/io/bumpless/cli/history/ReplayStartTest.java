@@ -47,6 +47,11 @@ class ReplayStartTest {
   }
 
   @Test
+  void startsARegionThatIsCreatedWithinTheRange() {
+    assertThat(findStartTick(50, 200)).contains(49L);
+  }
+
+  @Test
   void neverTakesAnImportedStateForAnInitialOne() {
     assertThat(findStartTick(400, 500)).isEmpty();
     assertThat(findStartTick(550, 560)).isEmpty();

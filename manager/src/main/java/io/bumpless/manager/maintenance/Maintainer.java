@@ -35,6 +35,10 @@ public final class Maintainer {
   /** Both apply to one version of the desired state, so a round proposes only one of them. */
   private record Round(Resolution resolution, LogEntry.Maintain maintenance) {}
 
+  private enum RarePath {
+    RESTORE_POINT_DISCARDED
+  }
+
   private final LeaderContext context;
   private boolean isRunning;
   private boolean hasDispute;
@@ -158,6 +162,13 @@ public final class Maintainer {
     }
     if (!maintenance.cuts().isEmpty()) {
       nextCutNs = getMonotonicNs() + context.settings().checkpointInterval().toNanos() / 2;
+    }
+    for (SavedStates.Image image : maintenance.savedImages()) {
+      if (image.isDiscarded()) {
+        LOGGER.warn(
+            "Discarding the restore point {}: its replicas have no common state", image.id());
+        context.environment().pathCounter().countPath(RarePath.RESTORE_POINT_DISCARDED);
+      }
     }
     if (!maintenance.hostings().isEmpty()) {
       LOGGER.info("Changing the hosts or archives of {} components", maintenance.hostings().size());
