@@ -71,7 +71,9 @@ record BackupDirectory(Path path) {
     if (!missingNames.isEmpty()) {
       throw new CommandException(
           ExitCode.INVALID_INPUT,
-          path + " is not a complete backup: it has no state of " + Text.formatNames(missingNames));
+          path
+              + " is not a complete backup; components without a state: "
+              + Text.formatNames(missingNames));
     }
     return manifest;
   }

@@ -68,7 +68,7 @@ record BackupManifest(
     return failedComponents.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "warning: the managers had failed %s, whose true state may be lost; after a restore, every step fails until a change replaces, resets or removes the component"
+            "warning: failed components, whose true state may be lost: %s. After a restore, every step fails until a change replaces, resets or removes the component"
                 .formatted(Text.formatNames(failedComponents)));
   }
 

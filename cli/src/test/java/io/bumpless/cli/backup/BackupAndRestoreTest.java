@@ -3,6 +3,7 @@ package io.bumpless.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.InProcessCluster;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.engine.state.StateFile;
@@ -86,8 +87,7 @@ class BackupAndRestoreTest {
         new InProcessCluster(root.resolve("new"), new ClusterSize(1, 1, 3))) {
       assertDamageIsRefused(restored, backup.resolve("states"));
       assertDamageIsRefused(restored, backup.resolve("manifest.json"));
-      interruptRestore(restored, backup);
-      restored.runForJson("restore", backup, "--timeout=60");
+      restoreWithInterruption(restored, backup);
 
       assertThat(exportFilter(restored)).isEqualTo(filterImage);
       CycleResult first = restored.runCycles(1, "north").getFirst();
@@ -109,16 +109,20 @@ class BackupAndRestoreTest {
     }
   }
 
-  /** Interrupts the command while its change waits for a gateway. */
-  private static void interruptRestore(InProcessCluster cluster, Path backup) throws Exception {
-    cluster.stopNode("gateway-0");
-    Thread command =
-        Thread.ofPlatform().start(() -> cluster.runCommand("restore", backup, "--timeout=60"));
+  /**
+   * Interrupts the command once it has submitted its change, and repeats it unless it had ended.
+   */
+  private static void restoreWithInterruption(InProcessCluster cluster, Path backup)
+      throws Exception {
+    FutureTask<CommandResult> command =
+        new FutureTask<>(() -> cluster.runCommand("restore", backup, "--timeout=60"));
+    Thread thread = Thread.ofPlatform().start(command);
     InProcessCluster.waitUntil(
         () -> cluster.runCommand("history", "--timeout=60").stdout().contains("restore-"));
-    command.interrupt();
-    command.join();
-    cluster.startNode("gateway-0");
+    thread.interrupt();
+    if (command.get().exitCode() != 0) {
+      cluster.runForJson("restore", backup, "--timeout=60");
+    }
   }
 
   private static long getCutTick(InProcessCluster cluster, String regionName) throws IOException {

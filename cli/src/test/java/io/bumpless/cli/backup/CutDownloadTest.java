@@ -114,7 +114,7 @@ class CutDownloadTest {
   @Test
   void refusesABackupWithoutTheStateOfAComponent() throws IOException {
     assertThatThrownBy(writeBackup("a", "c")::verifyFiles)
-        .hasMessageContaining("it has no state of b");
+        .hasMessageContaining("components without a state: 1 (b)");
   }
 
   private BackupDirectory writeBackup(String... names) throws IOException {

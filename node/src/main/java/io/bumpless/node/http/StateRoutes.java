@@ -110,7 +110,7 @@ final class StateRoutes {
                                 getOffset(request))))),
         Route.of(
             "POST",
-            "/restores",
+            ApiLimits.VERSION_PATH + "/restores",
             Permission.ADMINISTER,
             request ->
                 awaitCompletion(

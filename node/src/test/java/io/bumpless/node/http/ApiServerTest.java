@@ -8,6 +8,7 @@ import io.bumpless.model.Network;
 import io.bumpless.node.TestClusters;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.Safeguard;
@@ -71,6 +72,8 @@ class ApiServerTest {
           new StateImport(1, 1, 1),
           "/v1/snapshot-queries",
           new SnapshotQuery(List.of(1), 1),
+          "/v1/restores",
+          new RestoreRequest("id", List.of(), List.of()),
           "/v1/safeguards",
           new SafeguardRequest(Safeguard.FREEZE, true, ""));
 
@@ -158,6 +161,7 @@ class ApiServerTest {
             "PUT /v1/nodes/worker-0/drain",
             "DELETE /v1/nodes/worker-0/drain",
             "PUT /v1/audit-record",
+            "POST /v1/restores",
             "POST /v1/safeguards")
         .forEach(operation -> allowedKinds.put(operation, "administrator"));
 
