@@ -1,4 +1,5 @@
 package io.bumpless.cli.upgrade;
+import org.jspecify.annotations.Nullable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -43,6 +44,7 @@ public final class ReleaseFixture {
    *
    * @param savedCommand the counter's last command before both the import and the restore point
    * @param lastCommand the counter's last command of all
+   * @param backupCommand the counter's last command before the backup, if the release has backups
    */
   record Expected(
       long stopUs,
@@ -50,6 +52,7 @@ public final class ReleaseFixture {
       long importId,
       byte[] savedCommand,
       byte[] lastCommand,
+      byte @Nullable [] backupCommand,
       JsonNode history,
       List<JsonNode> explanations) {}
 
@@ -76,6 +79,8 @@ public final class ReleaseFixture {
       cluster.runForJson("apply", writeNetwork(root, 3), "--id=reverted");
       cluster.runForJson("revert", "reverted", "--id=revert");
       Thread.sleep(CUT_WAIT_MS);
+      byte[] backupCommand = cluster.listAcceptedCycles("north").getLast().command().payload();
+      cluster.runForJson("backup", root.resolve("backup"));
       byte[] lastCommand = recordCycles(cluster, explanations);
       new JsonMapper()
           .writeValue(
@@ -85,7 +90,7 @@ public final class ReleaseFixture {
                   firstTick,
                   importId,
                   savedCommand,
-                  lastCommand,
+                  lastCommand, backupCommand,
                   cluster.runForJson("history"),
                   explanations));
     }

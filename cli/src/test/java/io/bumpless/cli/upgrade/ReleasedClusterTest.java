@@ -1,4 +1,6 @@
 package io.bumpless.cli.upgrade;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,10 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Starts this build on the data directories that the first release wrote. */
+/** Starts this build on what each release stored. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 class ReleasedClusterTest {
-  private static final Path ARCHIVE = Path.of("src/test/resources/releases/format-1.zip");
+  private static final Path RELEASES = Path.of("src/test/resources/releases");
   private static final long DOWNTIME_US = 60_000_000;
 
   @TempDir private Path root;
@@ -35,13 +37,24 @@ class ReleasedClusterTest {
   }
 
   @Test
-  void keepsStateResultsAndHistory() throws Exception {
+  void restoresABackupAndImportsAnExportedState() throws Exception {
+    var expected = extractArchive("format-2.zip");
+    try (InProcessCluster cluster = new InProcessCluster(root.resolve("new"), ReleaseFixture.SIZE)) {
+      cluster.runForJson("restore", root.resolve("backup"), "--timeout=60");
+      assertCounterContinues(cluster, 0, expected.backupCommand());
+      assertThat(cluster.runForJson("history", "swap").get("comment").asText()).isEqualTo("migrates the filter");
+      JsonNode state = cluster.runForJson("state", "import", root.resolve("counter.state"));
+      JsonNode imported = cluster.runForJson("apply", ReleaseFixture.writeNetwork(root, 1), "--yes", "--state=counter=" + state.get("id").asLong());
+      assertCounterContinues(cluster, imported.get("activation_tick").asLong(), expected.savedCommand());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1.zip", "format-2.zip"})
+  void keepsStateResultsAndHistory(String archiveName) throws Exception {
     ClusterDirectory directory =
         InProcessCluster.createDirectory(root.resolve("cluster"), ReleaseFixture.SIZE);
-    extractArchive();
-    var expected =
-        new JsonMapper()
-            .readValue(root.resolve("expected.json").toFile(), ReleaseFixture.Expected.class);
+    var expected = extractArchive(archiveName);
     setClock(expected.stopUs() + DOWNTIME_US);
 
     try (InProcessCluster cluster = new InProcessCluster(directory, ReleaseFixture.SIZE)) {
@@ -121,8 +134,8 @@ class ReleasedClusterTest {
         Files.write(root.resolve("clock-offset"), offsetUs.array()).toString());
   }
 
-  private void extractArchive() throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+  private ReleaseFixture.Expected extractArchive(String name) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(name));
         Stream<Path> entries = Files.walk(archive.getPath(""))) {
       for (Path entry : entries.filter(Files::isRegularFile).toList()) {
         Path target = root.resolve(entry.toString());
@@ -130,5 +143,6 @@ class ReleasedClusterTest {
         Files.copy(entry, target);
       }
     }
+    return new JsonMapper().readValue(root.resolve("expected.json").toFile(), ReleaseFixture.Expected.class);
   }
 }
