@@ -20,6 +20,11 @@ final class Cholesky {
     }
   }
 
+  /** The factors are valid only if every pivot is positive. */
+  double getPivot(int column) {
+    return pivots[column];
+  }
+
   /** Overwrites the right side {@code vector} with the solution. */
   void solveInPlace(ComplexVector vector) {
     for (int column = 0; column < pivots.length; column++) {
@@ -46,9 +51,6 @@ final class Cholesky {
 
   private void eliminateColumn(int column) {
     double pivot = pivots[column];
-    if (!(pivot > 0)) {
-      throw new IllegalStateException("the gain matrix is numerically singular");
-    }
     int end = starts[column + 1];
     for (int entry = starts[column]; entry < end; entry++) {
       pivots[rows[entry]] -= lower.getSquaredMagnitude(entry) / pivot;

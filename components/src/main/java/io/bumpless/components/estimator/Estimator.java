@@ -37,11 +37,11 @@ final class Estimator implements Component {
     solution.solveVoltages(readings.getWeightedValues());
     WritableBytes frame = readings.allocateOutput(step);
     for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
-      if (solution.isObservable(busIndex)) {
+      int quality = (solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE) | (solution.isAccurate() ? Quality.GOOD : Quality.SUSPECT);
+      if (quality == Quality.GOOD) {
         buses.storeEstimate(busIndex, solution);
       }
-      buses.writePhasor(
-          frame, busIndex, solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE);
+      buses.writePhasor(frame, busIndex, quality);
     }
   }
 

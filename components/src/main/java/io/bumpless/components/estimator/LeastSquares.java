@@ -4,8 +4,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/** The factorized normal equations for one set of good measurements. */
+/**
+ * The factorized normal equations for one set of good measurements. If they are ill-conditioned, a
+ * solution is refined iteratively.
+ */
 final class LeastSquares {
+  /** The relative error that a few operations accumulate. */
+  private static final double ROUNDING_ERROR = 1e-15;
+
+  private static final double MAX_CONDITION = 1 / ROUNDING_ERROR;
+  private static final double TOLERANCE = 1e-9;
+  private static final int MAX_SOLUTIONS = 8;
+
   private final Jacobian jacobian;
   private final int[] columns;
   private final int[] columnsByBus;
@@ -18,10 +28,16 @@ final class LeastSquares {
 
   private final int observableCount;
   private final Cholesky gain;
+  private final double gainTrace;
+
+  /** The trace over the smallest pivot. It is infinite or NaN if the factorization has failed. */
+  private final double conditionEstimate;
 
   // Scratch space, which each solution overwrites.
   private final ComplexVector residuals;
   private final ComplexVector voltages;
+  private final ComplexVector corrections;
+  private boolean isAccurate;
 
   LeastSquares(Jacobian jacobian, long[] goodBits) {
     this.jacobian = jacobian;
@@ -38,9 +54,21 @@ final class LeastSquares {
         Arrays.stream(goodIndexes)
             .filter(index -> isObservableByColumn[columns[2 * index]])
             .toArray();
-    observableCount =
-        (int) Arrays.stream(columnsByBus).filter(column -> isObservableByColumn[column]).count();
-    gain = new Cholesky(jacobian.pattern(), buildGainMatrix());
+    int[] observableColumns = Arrays.stream(columnsByBus).filter(column -> isObservableByColumn[column]).toArray();
+    observableCount = observableColumns.length;
+    HermitianMatrix matrix = buildGainMatrix();
+    double trace = 0;
+    for (int column : observableColumns) {
+      trace += matrix.diagonal()[column];
+    }
+    gainTrace = trace;
+    gain = new Cholesky(jacobian.pattern(), matrix);
+    double minPivot = Double.POSITIVE_INFINITY;
+    for (int column : observableColumns) {
+      minPivot = Math.min(minPivot, gain.getPivot(column));
+    }
+    conditionEstimate = gainTrace / Math.max(minPivot, 0);
+    corrections = new ComplexVector(columnsByBus.length);
     residuals = new ComplexVector(entries.length);
     voltages = new ComplexVector(columnsByBus.length);
   }
@@ -48,20 +76,24 @@ final class LeastSquares {
   /** Takes the real and the imaginary part of each measurement, times its weight. */
   void solveVoltages(double[] weightedValues) {
     voltages.clear();
-    for (int index : usedIndexes) {
-      residuals.real()[index] = weightedValues[2 * index];
-      residuals.imaginary()[index] = weightedValues[2 * index + 1];
-      voltages.addConjugateProduct(
-          columns[2 * index], 1, coefficients, 2 * index, residuals, index);
-      voltages.addConjugateProduct(
-          columns[2 * index + 1], 1, coefficients, 2 * index + 1, residuals, index);
+    loadResiduals(weightedValues);
+    isAccurate = false;
+    for (int count = 0; count < MAX_SOLUTIONS && !isAccurate && conditionEstimate < MAX_CONDITION; count++) {
+      double relativeCorrection = correctVoltages();
+      loadResiduals(weightedValues);
+      for (int index : usedIndexes) {
+        residuals.addProduct(index, -1, coefficients, 2 * index, voltages, columns[2 * index]);
+        residuals.addProduct(
+            index, -1, coefficients, 2 * index + 1, voltages, columns[2 * index + 1]);
+      }
+      // A solution leaves this fraction of its correction as an error.
+      isAccurate = relativeCorrection * conditionEstimate * ROUNDING_ERROR < TOLERANCE;
     }
-    gain.solveInPlace(voltages);
-    for (int index : usedIndexes) {
-      residuals.addProduct(index, -1, coefficients, 2 * index, voltages, columns[2 * index]);
-      residuals.addProduct(
-          index, -1, coefficients, 2 * index + 1, voltages, columns[2 * index + 1]);
-    }
+  }
+
+  /** Returns false if rounding errors have made the last solution and its residuals invalid. */
+  boolean isAccurate() {
+    return isAccurate;
   }
 
   boolean isObservable(int busIndex) {
@@ -94,23 +126,58 @@ final class LeastSquares {
   }
 
   /**
-   * Returns, for each used measurement, the fraction of its error that shows in its own residual.
+   * For each used measurement, the fraction of its error that shows in its own residual, and a
+   * bound of the rounding error in that fraction. Both are 0 for an unused one.
    */
-  double[] computeSensitivities() {
+  record Sensitivities(double[] fractions, double[] errorBounds) {}
+
+  Sensitivities computeSensitivities() {
+    double[] errorBounds = new double[entries.length];
     HermitianMatrix inverse = gain.computeSparseInverse();
     double[] sensitivities = new double[entries.length];
     for (int index : usedIndexes) {
-      double leverage =
+      double diagonalTerms =
           coefficients.getSquaredMagnitude(2 * index) * inverse.diagonal()[columns[2 * index]]
               + coefficients.getSquaredMagnitude(2 * index + 1)
                   * inverse.diagonal()[columns[2 * index + 1]];
+      double leverage = diagonalTerms;
       if (entries[index] != Jacobian.VOLTAGE) {
         leverage +=
             2 * jacobian.couplings().computeDotProduct(index, inverse.entries(), entries[index]);
       }
       sensitivities[index] = 1 - leverage;
+      double squaredNorm = coefficients.getSquaredMagnitude(2 * index) + coefficients.getSquaredMagnitude(2 * index + 1);
+      // The terms of the leverage cancel, and the factors are those of a perturbed matrix.
+      errorBounds[index] = ROUNDING_ERROR * (diagonalTerms + gainTrace / squaredNorm);
     }
-    return sensitivities;
+    return new Sensitivities(sensitivities, errorBounds);
+  }
+
+  /** Adds the solution for the residuals to the voltages, and returns its relative magnitude. */
+  private double correctVoltages() {
+    corrections.clear();
+    for (int index : usedIndexes) {
+      corrections.addConjugateProduct(
+          columns[2 * index], 1, coefficients, 2 * index, residuals, index);
+      corrections.addConjugateProduct(
+          columns[2 * index + 1], 1, coefficients, 2 * index + 1, residuals, index);
+    }
+    gain.solveInPlace(corrections);
+    double maxSquaredCorrection = 0;
+    double maxSquaredVoltage = 1;
+    for (int column = 0; column < columnsByBus.length; column++) {
+      voltages.addMultiple(column, 1, corrections, column);
+      maxSquaredCorrection = Math.max(maxSquaredCorrection, corrections.getSquaredMagnitude(column));
+      maxSquaredVoltage = Math.max(maxSquaredVoltage, voltages.getSquaredMagnitude(column));
+    }
+    return Math.sqrt(maxSquaredCorrection / maxSquaredVoltage);
+  }
+
+  private void loadResiduals(double[] weightedValues) {
+    for (int index : usedIndexes) {
+      residuals.real()[index] = weightedValues[2 * index];
+      residuals.imaginary()[index] = weightedValues[2 * index + 1];
+    }
   }
 
   /** A bus is observable if measured currents connect it to a measured voltage. */

@@ -13,6 +13,14 @@ import org.ejml.data.Complex_F64;
 record Measurement(String name, double weight, List<Term> terms) {
   private static final Pattern NAME = Pattern.compile("(?i)[VFT][0-9]{1,9}");
 
+  /**
+   * A current measures the voltage across its branch. That counts as at most this many times more
+   * precise than a measured voltage, because the gain matrix holds the square of the ratio.
+   */
+  private static final double MAX_PRECISION_RATIO = 1e5;
+
+  private static final double MIN_VOLTAGE_DROP_SIGMA_PU = 1e-8;
+
   /** The voltage of {@code busIndex} times {@code coefficient}. */
   record Term(int busIndex, Complex_F64 coefficient) {}
 
@@ -43,10 +51,12 @@ record Measurement(String name, double weight, List<Term> terms) {
               + " rows of mpc.branch");
     }
     Branch branch = grid.branches().get(number - 1);
-    return new Measurement(
-        name,
-        1 / currentSigmaPu,
-        branch.isInService() ? computeCurrentTerms(branch, kind == 'F') : List.of());
+    if (!branch.isInService()) {
+      return new Measurement(name, 1 / currentSigmaPu, List.of());
+    }
+    List<Term> terms = computeCurrentTerms(branch, kind == 'F');
+    double minSigmaPu = terms.getLast().coefficient().getMagnitude() * Math.max(voltageSigmaPu / MAX_PRECISION_RATIO, MIN_VOLTAGE_DROP_SIGMA_PU);
+    return new Measurement(name, 1 / Math.max(currentSigmaPu, minSigmaPu), terms);
   }
 
   /** Applies the pi model of a line, in series with an ideal phase-shifting transformer. */

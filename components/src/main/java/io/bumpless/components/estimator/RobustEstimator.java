@@ -24,9 +24,6 @@ final class RobustEstimator implements Component {
   /** The standard normal quantile for one false alarm in 10,000 ticks. */
   private static final double ALARM_QUANTILE = 3.719;
 
-  /** Below this, a measurement is critical: no other one can contradict it. */
-  private static final double MIN_SENSITIVITY = 1e-6;
-
   private final MeasurementModel model;
   private final Readings readings;
   private final long holdTicks;
@@ -54,8 +51,7 @@ final class RobustEstimator implements Component {
     readings.readInputs(step);
     LeastSquares solution = equations.get(readings.getGoodBits());
     solution.solveVoltages(readings.getWeightedValues());
-    int quality = Quality.GOOD;
-    if (hasBadData(solution)) {
+    if (solution.isAccurate() && hasBadData(solution)) {
       int badIndex = findBadMeasurement(solution);
       if (badIndex >= 0) {
         step.log("rejected measurement " + model.measurements().get(badIndex).name());
@@ -64,8 +60,8 @@ final class RobustEstimator implements Component {
         solution = reducedEquations.get(readings.getGoodBits());
         solution.solveVoltages(readings.getWeightedValues());
       }
-      quality = hasBadData(solution) ? Quality.SUSPECT : Quality.GOOD;
     }
+    int quality = solution.isAccurate() && !hasBadData(solution) ? Quality.GOOD : Quality.SUSPECT;
     WritableBytes frame = readings.allocateOutput(step);
     for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
       buses.writePhasor(frame, busIndex, quality | updateBus(busIndex, solution));
@@ -90,7 +86,7 @@ final class RobustEstimator implements Component {
     if (ageTicks > 0) {
       return ageTicks > holdTicks ? Quality.MISSING : Quality.STALE;
     }
-    buses.storeEstimate(busIndex, solution);
+    if (solution.isAccurate()) { buses.storeEstimate(busIndex, solution); }
     return Quality.GOOD;
   }
 
@@ -104,25 +100,38 @@ final class RobustEstimator implements Component {
   }
 
   /**
-   * Returns the index of the largest normalized residual, or -1 if two explain the error equally.
+   * Returns the index of the largest normalized residual, or -1 if noise or rounding could be why
+   * it exceeds another one.
    */
   private int findBadMeasurement(LeastSquares solution) {
-    double[] fractions = solution.computeSensitivities();
+    LeastSquares.Sensitivities sensitivities = solution.computeSensitivities();
+    double[] values = readings.getWeightedValues();
     int largestIndex = -1;
-    double largest = 0;
-    double secondLargest = 0;
-    for (int index = 0; index < fractions.length; index++) {
-      double normalized =
-          fractions[index] < MIN_SENSITIVITY
-              ? 0
-              : solution.getSquaredResidual(index) / fractions[index];
-      secondLargest = Math.max(secondLargest, Math.min(largest, normalized));
-      if (normalized > largest) {
-        largest = normalized;
+    double largestLowerBound = 0;
+    double largestUpperBound = 0;
+    double secondUpperBound = 0;
+    for (int index = 0; index < sensitivities.fractions().length; index++) {
+      double fraction = sensitivities.fractions()[index];
+      double errorBound = sensitivities.errorBounds()[index];
+      if (errorBound == 0) {
+        continue;
+      }
+      double squaredResidual = solution.getSquaredResidual(index);
+      boolean isFractionKnown = fraction > 2 * errorBound;
+      // The statistic also equals the residual times the error. Where a measurement is critical or
+      // almost so, only an error of about its own magnitude is physically possible.
+      double upperBound =
+          isFractionKnown
+              ? squaredResidual / (fraction - errorBound)
+              : 2 * Math.sqrt(squaredResidual) * Math.hypot(values[2 * index], values[2 * index + 1]);
+      secondUpperBound = Math.max(secondUpperBound, Math.min(largestUpperBound, upperBound));
+      if (upperBound > largestUpperBound) {
+        largestUpperBound = upperBound;
+        largestLowerBound = isFractionKnown ? squaredResidual / (fraction + errorBound) : 0;
         largestIndex = index;
       }
     }
-    // A difference below one squared standard deviation is noise.
-    return largest - secondLargest < 1 ? -1 : largestIndex;
+    // Noise gives a correct measurement such a lead as rarely as it causes a false alarm.
+    return largestLowerBound - secondUpperBound > ALARM_QUANTILE * ALARM_QUANTILE ? largestIndex : -1;
   }
 }

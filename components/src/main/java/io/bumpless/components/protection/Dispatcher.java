@@ -9,7 +9,7 @@ import io.bumpless.sdk.Table;
 /**
  * Turns protection stages into a breaker command. An interlock must be known to be normal before
  * the breaker opens. The open command is latched, so one lost cycle cannot lose it; an operator
- * clears it by changing {@code reset_count}.
+ * clears it by increasing {@code reset_count}.
  */
 final class Dispatcher implements Component {
   static final String OUTPUT_TYPE = "breaker-command/1";
@@ -42,7 +42,8 @@ final class Dispatcher implements Component {
 
   @Override
   public void step(Step step) {
-    Action action = latch.getLong(0, 0) == latchToken ? Action.OPEN : chooseAction(step);
+    // The latch follows a decrease of reset_count, so that any later increase clears it.
+    Action action = latch.getLong(0, 0) >= latchToken ? Action.OPEN : chooseAction(step);
     latch.setLong(0, 0, action == Action.OPEN ? latchToken : 0);
     step.getOutput().allocate(Long.BYTES).setLong(0, action.ordinal());
   }

@@ -1,4 +1,5 @@
 package io.bumpless.components.protection;
+import java.util.function.Function;
 
 import io.bumpless.components.phasor.PhasorFrame;
 import io.bumpless.sdk.Component;
@@ -15,28 +16,27 @@ import java.util.function.ToDoubleFunction;
  * The timer is state, so it keeps running through a change of version, setting or machine.
  */
 final class Relay implements Component {
-  private static final int IS_PICKED_UP_OFFSET = 0;
+  private static final int PICKUP_BITS_OFFSET = 0;
   private static final int PICKUP_TICK_OFFSET = 8;
   private static final int LAST_TICK_OFFSET = 16;
   private static final int TIMER_BYTES = 24;
 
-  private final ToDoubleFunction<ReadableBytes> marginFunction;
+  private final Function<ReadableBytes, Condition> conditionFunction;
   private final int samplePhasorCount;
   private final long delayTicks;
   private final long maxGapTicks;
   private final Table timer;
 
   Relay(Setup setup, ToDoubleFunction<ReadableBytes> marginFunction) {
-    this(setup, 0, marginFunction);
+    this(setup, 0, frame -> Condition.fromMargin(marginFunction.applyAsDouble(frame)));
   }
 
-  /** {@code marginFunction} is negative beyond the threshold, and NaN without a measurement. */
-  Relay(Setup setup, int samplePhasorCount, ToDoubleFunction<ReadableBytes> marginFunction) {
+  Relay(Setup setup, int samplePhasorCount, Function<ReadableBytes, Condition> conditionFunction) {
     if (setup.getInputNames().size() != 1) {
       throw new IllegalArgumentException(
           "a protection stage has one input, not " + setup.getInputNames().size());
     }
-    this.marginFunction = marginFunction;
+    this.conditionFunction = conditionFunction;
     this.samplePhasorCount = samplePhasorCount;
     delayTicks = setup.getParameters().getLong("delay_ticks", 0, Integer.MAX_VALUE);
     maxGapTicks = setup.getParameters().getLong("max_gap_ticks", 0, Integer.MAX_VALUE, 2);
@@ -49,8 +49,8 @@ final class Relay implements Component {
   @Override
   public void step(Step step) {
     Input frame = step.getInput(0);
-    double margin = frame.isPresent() ? marginFunction.applyAsDouble(frame) : Double.NaN;
-    advanceTimer(step.getTick(), margin).writeTo(step.getOutput());
+    Condition condition = frame.isPresent() ? conditionFunction.apply(frame) : Condition.UNKNOWN;
+    advanceTimer(step.getTick(), condition).writeTo(step.getOutput());
   }
 
   @Override
@@ -58,17 +58,15 @@ final class Relay implements Component {
     PhasorFrame.allocateFrame(sample, samplePhasorCount, 50, 0);
   }
 
-  private RelayState advanceTimer(long tick, double margin) {
-    if (Double.isNaN(margin)) {
-      return RelayState.UNKNOWN;
-    }
-    if (margin >= 0) {
-      timer.setLong(0, IS_PICKED_UP_OFFSET, 0);
-      return RelayState.NORMAL;
+  private RelayState advanceTimer(long tick, Condition condition) {
+    // Only a normal value of the measurement that picked up ends its pickup.
+    long pickupBits = timer.getLong(0, PICKUP_BITS_OFFSET);
+    timer.setLong(0, PICKUP_BITS_OFFSET, condition.pickupBits() | (pickupBits & condition.unknownBits()));
+    if (condition.pickupBits() == 0) {
+      return condition.unknownBits() == 0 ? RelayState.NORMAL : RelayState.UNKNOWN;
     }
     long gapTicks = tick - timer.getLong(0, LAST_TICK_OFFSET) - 1;
-    if (timer.getLong(0, IS_PICKED_UP_OFFSET) == 0 || gapTicks > maxGapTicks) {
-      timer.setLong(0, IS_PICKED_UP_OFFSET, 1);
+    if (pickupBits == 0 || gapTicks > maxGapTicks) {
       timer.setLong(0, PICKUP_TICK_OFFSET, tick);
     }
     timer.setLong(0, LAST_TICK_OFFSET, tick);

@@ -23,19 +23,23 @@ public final class UnderVoltageType implements ComponentType {
         Indexes.readList(setup.getParameters(), "phasors", PhasorFrame.MAX_PHASORS);
     int phasorCount = Arrays.stream(phasorIndexes).max().orElseThrow() + 1;
     return new Relay(
-        setup, phasorCount, frame -> findLowestMagnitude(frame, phasorIndexes) - thresholdPu);
+        setup, phasorCount, frame -> evaluatePhasors(frame, phasorIndexes, thresholdPu));
   }
 
-  /** Returns NaN if none of the phasors is good. */
-  private static double findLowestMagnitude(ReadableBytes frame, int[] phasorIndexes) {
-    double lowestPu = Double.NaN;
+  private static Condition evaluatePhasors(ReadableBytes frame, int[] phasorIndexes, double thresholdPu) {
+    long pickupBits = 0;
+    long unknownBits = 0;
     for (int index : phasorIndexes) {
-      if (PhasorFrame.getQuality(frame, index) == Quality.GOOD) {
-        double magnitudePu =
-            Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index));
-        lowestPu = Double.isNaN(lowestPu) ? magnitudePu : Math.min(lowestPu, magnitudePu);
+      long bit = 2L << (index % (Long.SIZE - 1));
+      double magnitudePu =
+          Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index));
+      if (PhasorFrame.getQuality(frame, index) != Quality.GOOD || !Double.isFinite(magnitudePu)) {
+        // Bit 0 is a stored pickup that names no phasor.
+        unknownBits |= bit | 1;
+      } else if (magnitudePu < thresholdPu) {
+        pickupBits |= bit;
       }
     }
-    return lowestPu;
+    return new Condition(pickupBits, unknownBits);
   }
 }

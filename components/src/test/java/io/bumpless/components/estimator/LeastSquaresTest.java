@@ -29,7 +29,7 @@ class LeastSquaresTest {
             Jacobian.fromModel(new MeasurementModel(BUS_COUNT, measurements, List.of())),
             random.longs(2).toArray());
 
-    double[] sensitivities = equations.computeSensitivities();
+    double[] sensitivities = equations.computeSensitivities().fractions();
 
     assertThat(2 * Arrays.stream(sensitivities).sum())
         .isPositive()
