@@ -2,6 +2,8 @@
 # Sourced by the launchers, with JAVA_HOME and library_directory set. Replaces the shell with the JVM.
 
 options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-UsePerfData)
+# Components must see the same exception messages as on a worker, also once they are compiled.
+options+=(-XX:-OmitStackTraceInFastThrow)
 # A cache that is missing or from another JDK is ignored.
 options+=(-Dbumpless.aotCache="$library_directory/bumpless.aot" -Xlog:aot=off)
 source "$(dirname "${BASH_SOURCE[0]}")/library-options.sh"

@@ -50,7 +50,7 @@ public final class Instance {
    * @throws ComponentException if the type is unknown or refuses the definition
    */
   public Instance(ComponentCode code, ComponentDefinition definition, Timing timing) {
-    this(() -> code.getType(definition.type()), definition, timing);
+    this(() -> code.createType(definition.type()), definition, timing);
   }
 
   /** Loads an instance outside a running network. Its clock assumes 20 ticks a second. */

@@ -1,4 +1,5 @@
 package io.bumpless.engine;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static io.bumpless.engine.TestComponents.copyRecords;
 import static io.bumpless.engine.TestComponents.createInstance;
@@ -70,6 +71,28 @@ class MigrationTest {
         assertThat(actual).isEqualTo(wrap(writer.getExpectedTable(1)));
       }
     }
+  }
+
+  @Test
+  void convertsARecordOnceHoweverOftenAStepWritesIt() {
+    Instance writer = createInstance(setup -> {
+              Table table = setup.declareTable("values", Long.BYTES, RECORD_COUNT);
+              return _ -> {
+                for (int index = 0; index < 3000; index++) {
+                  table.setLong(index % 3 * 10, 0, index);
+                }
+              };
+            });
+    AtomicInteger conversionCount = new AtomicInteger();
+    Migration migration = startIncrement(conversionCount::incrementAndGet);
+    migration.advance(Long.MAX_VALUE);
+    conversionCount.set(0);
+
+    TestComponents.runStep(writer, state, 0, createValue(0));
+    migration.catchUp();
+
+    assertThat(conversionCount).hasValue(3);
+    assertIncremented(migration.finish());
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.bumpless.simulator;
+import java.util.HexFormat;
 
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
@@ -95,7 +96,9 @@ public final class DefectiveType implements ComponentType {
 
   private static void crashIf(boolean isDue) {
     if (isDue) {
-      throw new InternalError("injected defect");
+      // An error that this class constructed would only fail the step. The JDK throws
+      // OutOfMemoryError for a text of 4 GiB, without allocating it.
+      var _ = HexFormat.of().withPrefix("0".repeat(1 << 16)).formatHex(new byte[1 << 16]);
     }
   }
 

@@ -41,7 +41,7 @@ class ShadowIsolationTest {
 
   @Test
   void errorOfTheJvmStopsOnlyTheRun() {
-    assertThat(holdDefectiveVersion(Defect.CRASH).stopReason()).contains("InternalError");
+    assertThat(holdDefectiveVersion(Defect.CRASH).stopReason()).contains("OutOfMemoryError");
   }
 
   @Test

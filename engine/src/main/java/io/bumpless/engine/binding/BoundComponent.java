@@ -74,8 +74,9 @@ public final class BoundComponent {
     wcetUs = definition.wcetUs();
     declarations = new Declarations(this, definition);
     inputCount = declarations.getInputNames().size();
-    this.type = callWithSetupBudget("", type);
-    component = callWithSetupBudget("", () -> type.get().create(declarations));
+    ComponentType ownType = callWithSetupBudget("", type);
+    this.type = ownType;
+    component = callWithSetupBudget("", () -> ownType.create(declarations));
     layout = callWithSetupBudget("", declarations::finish);
   }
 

@@ -1,4 +1,5 @@
 package io.bumpless.engine.binding;
+import io.bumpless.engine.loader.MachineErrors;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
@@ -23,8 +24,8 @@ public final class Failures {
     boolean isDeterministic =
         thrown instanceof RegexOverflowError
             || (thrown instanceof StackOverflowError && LargeStack.isCurrent());
-    if (thrown instanceof VirtualMachineError error && !isDeterministic) {
-      throw error;
+    if (MachineErrors.isMachineError(thrown) && !isDeterministic) {
+      throw (VirtualMachineError) thrown;
     }
   }
 

@@ -1,4 +1,5 @@
 package io.bumpless.engine.loader;
+import java.util.regex.Pattern;
 
 import java.util.Map;
 import java.util.Optional;
@@ -90,13 +91,20 @@ final class CallPolicy {
   private static final Set<String> FORBIDDEN_JDK_METHODS =
       splitWords(
           "allocateDirect parallel reinterpret setDefault sleep timedJoin timedWait parallelPrefix"
-              + " parallelSetAll parallelSort");
+              + " parallelSetAll parallelSort mapConcurrent");
 
   /** Forbidden on every class, because component classes inherit them. */
   private static final Set<String> FORBIDDEN_SIGNATURES =
       splitWords(
           "wait()V wait(J)V wait(JI)V printStackTrace()V"
+ + " printStackTrace(Ljava/io/PrintStream;)V"
               + " parallelStream()Ljava/util/stream/Stream;");
+
+  /** Readers of system properties, and bulk operations with a parallelism threshold. */
+  private static final Pattern FORBIDDEN_OVERLOADS =
+      Pattern.compile(
+          "java/lang/(Boolean|Integer|Long)\\.get\\1\\("
+              + "|java/util/concurrent/ConcurrentHashMap\\.(forEach|reduce|search)\\w*\\(J");
 
   /** These match or pad text that {@link CallCosts} cannot measure. */
   private static final Set<String> UNBOUNDED_CLASSES =
@@ -130,7 +138,8 @@ final class CallPolicy {
   static boolean isForbidden(String owner, String name, String descriptor) {
     if (SUPPORT_CLASSES.contains(owner)
         || isUnbounded(owner, name, descriptor)
-        || FORBIDDEN_SIGNATURES.contains(name + descriptor)) {
+        || FORBIDDEN_SIGNATURES.contains(name + descriptor)
+        || FORBIDDEN_OVERLOADS.matcher(owner + "." + name + descriptor).lookingAt()) {
       return true;
     }
     if (!isJdkClass(owner) || owner.endsWith("Exception")) {

@@ -1,4 +1,6 @@
 package io.bumpless.engine.loader;
+import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 import io.bumpless.sdk.ComponentType;
 import java.lang.reflect.InvocationTargetException;
@@ -23,9 +25,12 @@ public final class ComponentCode {
   private static final ComponentCode BUILT_IN =
       new ComponentCode(CodeArchive.openClassPath(), "the built-in types");
 
+  /** {@code loaderSupplier} returns the class loader of a further object of the type. */
+  private record CheckedType(ComponentType type, Supplier<ClassLoader> loaderSupplier) {}
+
   private final CodeArchive archive;
   private final String description;
-  private final Map<String, ComponentType> checkedTypes = new ConcurrentHashMap<>();
+  private final Map<String, CheckedType> checkedTypes = new ConcurrentHashMap<>();
   private @Nullable SortedMap<String, ComponentType> declaredTypes;
 
   /** Why each of the other listed classes is no usable type. Their type names may be unknown. */
@@ -57,7 +62,20 @@ public final class ComponentCode {
    * @throws CodeRefusedException if there is no such type, or its code is not allowed
    */
   public ComponentType getType(String typeName) {
-    ComponentType type = checkedTypes.get(typeName);
+    return getCheckedType(typeName).type();
+  }
+
+  /**
+   * Like {@link #getType}, but the object shares no scratch space with another one. Live steps,
+   * rehearsals, migrations and shadow runs use one type on different threads.
+   */
+  public ComponentType createType(String typeName) {
+    CheckedType checked = getCheckedType(typeName);
+    return copyType(checked.type(), checked.loaderSupplier().get());
+  }
+
+  private CheckedType getCheckedType(String typeName) {
+    CheckedType type = checkedTypes.get(typeName);
     return type != null ? type : checkType(typeName);
   }
 
@@ -66,12 +84,16 @@ public final class ComponentCode {
     if (!(type.getClass().getClassLoader() instanceof InstrumentingClassLoader loader)) {
       return type;
     }
-    return ExecutionBudget.callWithOwnBudget(
-        ExecutionBudget.SETUP_US,
-        () -> instantiateType(loader.createCopy(), type.getClass().getName()).getValue());
+    return copyType(type, loader.createCopy());
   }
 
-  private synchronized ComponentType checkType(String typeName) {
+  private static ComponentType copyType(ComponentType type, ClassLoader loader) {
+    return ExecutionBudget.callWithOwnBudget(
+        ExecutionBudget.SETUP_US,
+        () -> instantiateType(loader, type.getClass().getName()).getValue());
+  }
+
+  private synchronized CheckedType checkType(String typeName) {
     if (declaredTypes == null) {
       declaredTypes = instantiateTypes();
     }
@@ -83,15 +105,35 @@ public final class ComponentCode {
               + refusals.stream().map(refusal -> "; " + refusal).collect(Collectors.joining()));
     }
     try {
-      for (String name :
-          ReachableCode.findClasses(archive, type.getClass().getName().replace('.', '/'))) {
-        type.getClass().getClassLoader().loadClass(name.replace('/', '.'));
-      }
-    } catch (ClassNotFoundException | LinkageError | IllegalArgumentException e) {
+      CheckedType checked = analyzeType(type);
+      checkedTypes.put(typeName, checked);
+      return checked;
+    } catch (LinkageError | IllegalArgumentException e) {
       throw new CodeRefusedException("cannot load the code of type " + typeName, e);
     }
-    checkedTypes.put(typeName, type);
-    return type;
+  }
+
+  private CheckedType analyzeType(ComponentType type) {
+    ReachableCode code = ReachableCode.analyzeClass(archive, type.getClass().getName().replace('.', '/'));
+    Set<String> classNames = code.getClassNames();
+    var loader = (InstrumentingClassLoader) type.getClass().getClassLoader();
+    loadClasses(loader, classNames);
+    if (!code.hasStaticScratch()) {
+      return new CheckedType(type, () -> loader);
+    }
+    Predicate<String> isShared = code.createSharingPredicate();
+    return new CheckedType(type, () -> loadClasses(loader.createCopy(isShared), classNames));
+  }
+
+  private static ClassLoader loadClasses(ClassLoader loader, Set<String> classNames) {
+    for (String name : classNames) {
+      try {
+        loader.loadClass(name.replace('/', '.'));
+      } catch (ClassNotFoundException e) {
+        throw new LinkageError(e.getMessage(), e);
+      }
+    }
+    return loader;
   }
 
   private SortedMap<String, ComponentType> instantiateTypes() {

@@ -1,4 +1,5 @@
 package io.bumpless.engine.loader;
+import java.time.Duration;
 
 import java.nio.DoubleBuffer;
 import java.nio.FloatBuffer;
@@ -44,7 +45,24 @@ public final class DeterministicCalls {
   }
 
   public static Clock getZonedClock(ZoneId zone) {
-    return Clock.fixed(Instant.EPOCH.plus(getEnvironment().getUnixUs(), ChronoUnit.MICROS), zone);
+    return new TickClock(zone);
+  }
+
+  public static Clock tickMillis(ZoneId zone) {
+    return Clock.tick(getZonedClock(zone), Duration.ofMillis(1));
+  }
+
+  public static Clock tickSeconds(ZoneId zone) {
+    return Clock.tick(getZonedClock(zone), Duration.ofSeconds(1));
+  }
+
+  public static Clock tickMinutes(ZoneId zone) {
+    return Clock.tick(getZonedClock(zone), Duration.ofMinutes(1));
+  }
+
+  public static Throwable markConstructedError(Throwable error) {
+    error.addSuppressed(new MachineErrors.ConstructionMarker());
+    return error;
   }
 
   public static Calendar setCalendarTime(Calendar calendar) {

@@ -1,4 +1,5 @@
 package io.bumpless.engine.loader;
+import java.util.function.Predicate;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -22,19 +23,23 @@ final class InstrumentingClassLoader extends ClassLoader {
   }
 
   private final CodeArchive archive;
+  private final @Nullable InstrumentingClassLoader libraryLoader;
+  private final Predicate<String> isLibraryClass;
   private final ClassFile classFile;
 
   private final Map<String, byte[]> instrumentedClasses;
   private final Queue<Class<?>> initializedClasses = new ConcurrentLinkedQueue<>();
 
   InstrumentingClassLoader(CodeArchive archive) {
-    this(archive, new ConcurrentHashMap<>());
+    this(archive, new ConcurrentHashMap<>(), null, _ -> false);
     DeterministicCalls.setProcessDefaults();
     IdentityHashes.assignCalendarHashes();
   }
 
-  private InstrumentingClassLoader(CodeArchive archive, Map<String, byte[]> instrumentedClasses) {
+  private InstrumentingClassLoader(CodeArchive archive, Map<String, byte[]> instrumentedClasses, @Nullable InstrumentingClassLoader libraryLoader, Predicate<String> isLibraryClass) {
     super(Meter.class.getClassLoader());
+    this.libraryLoader = libraryLoader;
+    this.isLibraryClass = isLibraryClass;
     this.archive = archive;
     this.instrumentedClasses = instrumentedClasses;
     ClassHierarchyResolver resolver =
@@ -57,7 +62,17 @@ final class InstrumentingClassLoader extends ClassLoader {
 
   /** Returns a loader of the same classes, whose static fields start anew. */
   InstrumentingClassLoader createCopy() {
-    return new InstrumentingClassLoader(archive, instrumentedClasses);
+    return new InstrumentingClassLoader(archive, instrumentedClasses, null, _ -> false);
+  }
+
+  /** Like the other overload, but this loader supplies the classes that {@code isShared} accepts. */
+  InstrumentingClassLoader createCopy(Predicate<String> isShared) {
+    return new InstrumentingClassLoader(archive, instrumentedClasses, this, isShared);
+  }
+
+  /** Returns the loader that supplies the shared classes of a copy. */
+  @Nullable InstrumentingClassLoader getLibraryLoader() {
+    return libraryLoader;
   }
 
   /** Returns the classes with static fields whose initializer has completed. */
@@ -70,6 +85,9 @@ final class InstrumentingClassLoader extends ClassLoader {
     String internalName = name.replace('.', '/');
     if (CallPolicy.isSharedClass(internalName)) {
       return getParent().loadClass(name);
+    }
+    if (libraryLoader != null && isLibraryClass.test(internalName)) {
+      return libraryLoader.loadClass(name);
     }
     Class<?> loaded = findLoadedClass(name);
     if (loaded != null) {

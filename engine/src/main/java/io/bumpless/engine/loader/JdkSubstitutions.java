@@ -77,14 +77,21 @@ final class JdkSubstitutions {
           new Rule("time.\\w+.now\\(\\)", supplyArgument("getClock")),
           new Rule("time.\\w+.now\\(Ljava/time/ZoneId", supplyArgument("getZonedClock")),
           new Rule("util.Date.<init>\\(\\)", supplyArgument("currentTimeMillis")),
-          new Rule("util.Calendar.getInstance", convertResult(CALLS, "setCalendarTime")),
+          new Rule("util.(Gregorian)?Calendar.getInstance", convertResult(CALLS, "setCalendarTime")),
+          new Rule("util.GregorianCalendar.<init>\\([L)]", passNewObject("setCalendarTime")),
+          new Rule("time.Clock.tick(Millis|Seconds|Minutes)", (code, call) -> MethodReference.emitStaticCall(code, CALLS, call.name().stringValue())),
+          // Errors that would otherwise count as failures of the machine
+          new Rule("lang.(Internal|OutOfMemory|StackOverflow|Unknown|VirtualMachine)Error.<init>", passNewObject("markConstructedError")),
           // Random numbers
           new Rule("lang.(Strict)?Math.random", replaceWith(CALLS, "drawDouble")),
           new Rule(
               "util.((Splittable)?Random.<init>|random.RandomGeneratorFactory.create)\\(\\)",
               supplyArgument("drawSeed")),
           new Rule("util.random.RandomGenerator.getDefault", replaceWith(CALLS, "createRandom")),
-          new Rule("util.random.RandomGenerator.of", replaceWith(CALLS, "createGenerator")),
+          new Rule("util.random.RandomGenerator(\\$\\w+)?\\.of\\(", (code, call) -> {
+ MethodReference.emitStaticCall(code, CALLS, "createGenerator");
+ code.checkcast(call.typeSymbol().returnType());
+}),
           new Rule(
               "util.Collections.shuffle\\(Ljava/util/List;\\)", supplyArgument("createRandom")),
           new Rule("util.UUID.randomUUID", replaceWith(CALLS, "drawUuid")),
@@ -152,6 +159,30 @@ final class JdkSubstitutions {
     return (code, call) -> MethodReference.emitStaticCall(code.with(call), owner, name);
   }
 
+  /** Calls a constructor, and then {@code name} with the object. Its result is dropped. */
+  private static Substitution passNewObject(String name) {
+    return (code, call) -> {
+      int[] slots = storeArguments(code, call);
+      code.dup();
+      for (int index = 0; index < slots.length; index++) {
+        code.loadLocal(TypeKind.from(call.typeSymbol().parameterType(index)), slots[index]);
+      }
+      MethodReference.emitStaticCall(code.with(call), CALLS, name);
+      code.pop();
+    };
+  }
+
+  /** Moves the arguments from the operand stack to local variables, and returns their slots. */
+  private static int[] storeArguments(CodeBuilder code, InvokeInstruction call) {
+    int[] slots = new int[call.typeSymbol().parameterCount()];
+    for (int index = slots.length - 1; index >= 0; index--) {
+      TypeKind kind = TypeKind.from(call.typeSymbol().parameterType(index));
+      slots[index] = code.allocateLocal(kind);
+      code.storeLocal(kind, slots[index]);
+    }
+    return slots;
+  }
+
   /**
    * Calls the overload whose last parameter takes the result of {@code supplierName}, which
    * consumes as many of the last arguments as it has parameters.
@@ -198,12 +229,7 @@ final class JdkSubstitutions {
 
   private static void emitWithCanonicalNans(CodeBuilder code, InvokeInstruction call) {
     List<ClassDesc> parameters = call.typeSymbol().parameterList();
-    int[] slots = new int[parameters.size()];
-    for (int index = slots.length - 1; index >= 0; index--) {
-      TypeKind kind = TypeKind.from(parameters.get(index));
-      slots[index] = code.allocateLocal(kind);
-      code.storeLocal(kind, slots[index]);
-    }
+    int[] slots = storeArguments(code, call);
     for (int index = 0; index < slots.length; index++) {
       ClassDesc type = parameters.get(index);
       code.loadLocal(TypeKind.from(type), slots[index]);

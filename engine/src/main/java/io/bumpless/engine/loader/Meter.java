@@ -44,6 +44,12 @@ public final class Meter {
   private int callDepth;
   private long nestedBytes;
 
+  /** The work of JDK calls, which may grow a buffer by about a byte per iteration. */
+  private long jdkIterations;
+
+  /** The value of {@link #remainingBytes} below which an allocation is checked; not negative. */
+  private long checkThresholdBytes;
+
   private Meter(long threadId, @Nullable Meter suspended) {
     this.threadId = threadId;
     this.suspended = suspended;
@@ -81,12 +87,14 @@ public final class Meter {
     this.iterationLimit = iterationLimit;
     this.allocationLimitBytes = allocationLimitBytes;
     nestedBytes = 0;
+    jdkIterations = 0;
     refill();
   }
 
   void refill() {
     remainingIterations = iterationLimit;
     remainingBytes = allocationLimitBytes;
+    checkThresholdBytes = Math.max(remainingBytes - HeapGuard.CHECK_INTERVAL_BYTES, 0);
     callDepth = 0;
   }
 
@@ -94,9 +102,9 @@ public final class Meter {
     return environment;
   }
 
-  /** Returns the bytes allocated since {@link #reset}, also by calls with a budget of their own. */
+  /** Estimates the bytes allocated since {@link #reset}, also by calls with a budget of their own. */
   long getAllocatedBytes() {
-    return allocationLimitBytes - Math.max(remainingBytes, 0) + nestedBytes;
+    return allocationLimitBytes - Math.max(remainingBytes, 0) + nestedBytes + jdkIterations;
   }
 
   public static Meter enterMethod() {
@@ -174,6 +182,7 @@ public final class Meter {
         throw meter.createIterationError();
       }
       meter.remainingIterations -= (long) iterationCount;
+      meter.jdkIterations += (long) iterationCount;
     }
   }
 
@@ -193,9 +202,17 @@ public final class Meter {
   public static void chargeAllocation(int sizeBytes) {
     Meter meter = getCurrent();
     meter.remainingBytes -= sizeBytes;
-    if (meter.remainingBytes < 0) {
-      throw createError("more than " + meter.allocationLimitBytes + " bytes allocated");
+    if (meter.remainingBytes < meter.checkThresholdBytes) {
+      meter.checkAllocation(sizeBytes);
     }
+  }
+
+  private void checkAllocation(int sizeBytes) {
+    if (remainingBytes < 0) {
+      throw createError("more than " + allocationLimitBytes + " bytes allocated");
+    }
+    checkThresholdBytes = Math.max(remainingBytes - HeapGuard.CHECK_INTERVAL_BYTES, 0);
+    HeapGuard.checkAllocation(sizeBytes);
   }
 
   /** Runs before a forbidden call. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * only for the code that {@link JdkCallEmitter} inserts.
  *
  * <p>A filter, unlike {@code peek}, also keeps {@code toArray} from allocating a known size at
- * once.
+ * once. A stream that was created parallel becomes sequential.
  */
 public final class MeteredStreams {
   private static final int ITERATIONS_PER_ELEMENT = 16;
@@ -18,7 +18,7 @@ public final class MeteredStreams {
   private MeteredStreams() {}
 
   public static <T> Stream<T> wrap(Stream<T> stream) {
-    return stream.filter(
+    return stream.sequential().filter(
         element -> {
           CallMeter.chargeCopy(element);
           return chargeElement();
@@ -26,15 +26,15 @@ public final class MeteredStreams {
   }
 
   public static IntStream wrap(IntStream stream) {
-    return stream.filter(_ -> chargeElement());
+    return stream.sequential().filter(_ -> chargeElement());
   }
 
   public static LongStream wrap(LongStream stream) {
-    return stream.filter(_ -> chargeElement());
+    return stream.sequential().filter(_ -> chargeElement());
   }
 
   public static DoubleStream wrap(DoubleStream stream) {
-    return stream.filter(_ -> chargeElement());
+    return stream.sequential().filter(_ -> chargeElement());
   }
 
   private static boolean chargeElement() {

@@ -1,4 +1,10 @@
 package io.bumpless.engine.loader;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.util.function.Predicate;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -35,6 +41,7 @@ final class ReachableCode {
   private final Set<String> visitedMethods = new HashSet<>();
   private final Deque<MethodModel> pendingMethods = new ArrayDeque<>();
   private final Set<String> violations = new LinkedHashSet<>();
+  private boolean hasStaticScratch;
 
   private ReachableCode(CodeArchive archive, String rootClass) {
     this.archive = archive;
@@ -42,11 +49,11 @@ final class ReachableCode {
   }
 
   /**
-   * Returns the internal names of the classes that an instance of {@code rootClass} can use.
+   * Returns the code that an instance of {@code rootClass} can use.
    *
    * @throws CodeRefusedException if the author's own code violates the {@link CallPolicy}
    */
-  static Set<String> findClasses(CodeArchive archive, String rootClass) {
+  static ReachableCode analyzeClass(CodeArchive archive, String rootClass) {
     ReachableCode search = new ReachableCode(archive, rootClass);
     search.addCallee(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V"));
     while (!search.pendingMethods.isEmpty()) {
@@ -58,7 +65,36 @@ final class ReachableCode {
               .limit(MAX_REPORTED_VIOLATIONS)
               .collect(Collectors.joining("; ")));
     }
-    return search.classes.keySet();
+    return search;
+  }
+
+  /** Returns the internal names of the classes. */
+  Set<String> getClassNames() {
+    return Set.copyOf(classes.keySet());
+  }
+
+  /** Returns true if the author's own code keeps scratch space in a static field. */
+  boolean hasStaticScratch() {
+    return hasStaticScratch;
+  }
+
+  /**
+   * Returns a test for the classes that copies of the author's code can share. Those are its
+   * libraries, unless one of them refers to that code.
+   */
+  Predicate<String> createSharingPredicate() {
+    String domain = authorDomain;
+    Predicate<String> isLibraryClass = name -> !getDomain(name).equals(domain);
+    for (ClassModel model : classes.values()) {
+      if (isLibraryClass.test(model.thisClass().asInternalName())) {
+        for (PoolEntry entry : model.constantPool()) {
+          if (entry instanceof ClassEntry type && classes.containsKey(type.asInternalName()) && !isLibraryClass.test(type.asInternalName())) {
+            return _ -> false;
+          }
+        }
+      }
+    }
+    return isLibraryClass;
   }
 
   /** Returns the first two package segments, such as {@code com/example}. */
@@ -79,11 +115,21 @@ final class ReachableCode {
     if (method.code().isEmpty()) {
       return;
     }
+    hasStaticScratch |= getDomain(caller.owner()).equals(authorDomain) && StaticScratch.isAssignedBy(method, this::addClass);
+    boolean followsTrue = false;
     for (CodeElement element : method.code().get()) {
       if (element instanceof MonitorInstruction) {
         addViolation(caller, caller.describeViolation("has a synchronized block"));
       } else if (element instanceof FieldInstruction field) {
         addClass(field.owner().asInternalName());
+        if (field.owner().name().equalsString("java/lang/System")) {
+          addViolation(caller, caller.describeViolation("reads System." + field.name()));
+        }
+      } else if (followsTrue && element instanceof InvokeInstruction call && call.owner().name().equalsString("java/util/stream/StreamSupport")) {
+        addViolation(caller, caller.describeViolation("creates a parallel stream with StreamSupport." + call.name()));
+      }
+      if (element instanceof Instruction instruction) {
+        followsTrue = instruction.opcode() == Opcode.ICONST_1;
       }
       for (MethodReference callee : MethodReference.findCallees(element)) {
         if (callee.isForbidden()) {

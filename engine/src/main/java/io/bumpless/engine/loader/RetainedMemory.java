@@ -37,12 +37,14 @@ public final class RetainedMemory {
       };
 
   private final ClassLoader loader;
+  private final @Nullable ClassLoader libraryLoader;
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<Object> pending = new ArrayDeque<>();
 
   /** Starts a measurement of the code that {@code loader} has loaded. Each object counts once. */
   public RetainedMemory(ClassLoader loader) {
     this.loader = loader;
+ libraryLoader = loader instanceof InstrumentingClassLoader copy ? copy.getLibraryLoader() : null;
   }
 
   /** Instrumented code calls this at the end of each class initializer. */
@@ -65,8 +67,12 @@ public final class RetainedMemory {
 
   /** Returns the bytes that static fields keep reachable. */
   public long measureStaticFields() {
+    return measureStaticFields(loader) + measureStaticFields(libraryLoader);
+  }
+
+  private long measureStaticFields(@Nullable ClassLoader source) {
     long sizeBytes = 0;
-    if (loader instanceof InstrumentingClassLoader owner) {
+    if (source instanceof InstrumentingClassLoader owner) {
       for (Class<?> type : owner.getInitializedClasses()) {
         for (Field field : listFields(type)) {
           if (Modifier.isStatic(field.getModifiers())
@@ -109,7 +115,7 @@ public final class RetainedMemory {
   private boolean isComponentData(Object object) {
     ClassLoader owner = object.getClass().getClassLoader();
     return owner != null
-        ? owner == loader
+        ? (owner == loader || owner == libraryLoader)
         : !(object instanceof Class
             || object instanceof ClassLoader
             || object instanceof Module

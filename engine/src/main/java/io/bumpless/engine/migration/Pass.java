@@ -20,6 +20,7 @@ public final class Pass {
   private final TableSet source;
   private final List<TableConverter> converters;
   private final Scan[] scans;
+  private final RecordRanges writtenRecords = new RecordRanges();
   private @Nullable RecordException failure;
   private int failedTableIndex;
 
@@ -129,14 +130,17 @@ public final class Pass {
     StoredTable table = source.getTable(sourceIndex);
     int recordBytes = table.getLayout().recordBytes();
     UndoLog writes = source.getUndoLog();
+ writtenRecords.clear();
     for (int entry = writes.getLastEntry(); entry >= 0; entry = writes.getPreviousEntry(entry)) {
       if (writes.getTableIndex(entry) == sourceIndex) {
         long startByte = writes.getWordIndex(entry) * Long.BYTES;
         long endByte = startByte + (long) writes.getWordCount(entry) * Long.BYTES;
         long endIndex = Math.min(Math.ceilDiv(endByte, recordBytes), table.getRecordCount());
-        refresh(converter, scan, completedIndex, claimedIndex, startByte / recordBytes, endIndex);
+        writtenRecords.addRange(startByte / recordBytes, endIndex);
       }
     }
+    // A step may write one large record many thousand times.
+    writtenRecords.forEachRange((startIndex, endIndex) -> refresh(converter, scan, completedIndex, claimedIndex, startIndex, endIndex));
   }
 
   /** Converts the written records that this thread owns, and defers the claimed ones. */

@@ -1,4 +1,9 @@
 package io.bumpless.engine.loader;
+import java.util.Locale;
+import java.io.ByteArrayOutputStream;
+import java.util.TimeZone;
+import java.util.GregorianCalendar;
+import java.time.Clock;
 
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
@@ -31,6 +36,8 @@ import java.util.stream.Stream;
 /** Component types whose plain Java behaviour differs between processes, or exhausts one. */
 final class DeterminismFixtures {
   private DeterminismFixtures() {}
+
+  private static final Clock STORED_CLOCK = Clock.systemUTC();
 
   private enum Phase {
     A,
@@ -122,6 +129,10 @@ final class DeterminismFixtures {
               Instant.now(),
               LocalTime.now(ZoneOffset.ofHours(1)),
               Calendar.getInstance().getTimeInMillis());
+      case "storedClock" -> List.of(STORED_CLOCK.millis(), Clock.tickSeconds(ZoneOffset.UTC).millis());
+      case "calendar" -> List.of(new GregorianCalendar().getTimeInMillis(), new GregorianCalendar(TimeZone.getDefault(), Locale.US).getTimeInMillis(), Stream.generate(GregorianCalendar::new).findFirst().orElseThrow().getTimeInMillis());
+      case "internalError" -> throw new InternalError("invalid input");
+      case "outOfMemoryError" -> throw new OutOfMemoryError("queue is full");
       case "locale" ->
           List.of("%.1f".formatted(1.5), "i".toUpperCase(), new Date(), "\u00e9".getBytes().length);
       case "nan" -> {
@@ -192,6 +203,24 @@ final class DeterminismFixtures {
         staticHistory = new ArrayList<>();
       }
       return staticHistory;
+    }
+  }
+
+  /** Appends 256 KiB to a buffer in each step, and outputs one byte for each MiB in it. */
+  public static final class BufferLeakType implements ComponentType {
+    @Override
+    public String getName() {
+      return "buffer-leak";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      byte[] block = new byte[256 << 10];
+      ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+      return step -> {
+        buffer.write(block, 0, block.length);
+        step.getOutput().allocate(buffer.size() >> 20);
+      };
     }
   }
 }

@@ -30,6 +30,8 @@ class DeterminismTest {
         "collector | [1, 2, 3, 4, 5]",
         "enumHash | [-2147483583, true]",
         "clock | [2050, 2050000000, 1970-01-01T00:00:02.050Z, 01:00:02.050, 2050]",
+        "storedClock | [2050, 2000]",
+        "calendar | [2050, 2050, 2050]",
         "locale | [1.5, I, Thu Jan 01 00:00:02 UTC 1970, 2]",
         "nan | [7ff8000000000000]"
       })
@@ -46,6 +48,20 @@ class DeterminismTest {
     assertThat(evaluateExpression(expression, 41))
         .startsWith("[")
         .isEqualTo(evaluateExpression(expression, 41));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"internalError, invalid input", "outOfMemoryError, queue is full"})
+  void errorThatComponentCodeConstructsFailsOnlyTheStep(String expression, String expectedMessage) {
+    assertThat(evaluateExpression(expression, 41)).contains(expectedMessage);
+  }
+
+  @Test
+  void releasesALeakInsideAJdkBuffer() {
+    Instance instance = TestJars.loadInstance(DeterminismFixtures.BufferLeakType.class, "buffer-leak", "1");
+    for (int tick = 0; tick < 300; tick++) {
+      assertThat(TestJars.runTextStep(instance, tick).length()).as("retained MiB").isLessThan(32);
+    }
   }
 
   @Test

@@ -1,4 +1,9 @@
 package io.bumpless.engine.loader;
+import java.io.OutputStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.stream.StreamSupport;
+import java.io.PrintStream;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -254,6 +259,37 @@ final class Fixtures {
     public double applyAsDouble(double value) {
       DoubleUnaryOperator exponential = Math::exp;
       return Math.sin(exponential.applyAsDouble(value));
+    }
+  }
+
+  public static final class ReadsProperty {
+    public int readVersion() {
+      return Integer.getInteger("java.specification.version", 0);
+    }
+  }
+
+  public static final class PrintsStackTrace {
+    public void printTrace(PrintStream stream) {
+      new Exception().printStackTrace(stream);
+    }
+  }
+
+  public static final class WritesStandardOutput {
+    public void writeByte() throws IOException {
+      OutputStream stream = System.out;
+      stream.write(1);
+    }
+  }
+
+  public static final class CreatesParallelStream {
+    public long countElements(List<Long> values) {
+      return StreamSupport.stream(values.spliterator(), true).count();
+    }
+  }
+
+  public static final class ReducesInParallel {
+    public long sumValues(ConcurrentHashMap<Long, Long> map) {
+      return map.reduceValuesToLong(1, value -> value, 0, Long::sum);
     }
   }
 }

@@ -95,6 +95,11 @@ class InstrumentationTest {
     "Sleep, LockSupport.parkNanos",
     "ExitByMethodReference, System.exit",
     "FindsPrime, the execution budget cannot bound",
+    "ReadsProperty, Integer.getInteger",
+    "PrintsStackTrace, printStackTrace",
+    "WritesStandardOutput, System.out",
+    "CreatesParallelStream, parallel stream",
+    "ReducesInParallel, reduceValuesToLong",
     "StartsThread, Thread.<init>",
     "ReadsFile, Files.readString"
   })
@@ -119,8 +124,8 @@ class InstrumentationTest {
   }
 
   private static Set<String> findClasses(String fixture) {
-    return ReachableCode.findClasses(
-        CodeArchive.openClassPath(), getClassName(fixture).replace('.', '/'));
+    return ReachableCode.analyzeClass(
+        CodeArchive.openClassPath(), getClassName(fixture).replace('.', '/')).getClassNames();
   }
 
   private LongUnaryOperator loadOperator(String fixture) throws Exception {

@@ -34,8 +34,11 @@ final class TestJars {
                 ? entries.get(path)
                 : CodeArchive.openClassPath().readEntry(path);
     return new Instance(
-        new ComponentCode(archive, "the test types"),
-        new ComponentDefinition(
+        new ComponentCode(archive, "the test types"), defineComponent(typeName, version));
+  }
+
+  static ComponentDefinition defineComponent(String typeName, String version) {
+    return new ComponentDefinition(
             "component",
             typeName,
             null,
@@ -45,7 +48,7 @@ final class TestJars {
             1000,
             new TreeMap<>(),
             ComponentDefinition.FailedInputPolicy.FAIL,
-            true));
+true);
   }
 
   static Map<String, byte[]> createEntries(Class<?>... types) {

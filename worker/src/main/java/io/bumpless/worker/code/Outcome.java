@@ -1,4 +1,5 @@
 package io.bumpless.worker.code;
+import io.bumpless.engine.loader.HeapGuard;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
@@ -17,7 +18,7 @@ public sealed interface Outcome<T> {
 
   static <T> Outcome<T> capture(Supplier<T> call) {
     try {
-      return new Success<>(call.get());
+      return new Success<>(HeapGuard.callGuarded(call));
     } catch (ComponentException | CodeRefusedException e) {
       return new Failure<>(String.valueOf(e.getMessage()));
     } catch (VirtualMachineError e) {

@@ -1,4 +1,5 @@
 package io.bumpless.worker.rehearsal;
+import io.bumpless.engine.loader.HeapGuard;
 
 import static java.util.Objects.requireNonNull;
 
@@ -49,8 +50,8 @@ public final class ReplicaRehearsal {
         .submit(
             Scheduler.Lane.COMPUTE,
             () ->
-                rehearsal.run(
-                    createTicks(firstTick, payloadsByInput), environment.clock()::getThreadCpuNs),
+                HeapGuard.callGuarded(() -> rehearsal.run(
+                    createTicks(firstTick, payloadsByInput), environment.clock()::getThreadCpuNs)),
             result -> handleResult(replica, result, onOutputs));
   }
 

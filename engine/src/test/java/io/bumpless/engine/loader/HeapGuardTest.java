@@ -1,0 +1,33 @@
+package io.bumpless.engine.loader;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.LongUnaryOperator;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.nio.charset.StandardCharsets;
+
+class HeapGuardTest {
+  /** Allocates 120 MiB in instrumented code, within its budget and beyond the heap. */
+  public static final class Allocator {
+    private Allocator() {}
+
+    public static void main(String[] arguments) throws Exception {
+      var operator = (LongUnaryOperator) new InstrumentingClassLoader(CodeArchive.openClassPath())
+                  .loadClass(Fixtures.ArrayAllocation.class.getName()).getConstructor().newInstance();
+      try {
+        HeapGuard.callGuarded(() -> ExecutionBudget.callWithOwnBudget(10_000, () -> operator.applyAsLong(15 << 20)));
+      } catch (OutOfMemoryError e) {
+        System.out.println(e.getMessage());
+      }
+    }
+  }
+
+  @Test
+  void refusesAnAllocationBeforeTheJvmExits() throws Exception {
+    Process process = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx100m", "-XX:+ExitOnOutOfMemoryError", "-cp", System.getProperty("java.class.path"), Allocator.class.getName())
+            .redirectErrorStream(true).start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains("cannot allocate sizeBytes=");
+    assertThat(process.waitFor()).isZero();
+  }
+}

@@ -1,0 +1,99 @@
+package io.bumpless.engine.loader;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.bumpless.sdk.ComponentType;
+import java.io.IOException;
+import io.bumpless.model.Value;
+import io.bumpless.engine.Instance;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Component;
+import io.bumpless.engine.State;
+import java.util.ServiceLoader;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A rehearsal or shadow run creates and steps components while the live one is in a step. */
+class ScratchIsolationTest {
+  /** Outputs its version, by way of a scratch array. */
+  public abstract static class ScratchType implements ComponentType {
+    abstract byte[] getScratch();
+
+    @Override
+    public String getName() {
+      return "scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      getScratch()[0] = (byte) setup.getVersion().charAt(0);
+      return step -> step.getOutput().allocate(1).setBytes(0, getScratch(), 0, 1);
+    }
+  }
+
+  public static final class InstanceField extends ScratchType {
+    private final byte[] scratch = new byte[1];
+
+    @Override
+    byte[] getScratch() {
+      return scratch;
+    }
+  }
+
+  public static final class StaticArray extends ScratchType {
+    private static final byte[] SCRATCH = new byte[1];
+
+    @Override
+    byte[] getScratch() {
+      return SCRATCH;
+    }
+  }
+
+  public static final class StaticVariable extends ScratchType {
+    private static byte[] scratch;
+
+    @Override
+    byte[] getScratch() {
+      scratch = scratch == null ? new byte[1] : scratch; return scratch;
+    }
+  }
+
+  public static final class StaticLiteral extends ScratchType {
+    private static final byte[] SCRATCH = {1};
+
+    @Override
+    byte[] getScratch() {
+      return SCRATCH;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {InstanceField.class, StaticArray.class, StaticVariable.class})
+  void componentsShareNoScratchSpace(Class<?> type) throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(type, ScratchType.class));
+    Instance live = new Instance(code, TestJars.defineComponent("scratch", "1"));
+    Instance held = new Instance(code, TestJars.defineComponent("scratch", "7"));
+
+    assertThat(TestJars.runTextStep(held, 0)).isEqualTo("7");
+    Value output = new Value();
+    try (State state = held.createState().runToCompletion()) {
+      live.step(state, 0, new Value[0], output);
+    }
+    assertThat(output.copyPayload()).containsExactly('1');
+  }
+
+  @Test
+  @ExpectedToFail("Bug 58: a static field that is initialized like a constant stays shared")
+  void componentsShareNoOverwrittenConstant() throws IOException {
+    componentsShareNoScratchSpace(StaticLiteral.class);
+  }
+
+  @Test
+  void builtInTypesShareTheirCompiledClasses() {
+    for (ComponentType type : ServiceLoader.load(ComponentType.class)) {
+      assertThat(ComponentCode.getBuiltIn().createType(type.getName()))
+          .hasSameClassAs(ComponentCode.getBuiltIn().createType(type.getName()));
+    }
+  }
+}
