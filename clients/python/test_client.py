@@ -62,6 +62,56 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
                 self.client._handle_reply(connection, wire.Reader(status))
         self.assertEqual([call.args[0] for call in connection.send_request.call_args_list], [wire.ATTACH])
 
+    async def test_reports_each_withheld_command(self) -> None:
+        for tick in (CURRENT_TICK - 3, CURRENT_TICK + 3, CURRENT_TICK, CURRENT_TICK - 1):
+            self.receive_command(tick)
+        self.receive_command(CURRENT_TICK, input_digest=1)
+        reasons = [call.args[1] for call in self.listener.handle_withheld_command.call_args_list]
+        self.assertEqual(reasons, ["late", "early", "out_of_order", "duplicate"])
+
+    async def test_counts_misses_that_are_reported_after_a_later_on_time_cycle(self) -> None:
+        self.receive_answers(4, accepted_first=[3], refused=[0, 1, 2], accepted_last=[])
+        self.listener.enter_fail_safe.assert_called_once()
+        self.listener.leave_fail_safe.assert_called_once()
+
+    async def test_refusals_around_open_cycles_are_not_consecutive(self) -> None:
+        self.receive_answers(5, accepted_first=[], refused=[0, 2, 4], accepted_last=[1, 3])
+        self.listener.enter_fail_safe.assert_not_called()
+
+    async def test_longer_deadline_applies_to_later_open_cycles(self) -> None:
+        self.client.send_input(CURRENT_TICK + 1, PAYLOAD)
+        self.client._handle_entry(wire.ResultEntry(GROUP_ID, CURRENT_TICK, 5 * DEADLINE_US, None, None))
+        self.set_clock(CURRENT_TICK + 5)
+        self.client._check_deadline(CURRENT_TICK + 1, self.client._cycles[CURRENT_TICK + 1])
+        self.listener.handle_status.assert_not_called()
+
+    async def test_refuses_a_second_input_after_the_result(self) -> None:
+        self.receive_answers(1, accepted_first=[0], refused=[], accepted_last=[])
+        self.set_clock(CURRENT_TICK + 100)
+        self.client._report_results()
+        self.listener.handle_result.assert_called_once()
+        self.assertRaises(ValueError, self.client.send_input, CURRENT_TICK, PAYLOAD)
+
+    async def test_sweep_does_not_visit_the_backlog_of_an_outage(self) -> None:
+        for tick in range(900):
+            self.client.send_input(tick, PAYLOAD)
+        self.client._report_results()
+        self.receive_command(500)
+        with mock.patch.object(self.client, "get_elapsed_us", wraps=self.client.get_elapsed_us) as get_elapsed_us:
+            self.client._report_results()
+        self.assertLess(get_elapsed_us.call_count, 5)
+        self.listener.handle_result.assert_called_once()
+
+    def set_clock(self, tick: int) -> None:
+        self.enterContext(mock.patch("time.time_ns", return_value=tick * 10**9 // RATE_HZ))
+
+    def receive_answers(self, count: int, accepted_first: list[int], refused: list[int], accepted_last: list[int]) -> None:
+        """Send `count` inputs, and answer them in the given order of their indexes."""
+        for index in range(count):
+            self.client.send_input(CURRENT_TICK + index, PAYLOAD)
+        for index in accepted_first + refused + accepted_last:
+            self.receive_command(CURRENT_TICK + index, None if index in refused else wire.compute_input_digest(PAYLOAD))
+
     def receive_reply(self, tag: int, *fields: object) -> None:
         self.client._handle_reply(mock.Mock(), wire.Reader(wire.encode_value((wire.REPLY, tag, *fields))))
 

@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import random
 import secrets
+import ssl
 import time
+from collections import OrderedDict
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -13,11 +15,13 @@ from typing import NamedTuple
 from . import wire
 from .connection import BULK, CYCLE, Connection, logger
 from .credential import Credential
+from .fail_safe import FailSafeCounter
 
 SWEEP_INTERVAL_S = 0.25
 RELOAD_INTERVAL_S = 0.5
 COMPARISON_WINDOW_US = 1_000_000
-RESOLUTION_TIMEOUT_US = 3_600_000_000
+RESOLUTION_TIMEOUT_US = 24 * 3_600_000_000
+TICKS_PER_BITMAP = 1 << 16
 MAX_TICKS_PER_READ = 128
 
 
@@ -43,6 +47,9 @@ class Listener:
     def execute_command(self, command: Command) -> None:
         """Take a command that is safe to execute: on time, at most once per tick, in tick order."""
 
+    def handle_withheld_command(self, command: Command, reason: str) -> None:
+        """Take a command that must not be executed. `reason` is late, early, out_of_order or duplicate."""
+
     def handle_status(self, tick: int, status: str) -> None:
         """Take the status of a sent cycle, exactly once, at its deadline at the latest."""
 
@@ -54,6 +61,9 @@ class Listener:
 
         For a client that has received a command and never sent an input, every tick is such a cycle.
         """
+
+    def leave_fail_safe(self) -> None:
+        """React to the first cycle that is on time after `enter_fail_safe`."""
 
 
 @dataclass
@@ -72,13 +82,19 @@ class _Cycle:
         # An input without a group never left this client.
         return "refused" if self.group_id is None else "unknown"
 
+    def is_resolved(self) -> bool:
+        return self.sent_digest is None or self.get_answer() == "refused" or self.get_output() is not None
+
     def get_output(self) -> wire.Output | None:
         return self.entry.output if self.entry else None
 
     def get_command(self) -> Command | None:
-        output = self.get_output()
-        is_present = output and output.kind == wire.PRESENT
-        return Command(self.entry.tick, output.epoch, output.payload) if is_present else None
+        return _get_command(self.entry) if self.entry else None
+
+
+def _get_command(entry: wire.ResultEntry) -> Command | None:
+    output = entry.output
+    return Command(entry.tick, output.epoch, output.payload) if output and output.kind == wire.PRESENT else None
 
 
 class SubstationClient:
@@ -114,9 +130,14 @@ class SubstationClient:
         self._location_version = 0
         self._attached = asyncio.Event()
         self._queried_connections: set[Connection] = set()
-        self._cycles: dict[int, _Cycle] = {}
-        self._answered_tick = self._executed_tick = self._on_time_tick = -1
-        self._miss_count = 0
+        self._cycles: OrderedDict[int, _Cycle] = OrderedDict()
+        # The cycles that are recent, or have changed since the last sweep.
+        self._changed_ticks: set[int] = set()
+        # The overdue ones, by group and index of a range of MAX_TICKS_PER_READ ticks.
+        self._unresolved_ticks: OrderedDict[tuple[int | None, int], set[int]] = OrderedDict()
+        self._sent_tick_bitmaps: dict[int, int] = {}
+        self._answered_tick = self._executed_tick = -1
+        self._fail_safe = FailSafeCounter(fail_safe_miss_count, listener.enter_fail_safe, listener.leave_fail_safe)
         self._has_sent_input = False
 
     def get_current_tick(self) -> int:
@@ -140,14 +161,25 @@ class SubstationClient:
                 self._queried_connections.clear()
                 for connection in self._connections.values():
                     connection.send_request(wire.HEARTBEAT, self._session_id)
-                self._resolve_cycles()
+                self._report_results()
+                self._request_unresolved_cycles()
 
     def send_input(self, tick: int, payload: bytes) -> None:
         if len(payload) > wire.MAX_INPUT_BYTES:
             raise ValueError(f"payload has {len(payload)} bytes; the limit is {wire.MAX_INPUT_BYTES}")
-        cycle = self._cycles.setdefault(tick, _Cycle(self._group_id, self._deadline_us))
-        if cycle.sent_digest is not None:
+        bitmap_index, bit_index = divmod(tick, TICKS_PER_BITMAP)
+        bitmap = self._sent_tick_bitmaps.get(bitmap_index, 0)
+        if bitmap >> bit_index & 1:
             raise ValueError(f"tick={tick} already has an input")
+        self._sent_tick_bitmaps[bitmap_index] = bitmap | 1 << bit_index
+        if not bitmap:
+            self._sent_tick_bitmaps = {
+                index: bits
+                for index, bits in self._sent_tick_bitmaps.items()
+                if self.get_elapsed_us((index + 1) * TICKS_PER_BITMAP) < 2 * RESOLUTION_TIMEOUT_US
+            }
+        cycle = self._get_cycle(tick, self._group_id)
+        self._fail_safe.add_input(tick)
         self._has_sent_input = True
         cycle.sent_digest = wire.compute_input_digest(payload)
         for connection in self._get_connections(cycle.group_id, CYCLE):
@@ -159,18 +191,34 @@ class SubstationClient:
         while True:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             await asyncio.to_thread(self._credential.reload_files)
+            if self._credential.candidate and await self._is_accepted(self._credential.candidate):
+                self._credential.adopt_candidate()
             for connection in self._connections.values():
                 if connection.close_if_outdated():
                     break
 
+    async def _is_accepted(self, context: ssl.SSLContext) -> bool:
+        """Return true as soon as one gateway shows that `context` is usable."""
+        probes = [
+            asyncio.create_task(connection.probe_context(context))
+            for connection in self._connections.values()
+            if connection.traffic_class == BULK
+        ]
+        try:
+            for probe in asyncio.as_completed(probes):
+                if await probe:
+                    return True
+            return False
+        finally:
+            for probe in probes:
+                probe.cancel()
+
     async def _watch_commands(self) -> None:
         """Enter fail-safe when the commands of a client that only receives stop."""
-        reported_tick = -1
         while not self._has_sent_input:
             is_silent = self.get_elapsed_us(self._executed_tick + self._fail_safe_miss_count) > self._deadline_us
-            if is_silent and self._executed_tick > reported_tick:
-                reported_tick = self._executed_tick
-                self._listener.enter_fail_safe()
+            if is_silent and self._executed_tick >= 0:
+                self._fail_safe.set_miss_count(self._fail_safe_miss_count)
             await asyncio.sleep(0.5 / self._rate_hz)
 
     def _get_connections(self, group_id: int | None, traffic_class: int) -> list[Connection]:
@@ -213,8 +261,10 @@ class SubstationClient:
         if group_count:
             self._group_id, gateways = reader.read_integer(), reader.read_strings()
             if missing := [gateway for gateway in gateways if (gateway, CYCLE) not in self._connections]:
-                raise ValueError(f"gateways has no address for {missing}")
-            self._gateways_by_group_id[self._group_id] = gateways
+                if missing == gateways:
+                    raise ValueError(f"gateways has no address for {missing}")
+                logger.warning("gateways has no address for %s; using the group's other gateways", missing)
+            self._gateways_by_group_id[self._group_id] = [gateway for gateway in gateways if gateway not in missing]
         for connection in self._get_connections(self._group_id, CYCLE):
             self._send_attach(connection)
 
@@ -225,30 +275,49 @@ class SubstationClient:
     def _handle_entry(self, entry: wire.ResultEntry) -> None:
         elapsed_us = self.get_elapsed_us(entry.tick)
         if entry.deadline_us and entry.tick > self._answered_tick:
+            if entry.deadline_us != self._deadline_us:
+                for tick in self._changed_ticks:
+                    if tick >= entry.tick:
+                        self._cycles[tick].deadline_us = entry.deadline_us
+                        asyncio.get_running_loop().call_soon(self._check_deadline, tick, self._cycles[tick])
             self._answered_tick, self._deadline_us = entry.tick, entry.deadline_us
         if elapsed_us < entry.deadline_us + COMPARISON_WINDOW_US:
-            self._cycles.setdefault(entry.tick, _Cycle(entry.handle, self._deadline_us))
+            self._get_cycle(entry.tick, entry.handle)
         cycle = self._cycles.get(entry.tick)
         if not cycle or cycle.group_id != entry.handle:
             return
         first = cycle.entry or entry
         if first.input_digest != entry.input_digest or (first.output and entry.output not in (None, first.output)):
             cycle.conflict_count += 1
+            if command := _get_command(entry):
+                self._listener.handle_withheld_command(command, "duplicate")
         elif not cycle.get_output():
             cycle.entry = entry
             cycle.deadline_us = entry.deadline_us or cycle.deadline_us
-            command = cycle.get_command()
-            is_accepted = cycle.sent_digest is not None and cycle.get_answer() == "accepted"
-            is_early = elapsed_us < -cycle.deadline_us and not is_accepted
-            cycle.is_command_on_time = bool(command) and not is_early and elapsed_us <= cycle.deadline_us
-            if cycle.is_command_on_time and entry.tick > self._executed_tick:
-                self._executed_tick = entry.tick
-                self._listener.execute_command(command)
+            self._changed_ticks.add(entry.tick)
+            if cycle.is_resolved():
+                self._discard_unresolved_tick(entry.tick, cycle)
+            if command := cycle.get_command():
+                self._offer_command(command, cycle, elapsed_us)
             self._update_status(entry.tick, cycle)
+
+    def _offer_command(self, command: Command, cycle: _Cycle, elapsed_us: int) -> None:
+        is_accepted = cycle.sent_digest is not None and cycle.get_answer() == "accepted"
+        is_early = elapsed_us < -cycle.deadline_us and not is_accepted
+        cycle.is_command_on_time = not is_early and elapsed_us <= cycle.deadline_us and cycle.status != "late"
+        if not cycle.is_command_on_time:
+            self._listener.handle_withheld_command(command, "early" if is_early else "late")
+        elif command.tick <= self._executed_tick:
+            self._listener.handle_withheld_command(command, "out_of_order")
+        else:
+            self._executed_tick = command.tick
+            self._listener.execute_command(command)
+            if not self._has_sent_input:
+                self._fail_safe.set_miss_count(0)
 
     def _check_deadline(self, tick: int, cycle: _Cycle) -> None:
         self._update_status(tick, cycle)
-        if not cycle.status:
+        if not cycle.status and cycle.sent_digest is not None:
             delay_s = (cycle.deadline_us - self.get_elapsed_us(tick)) / 1e6
             asyncio.get_running_loop().call_later(delay_s, self._check_deadline, tick, cycle)
 
@@ -269,40 +338,53 @@ class SubstationClient:
         if cycle.status in ("late", "refused"):
             for connection in self._get_connections(cycle.group_id, CYCLE):
                 connection.send_request(wire.REPORT_LATE, self._session_id, [cycle.group_id])
-        self._listener.handle_status(tick, cycle.status)
-        if tick > self._on_time_tick:
-            self._count_miss(tick, cycle.status)
+        if not cycle.is_resolved():
+            self._unresolved_ticks.setdefault((cycle.group_id, tick // MAX_TICKS_PER_READ), set()).add(tick)
+        try:
+            self._listener.handle_status(tick, cycle.status)
+        finally:
+            self._fail_safe.add_status(tick, cycle.status == "on_time")
 
-    def _count_miss(self, tick: int, status: str) -> None:
-        if status == "on_time":
-            self._on_time_tick, self._miss_count = tick, 0
-            return
-        self._miss_count += 1
-        if self._miss_count == self._fail_safe_miss_count:
-            self._listener.enter_fail_safe()
+    def _get_cycle(self, tick: int, group_id: int | None) -> _Cycle:
+        if tick not in self._cycles:
+            self._cycles[tick] = _Cycle(group_id, self._deadline_us)
+        self._changed_ticks.add(tick)
+        return self._cycles[tick]
 
-    def _resolve_cycles(self) -> None:
-        """Report the final cycles, and ask one gateway for a range of the unresolved ones."""
-        unresolved_ticks = []
-        for tick, cycle in list(self._cycles.items()):
-            overdue_us = self.get_elapsed_us(tick) - cycle.deadline_us
-            is_sent = cycle.sent_digest is not None
-            is_resolved = not is_sent or cycle.get_answer() == "refused" or cycle.get_output()
-            if overdue_us > (COMPARISON_WINDOW_US if is_resolved else RESOLUTION_TIMEOUT_US):
-                del self._cycles[tick]
-                if is_sent:
-                    self._update_status(tick, cycle)
-                    self._listener.handle_result(
-                        CycleResult(tick, cycle.get_answer(), cycle.status, cycle.get_command(), cycle.conflict_count)
-                    )
-            elif overdue_us > 0 and not is_resolved:
-                unresolved_ticks.append(tick)
-        if unresolved_ticks:
-            # A random choice lets no tick that the gateways lack block the others.
-            tick = random.choice(unresolved_ticks)
-            group_id = self._cycles[tick].group_id
-            ticks = [each for each in unresolved_ticks if each // MAX_TICKS_PER_READ == tick // MAX_TICKS_PER_READ]
-            bindings = [(group_id, group_id, self._substation)]
+    def _report_results(self) -> None:
+        """Report the final cycles, without scanning the backlog of a long outage."""
+        for tick in sorted(self._changed_ticks):
+            cycle = self._cycles[tick]
+            if self.get_elapsed_us(tick) - cycle.deadline_us > COMPARISON_WINDOW_US:
+                self._changed_ticks.remove(tick)
+                if cycle.is_resolved():
+                    self._finish_cycle(tick)
+        while self._cycles and self.get_elapsed_us(tick := next(iter(self._cycles))) > RESOLUTION_TIMEOUT_US:
+            self._finish_cycle(tick)
+
+    def _finish_cycle(self, tick: int) -> None:
+        cycle = self._cycles.pop(tick)
+        self._changed_ticks.discard(tick)
+        if cycle.sent_digest is not None:
+            self._update_status(tick, cycle)
+            self._discard_unresolved_tick(tick, cycle)
+            self._listener.handle_result(
+                CycleResult(tick, cycle.get_answer(), cycle.status, cycle.get_command(), cycle.conflict_count)
+            )
+
+    def _discard_unresolved_tick(self, tick: int, cycle: _Cycle) -> None:
+        key = cycle.group_id, tick // MAX_TICKS_PER_READ
+        if ticks := self._unresolved_ticks.get(key):
+            ticks.discard(tick)
+            if not ticks:
+                del self._unresolved_ticks[key]
+
+    def _request_unresolved_cycles(self) -> None:
+        """Ask one gateway for one range. The ranges rotate, so no tick that the gateways lack blocks the others."""
+        if self._unresolved_ticks:
+            key, ticks = next(iter(self._unresolved_ticks.items()))
+            self._unresolved_ticks.move_to_end(key)
+            group_id = key[0]
             random.choice(self._get_connections(group_id, BULK)).send_request(
-                wire.READ_CYCLES, self._session_id, min(ticks), max(ticks) + 1, bindings
+                wire.READ_CYCLES, self._session_id, min(ticks), max(ticks) + 1, [(group_id, group_id, self._substation)]
             )

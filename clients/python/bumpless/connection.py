@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import secrets
+import ssl
 import struct
 from typing import Callable
 
@@ -16,6 +18,7 @@ CYCLE, BULK = 0, 1
 TIMEOUT_S = 3
 RETRY_INTERVAL_S = 0.2
 MAX_QUEUE_BYTES = 1 << 20
+X509_V_ERR_CERT_REVOKED = 23
 logger = logging.getLogger("bumpless")
 
 
@@ -26,6 +29,7 @@ class Connection:
         self._address = address
         self._credential = credential
         self._writer: asyncio.StreamWriter | None = None
+        self._refused_context: ssl.SSLContext | None = None
         self._is_outdated = False
 
     def close_if_outdated(self) -> bool:
@@ -52,7 +56,7 @@ class Connection:
             try:
                 async with asyncio.timeout(TIMEOUT_S):
                     reader, writer = await asyncio.open_connection(*self._address)
-                    await self._exchange_hellos(reader, writer, instance_id)
+                    await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
                 self._writer = writer
                 logged_error_type = None
                 while True:
@@ -70,9 +74,30 @@ class Connection:
                     writer.transport.abort()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _exchange_hellos(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, instance_id: int) -> None:
+    async def probe_context(self, context: ssl.SSLContext) -> bool:
+        """Return true if the gateway accepts `context` on a further connection, or if a valid list in it revokes the gateway."""
+        writer = None
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(*self._address)
+                await self._exchange_hellos(reader, writer, secrets.randbits(63), context)
+            return True
+        except (OSError, EOFError) as error:
+            if isinstance(error, ssl.SSLCertVerificationError) and error.verify_code == X509_V_ERR_CERT_REVOKED:
+                return True
+            if context is not self._refused_context:
+                self._refused_context = context
+                logger.warning("the new credential files do not work with %s: %r", self.gateway, error)
+            return False
+        finally:
+            if writer:
+                writer.transport.abort()
+
+    async def _exchange_hellos(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, instance_id: int, context: ssl.SSLContext
+    ) -> None:
         writer.write(bytes([self.traffic_class]))
-        await writer.start_tls(self._credential.context)
+        await writer.start_tls(context)
         subject = dict(attribute for (attribute,) in writer.get_extra_info("peercert")["subject"])
         if subject != {"organizationalUnitName": "gateway", "commonName": self.gateway}:
             raise ConnectionError(f"the peer's certificate has subject={subject}")

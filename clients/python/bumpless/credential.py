@@ -15,13 +15,17 @@ class Credential:
         self._files.append(directory.absolute().parent / "revocations.pem")
         self._contents = self._read_files()
         self.context = self._create_context()
+        self.candidate: ssl.SSLContext | None = None
+
+    def adopt_candidate(self) -> None:
+        self.context, self.candidate = self.candidate or self.context, None
 
     def reload_files(self) -> None:
-        """Replace `context` if the files have changed and are usable. Blocks on the disk."""
+        """Set `candidate` if the files have changed and can be parsed. Blocks on the disk."""
         try:
             if (contents := self._read_files()) != self._contents:
-                self._contents = contents
-                self.context = self._create_context()
+                self._contents, self.candidate = contents, None
+                self.candidate = self._create_context()
         except OSError as error:
             logger.warning("keeping the previous credential: %r", error)
 

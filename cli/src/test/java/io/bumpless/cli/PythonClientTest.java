@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bumpless.model.NodeRole;
+import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import java.io.File;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +92,25 @@ class PythonClientTest {
         () ->
             Files.readString(getErrorFile())
                 .contains("certificate verify failed: certificate revoked"));
+  }
+
+  @Test
+  void keepsItsCredentialIfGatewaysRefuseTheNewFiles() throws Exception {
+    startCluster();
+    ClusterDirectory foreign =
+        InProcessCluster.createDirectory(
+            temporaryDirectory.resolve("foreign"), new ClusterSize(1, 1, 1));
+    startClient(100 * TICK_COUNT);
+    waitForAcceptedInput(Duration.ZERO);
+
+    Files.copy(
+        foreign.getCredentialDirectory(ClusterDirectory.CONCENTRATOR).resolve("authority.pem"),
+        getClusterDirectory().getCredentialDirectory("sub-1").resolve("authority.pem"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    InProcessCluster.waitUntil(() -> Files.readString(getErrorFile()).contains("do not work with"));
+    // By then, a client that adopts the files has closed all its connections.
+    waitForAcceptedInput(Duration.ofSeconds(4));
   }
 
   private void startCluster() throws IOException {

@@ -1,5 +1,4 @@
 package io.bumpless.engine;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import static io.bumpless.engine.TestComponents.copyRecords;
 import static io.bumpless.engine.TestComponents.createInstance;
@@ -18,6 +17,7 @@ import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32;
@@ -75,11 +75,13 @@ class MigrationTest {
 
   @Test
   void convertsARecordOnceHoweverOftenAStepWritesIt() {
-    Instance writer = createInstance(setup -> {
+    Instance writer =
+        createInstance(
+            setup -> {
               Table table = setup.declareTable("values", Long.BYTES, RECORD_COUNT);
               return _ -> {
                 for (int index = 0; index < 3000; index++) {
-                  table.setLong(index % 3 * 10, 0, index);
+                  table.setLong(index % 3 * 10L, 0, index);
                 }
               };
             });

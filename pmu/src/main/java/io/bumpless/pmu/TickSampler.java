@@ -47,9 +47,7 @@ public final class TickSampler {
     }
     long tick = getNextTick(frame.unixUs());
     // Only a repetition is skipped, so that one timestamp in the future cannot silence the stream.
-    if (frame.isInLeapSecond()
-        || tick == lastTick
-        || tick == getNextTick(frame.unixUs() + frame.intervalUs())) {
+    if (frame.isInLeapSecond() || tick == lastTick || tick == getNextTick(frame.nextUnixUs())) {
       return Optional.empty();
     }
     lastTick = tick;

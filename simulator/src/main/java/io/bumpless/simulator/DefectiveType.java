@@ -1,5 +1,4 @@
 package io.bumpless.simulator;
-import java.util.HexFormat;
 
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
@@ -8,6 +7,7 @@ import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
+import java.util.HexFormat;
 
 /**
  * Hashes its version, inputs and state. Its defect starts at a given tick, so it passes rehearsal.

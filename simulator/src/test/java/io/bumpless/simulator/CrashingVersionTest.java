@@ -43,7 +43,7 @@ class CrashingVersionTest {
 
     ChangeStatus status = testbed.callLeader(service -> service.awaitChange("crashing", null, 0));
     assertThat(status.state()).isEqualTo(expectedState);
-    assertThat(status.reason()).contains(component, "InternalError");
+    assertThat(status.reason()).contains(component, "OutOfMemoryError");
     assertThat(testbed.isHealthy()).isTrue();
     testbed.checkHistory();
     testbed.checkDeadlines(_ -> true);

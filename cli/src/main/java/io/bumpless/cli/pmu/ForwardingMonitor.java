@@ -38,6 +38,7 @@ final class ForwardingMonitor implements SubstationListener {
   private final Map<CycleStatus, Long> cycleCounts = new EnumMap<>(CycleStatus.class);
   private LongSummaryStatistics arrivalsUs = new LongSummaryStatistics();
   private long missedCount;
+  private long earlyCount;
   private List<String> missingChannels = List.of();
 
   ForwardingMonitor(Timing timing, int delayTicks) {
@@ -47,11 +48,16 @@ final class ForwardingMonitor implements SubstationListener {
 
   /**
    * Records that the frame for {@code tick} arrived at {@code unixUs}, without {@code
-   * missingChannels}.
+   * missingChannels}. Returns false if it must not be sent: a frame from a fast clock would
+   * displace the correct frame of its tick.
    */
-  synchronized void recordInput(long tick, long unixUs, List<String> missingChannels) {
-    arrivalsUs.accept(unixUs - timing.getStartUs(tick - delayTicks));
+  synchronized boolean recordInput(long tick, long unixUs, List<String> missingChannels) {
+    long arrivalUs = unixUs - timing.getStartUs(tick - delayTicks);
+    arrivalsUs.accept(arrivalUs);
     this.missingChannels = missingChannels;
+    boolean isEarly = arrivalUs < -MAX_LATENCY_US;
+    earlyCount += isEarly ? 1 : 0;
+    return !isEarly;
   }
 
   @Override
@@ -69,6 +75,11 @@ final class ForwardingMonitor implements SubstationListener {
     } else if (missedCount > 0) {
       problems.add(missedCount + " cycles were refused or late. " + describeLatency());
     }
+    if (earlyCount > 0) {
+      problems.add(
+          "%d frames were skipped, because their timestamps are up to %s ahead of this machine's clock. Check that both use UTC."
+              .formatted(earlyCount, Text.formatDuration(-arrivalsUs.getMin())));
+    }
     if (!missingChannels.isEmpty()) {
       problems.add(
           "The device's configuration differs from the channel file. Channels sent as absent: "
@@ -77,6 +88,7 @@ final class ForwardingMonitor implements SubstationListener {
     }
     arrivalsUs = new LongSummaryStatistics();
     missedCount = 0;
+    earlyCount = 0;
     return new Report(frames, new EnumMap<>(cycleCounts), problems);
   }
 

@@ -128,12 +128,12 @@ final class PmuForwardCommand implements Callable<Integer> {
                   sampler.setPayload(payload);
                 }
                 SensorInput input = sampler.sampleFrame(frame).orElse(null);
-                if (input != null) {
+                if (input != null
+                    && monitor.recordInput(
+                        input.tick(),
+                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                        payload.findMissingChannels(frame))) {
                   client.sendInputs(List.of(input));
-                  monitor.recordInput(
-                      input.tick(),
-                      ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                      payload.findMissingChannels(frame));
                 }
               });
       var _ =

@@ -6,6 +6,7 @@ import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.model.Timing;
 import io.bumpless.pmu.frame.StreamDecoder;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,5 +31,15 @@ class ForwardingMonitorTest {
     assertThat(monitor.takeReport(COUNTS).formatText())
         .contains("No data frame")
         .doesNotContain(expectedCause);
+  }
+
+  @Test
+  void skipsAndReportsFramesFromAFastClock() {
+    ForwardingMonitor monitor = new ForwardingMonitor(TIMING, 0);
+
+    assertThat(monitor.recordInput(1360, TIMING.getStartUs(1000), List.of())).isFalse();
+    assertThat(monitor.recordInput(1001, TIMING.getStartUs(1000), List.of())).isTrue();
+    assertThat(monitor.takeReport(COUNTS).formatText())
+        .contains("1 frames were skipped", "18.0 s ahead");
   }
 }

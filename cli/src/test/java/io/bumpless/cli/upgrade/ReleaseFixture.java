@@ -1,5 +1,4 @@
 package io.bumpless.cli.upgrade;
-import org.jspecify.annotations.Nullable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the cluster directory of a release for {@link ReleasedClusterTest}; docs/formats.md says
@@ -90,7 +90,8 @@ public final class ReleaseFixture {
                   firstTick,
                   importId,
                   savedCommand,
-                  lastCommand, backupCommand,
+                  lastCommand,
+                  backupCommand,
                   cluster.runForJson("history"),
                   explanations));
     }

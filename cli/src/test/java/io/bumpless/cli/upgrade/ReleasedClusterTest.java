@@ -1,6 +1,4 @@
 package io.bumpless.cli.upgrade;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts this build on what each release stored. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
@@ -39,13 +39,21 @@ class ReleasedClusterTest {
   @Test
   void restoresABackupAndImportsAnExportedState() throws Exception {
     var expected = extractArchive("format-2.zip");
-    try (InProcessCluster cluster = new InProcessCluster(root.resolve("new"), ReleaseFixture.SIZE)) {
+    try (InProcessCluster cluster =
+        new InProcessCluster(root.resolve("new"), ReleaseFixture.SIZE)) {
       cluster.runForJson("restore", root.resolve("backup"), "--timeout=60");
       assertCounterContinues(cluster, 0, expected.backupCommand());
-      assertThat(cluster.runForJson("history", "swap").get("comment").asText()).isEqualTo("migrates the filter");
+      assertThat(cluster.runForJson("history", "swap").get("comment").asText())
+          .isEqualTo("migrates the filter");
       JsonNode state = cluster.runForJson("state", "import", root.resolve("counter.state"));
-      JsonNode imported = cluster.runForJson("apply", ReleaseFixture.writeNetwork(root, 1), "--yes", "--state=counter=" + state.get("id").asLong());
-      assertCounterContinues(cluster, imported.get("activation_tick").asLong(), expected.savedCommand());
+      JsonNode imported =
+          cluster.runForJson(
+              "apply",
+              ReleaseFixture.writeNetwork(root, 1),
+              "--yes",
+              "--state=counter=" + state.get("id").asLong());
+      assertCounterContinues(
+          cluster, imported.get("activation_tick").asLong(), expected.savedCommand());
     }
   }
 
@@ -143,6 +151,7 @@ class ReleasedClusterTest {
         Files.copy(entry, target);
       }
     }
-    return new JsonMapper().readValue(root.resolve("expected.json").toFile(), ReleaseFixture.Expected.class);
+    return new JsonMapper()
+        .readValue(root.resolve("expected.json").toFile(), ReleaseFixture.Expected.class);
   }
 }

@@ -1,12 +1,18 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.client.substation.SubstationListener.WithholdReason;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Keeps unsafe commands from one substation's actuators, and decides when it is in fail-safe. */
 final class ActuatorGuard {
   private final String substation;
   private final SubstationListener listener;
   private final int failSafeMissCount;
+
+  /** By tick. UNSENT stands for a sent cycle whose status is not known yet. */
+  private final NavigableMap<Long, CycleStatus> uncountedStatuses = new TreeMap<>();
+
   private long executedTick = -1;
   private long onTimeTick = -1;
   private long missCount;
@@ -24,7 +30,7 @@ final class ActuatorGuard {
    */
   void offerCommand(Command command, long deadlineUs, boolean isInputAccepted) {
     if (command.receivedUs() > deadlineUs) {
-      listener.handleWithheldCommand(command, WithholdReason.LATE);
+      reportLateCommand(command);
     } else if (command.receivedUs() < -deadlineUs && !isInputAccepted) {
       listener.handleWithheldCommand(command, WithholdReason.EARLY);
     } else if (command.tick() < executedTick) {
@@ -40,16 +46,30 @@ final class ActuatorGuard {
     }
   }
 
+  void reportLateCommand(Command command) {
+    listener.handleWithheldCommand(command, WithholdReason.LATE);
+  }
+
   void reportDuplicate(Command command) {
     listener.handleWithheldCommand(command, WithholdReason.DUPLICATE);
   }
 
   /**
-   * Reports a cycle's status. A deadline can be longer than the period, so a miss may be reported
-   * after a later cycle was on time; it is then not part of the current run of misses.
+   * Reports a cycle's status. A deadline can be longer than the period, so statuses arrive in any
+   * order. Each counts towards fail-safe once those of the earlier sent cycles are known.
    */
   void reportStatus(long tick, CycleStatus status) {
     listener.handleStatus(substation, tick, status);
+    uncountedStatuses.put(tick, status);
+    while (!uncountedStatuses.isEmpty()
+        && uncountedStatuses.firstEntry().getValue() != CycleStatus.UNSENT) {
+      var oldest = uncountedStatuses.pollFirstEntry();
+      countStatus(oldest.getKey(), oldest.getValue());
+    }
+  }
+
+  private void countStatus(long tick, CycleStatus status) {
+    // The input was sent only after a later cycle was on time.
     if (tick < onTimeTick) {
       return;
     }
@@ -62,7 +82,8 @@ final class ActuatorGuard {
   }
 
   /** From the first input on, the statuses of sent cycles decide on fail-safe. */
-  void recordInput() {
+  void recordInput(long tick) {
+    uncountedStatuses.put(tick, CycleStatus.UNSENT);
     hasSentInput = true;
   }
 

@@ -56,6 +56,7 @@ final class Cycle {
     if (!isSent()) {
       sentDigest = digest;
       sentUs = elapsedUs;
+      substation.guard.recordInput(tick);
     }
     if (sentDigest == digest && !isAnswered) {
       payload = input;
@@ -99,7 +100,12 @@ final class Cycle {
       commandKind = record.command().kind();
       if (commandKind == ValueKind.PRESENT) {
         command = copyCommand(record, elapsedUs);
-        substation.guard.offerCommand(command, deadlineUs, isAccepted());
+        if (status == CycleStatus.LATE) {
+          // The report stands, even if the deadline has grown or the clock has stepped back since.
+          substation.guard.reportLateCommand(command);
+        } else {
+          substation.guard.offerCommand(command, deadlineUs, isAccepted());
+        }
       }
     }
     updateStatus(elapsedUs, deadlineUs);

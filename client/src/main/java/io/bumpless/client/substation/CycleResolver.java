@@ -68,7 +68,11 @@ final class CycleResolver {
     if (group.failedRequestCount % FULL_REQUEST_INTERVAL == 0) {
       selectNextRange(group);
     } else {
-      group.requestedCycles.add(group.cycles.getFirst());
+      long tick = group.cycles.getFirst().tick;
+      group.cycles.stream()
+          .takeWhile(cycle -> cycle.tick == tick)
+          .filter(Cycle::isUnresolved)
+          .forEach(group.requestedCycles::add);
     }
     LongSummaryStatistics ticks = new LongSummaryStatistics();
     Map<Integer, SubstationRequest.Binding> bindings = new TreeMap<>();

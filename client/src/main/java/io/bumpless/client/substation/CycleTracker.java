@@ -17,6 +17,9 @@ final class CycleTracker {
   /** Bounds memory in a long outage: beyond it, the oldest cycles end unresolved. */
   private static final int MAX_CYCLE_COUNT = 4_000_000;
 
+  /** For each substation. An input for an older tick counts as a repetition. */
+  private static final int MAX_FINISHED_RANGE_COUNT = 64;
+
   /** The cycles of one tick, which share a deadline. */
   private static final class TickCycles {
     final long tick;
@@ -45,6 +48,10 @@ final class CycleTracker {
   private final SubstationListener listener;
   private final CycleResolver resolver;
   private final NavigableMap<Long, TickCycles> ticks = new TreeMap<>();
+
+  /** The ticks that may have results, so that no report scans the backlog of a long outage. */
+  private final NavigableMap<Long, TickCycles> changedTicks = new TreeMap<>();
+
   private final CRC32 crc = new CRC32();
   private long newestAnsweredTick;
   private long newestDeadlineUs;
@@ -68,6 +75,11 @@ final class CycleTracker {
     return outstandingCount;
   }
 
+  /** Returns the time from the start of a tick for which copies of its results are taken. */
+  long getComparisonEndUs() {
+    return newestDeadlineUs + options.comparisonWindowUs();
+  }
+
   /** Returns the newest tick whose deadline has passed. */
   long getOverdueTick() {
     return options.timing().getTickAt(environment.clock().getUnixUs() - newestDeadlineUs - 1);
@@ -75,7 +87,6 @@ final class CycleTracker {
 
   /** Sends an input. Returns false if its cycle already has a different one. */
   boolean sendInput(Substation substation, long tick, byte[] payload) {
-    substation.guard.recordInput();
     TickCycles cycles = getTickCycles(tick);
     Cycle cycle = getCycle(cycles, substation);
     long elapsedUs = environment.clock().getUnixUs() - cycles.startUs;
@@ -109,12 +120,14 @@ final class CycleTracker {
   void handleEntry(Substation.Route route, ResultEntry entry, long unixUs) {
     if (entry.tick() > newestAnsweredTick && entry.deadlineUs() != 0) {
       newestAnsweredTick = entry.tick();
-      newestDeadlineUs = entry.deadlineUs();
+      if (newestDeadlineUs != entry.deadlineUs()) {
+        newestDeadlineUs = entry.deadlineUs();
+        ticks.tailMap(entry.tick()).values().forEach(later -> setDeadline(later, newestDeadlineUs));
+      }
     }
     TickCycles cycles = getTickCycles(entry.tick());
-    if (entry.deadlineUs() != 0 && entry.deadlineUs() != cycles.deadlineUs) {
-      cycles.deadlineUs = entry.deadlineUs();
-      scheduleDeadline(cycles);
+    if (entry.deadlineUs() != 0) {
+      setDeadline(cycles, entry.deadlineUs());
     }
     // After the comparison window, a missing cycle may have been reported already.
     Cycle cycle =
@@ -123,32 +136,48 @@ final class CycleTracker {
             : getCycle(cycles, route.substation());
     if (cycle != null) {
       cycle.handleRecord(route, entry.record(), unixUs - cycles.startUs, cycles.deadlineUs);
-      cycles.mayHaveResults |= !cycle.isUnresolved();
+      if (!cycle.isUnresolved()) {
+        markChanged(cycles);
+      }
     }
   }
 
   /** Reports and forgets the resolved cycles whose comparison window has ended. */
   void reportResults() {
     long unixUs = environment.clock().getUnixUs();
-    for (var entry = ticks.firstEntry(); entry != null; entry = ticks.higherEntry(entry.getKey())) {
-      TickCycles cycles = entry.getValue();
-      if (!isComparisonOver(cycles, unixUs)) {
-        return;
+    while (!changedTicks.isEmpty()
+        && isComparisonOver(changedTicks.firstEntry().getValue(), unixUs)) {
+      finishCycles(changedTicks.firstEntry().getValue(), false);
+    }
+    while (!ticks.isEmpty() && isAbandoned(ticks.firstEntry().getValue(), unixUs)) {
+      finishCycles(ticks.firstEntry().getValue(), true);
+    }
+  }
+
+  private boolean isAbandoned(TickCycles cycles, long unixUs) {
+    return isComparisonOver(cycles, unixUs)
+        && (cycleCount > MAX_CYCLE_COUNT
+            || unixUs - cycles.startUs > options.resolutionTimeoutUs());
+  }
+
+  private void finishCycles(TickCycles cycles, boolean includesUnresolved) {
+    checkDeadline(cycles);
+    cycles.mayHaveResults = false;
+    changedTicks.remove(cycles.tick);
+    for (Cycle cycle : cycles.copyCycles()) {
+      if (includesUnresolved || !cycle.isUnresolved()) {
+        finishCycle(cycles, cycle);
       }
-      checkDeadline(cycles);
-      boolean isAbandoned =
-          cycleCount > MAX_CYCLE_COUNT || unixUs - cycles.startUs > options.resolutionTimeoutUs();
-      if (cycles.mayHaveResults || isAbandoned) {
-        cycles.mayHaveResults = false;
-        for (Cycle cycle : cycles.copyCycles()) {
-          if (isAbandoned || !cycle.isUnresolved()) {
-            finishCycle(cycles, cycle);
-          }
-        }
-      }
-      if (cycles.cyclesByIndex.isEmpty()) {
-        ticks.remove(cycles.tick);
-      }
+    }
+    if (cycles.cyclesByIndex.isEmpty()) {
+      ticks.remove(cycles.tick);
+    }
+  }
+
+  private void markChanged(TickCycles cycles) {
+    if (!cycles.mayHaveResults) {
+      cycles.mayHaveResults = true;
+      changedTicks.put(cycles.tick, cycles);
     }
   }
 
@@ -157,6 +186,8 @@ final class CycleTracker {
     cycleCount--;
     if (cycle.isSent()) {
       outstandingCount--;
+      cycle.substation.finishedTicks.addRange(cycle.tick, cycle.tick + 1);
+      cycle.substation.finishedTicks.mergeOldestRanges(MAX_FINISHED_RANGE_COUNT);
     }
     listener.handleResult(cycle.finish());
   }
@@ -170,6 +201,7 @@ final class CycleTracker {
     if (cycles == null) {
       cycles = new TickCycles(tick, options.timing().getStartUs(tick), newestDeadlineUs);
       ticks.put(tick, cycles);
+      markChanged(cycles);
       scheduleDeadline(cycles);
     }
     return cycles;
@@ -180,10 +212,17 @@ final class CycleTracker {
     if (cycle == null) {
       cycle = new Cycle(substation, cycles.tick);
       cycles.cyclesByIndex.put(substation.index, cycle);
-      cycles.mayHaveResults = true;
+      markChanged(cycles);
       cycleCount++;
     }
     return cycle;
+  }
+
+  private void setDeadline(TickCycles cycles, long deadlineUs) {
+    if (deadlineUs != cycles.deadlineUs) {
+      cycles.deadlineUs = deadlineUs;
+      scheduleDeadline(cycles);
+    }
   }
 
   private void scheduleDeadline(TickCycles cycles) {

@@ -71,6 +71,9 @@ final class GatewaySession {
 
   void addLateCycle(int handle) {
     lateHandles.addInt(handle);
+    if (lateHandles.size() * Integer.BYTES >= MAX_BATCH_BYTES) {
+      flush();
+    }
   }
 
   void sendHeartbeat() {

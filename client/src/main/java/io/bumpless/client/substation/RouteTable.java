@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The client's substations, the groups that serve them, and its sessions with their gateways. */
@@ -85,17 +86,18 @@ final class RouteTable {
   }
 
   /**
-   * Applies the locations that are newer than the known ones. Returns true if a route was added.
+   * Applies the locations that are newer than the known ones. Returns true if a route was added. A
+   * former route stays bound for {@code unbindDelayUs}, for the commands that are in flight.
    */
-  boolean applyLocations(SubstationReply.Locations locations) {
+  boolean applyLocations(SubstationReply.Locations locations, long unbindDelayUs) {
     int routeCount = routes.size();
     for (GroupLocation location : locations.groups()) {
       for (String name : location.substations()) {
-        setLocation(name, locations.version(), location);
+        setLocation(name, locations.version(), location, unbindDelayUs);
       }
     }
     for (String name : locations.unknownSubstations()) {
-      setLocation(name, locations.version(), null);
+      setLocation(name, locations.version(), null, unbindDelayUs);
     }
     return routes.size() > routeCount;
   }
@@ -123,7 +125,8 @@ final class RouteTable {
     addedNames.clear();
   }
 
-  private void setLocation(String name, long version, @Nullable GroupLocation location) {
+  private void setLocation(
+      String name, long version, @Nullable GroupLocation location, long unbindDelayUs) {
     Substation substation = substations.get(name);
     if (substation == null || version <= substation.locationVersion) {
       return;
@@ -131,9 +134,15 @@ final class RouteTable {
     substation.locationVersion = version;
     Route route = substation.route;
     if (route != null && (location == null || location.groupId() != route.group().groupId())) {
-      for (GatewaySession session : route.group().sessions()) {
-        session.removeBinding(route.binding());
-      }
+      environment
+          .scheduler()
+          .schedule(
+              TimeUnit.MICROSECONDS.toNanos(unbindDelayUs),
+              () ->
+                  route
+                      .group()
+                      .sessions()
+                      .forEach(session -> session.removeBinding(route.binding())));
       substation.route = null;
     }
     if (substation.route == null && location != null) {

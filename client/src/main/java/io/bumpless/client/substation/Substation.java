@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.TickRanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class Substation {
   final int index;
 
   final ActuatorGuard guard;
+
+  /** The ticks of the sent cycles whose final result has been reported. */
+  final TickRanges finishedTicks = new TickRanges();
 
   /** Null while the running network has no such substation, as far as the client knows. */
   @Nullable Route route;

@@ -69,11 +69,17 @@ public final class SubstationRole implements Role {
 
   /**
    * Sends {@code input} to every gateway of its group at the end of this turn. Sending an equal
-   * input again only repeats the transmission; a different one for the same tick is rejected.
+   * input again only repeats the transmission; a different one for the same tick is rejected, as is
+   * any after the final result.
    */
   public void sendInput(SensorInput input) {
     Substation substation = routes.getSubstation(input.substation());
-    if (!tracker.sendInput(substation, input.tick(), input.payload())) {
+    if (substation.finishedTicks.findMissingTick(input.tick()) != input.tick()) {
+      reportRejection(
+          environment.nodeName(),
+          "substation=%s already has the final result of tick=%d"
+              .formatted(input.substation(), input.tick()));
+    } else if (!tracker.sendInput(substation, input.tick(), input.payload())) {
       reportRejection(
           environment.nodeName(),
           "substation=%s already has a different input for tick=%d"
@@ -104,7 +110,7 @@ public final class SubstationRole implements Role {
       case SubstationReply.Results results -> handleResults(results);
       case SubstationReply.SessionStatus status -> handleStatus(sender, status);
       case SubstationReply.Locations locations -> {
-        if (routes.applyLocations(locations)) {
+        if (routes.applyLocations(locations, tracker.getComparisonEndUs())) {
           tracker.retransmitInputs();
         }
       }

@@ -96,6 +96,34 @@ class CycleTest {
     assertThat(events).endsWith("status 4 LATE", "fail-safe", "status 5 LATE");
   }
 
+  @Test
+  void countsMissesThatAreReportedAfterALaterOnTimeCycle() {
+    List<Cycle> missed = List.of(sendInput(1), sendInput(2));
+    receiveCommand(sendInput(3), DIGEST, 7, 10_000);
+    missed.forEach(cycle -> cycle.updateStatus(DEADLINE_US + 1, DEADLINE_US));
+
+    assertThat(events).containsOnlyOnce("fail-safe");
+  }
+
+  @Test
+  void refusalsAroundAnOpenCycleAreNotConsecutive() {
+    List<Cycle> cycles = List.of(sendInput(1), sendInput(2), sendInput(3));
+    receiveCommand(cycles.get(0), CycleRecord.NO_INPUT, 7, 10_000);
+    receiveCommand(cycles.get(2), CycleRecord.NO_INPUT, 7, 10_000);
+    receiveCommand(cycles.get(1), DIGEST, 7, 70_000);
+
+    assertThat(events).contains("status 3 REFUSED").doesNotContain("fail-safe");
+  }
+
+  @Test
+  void withholdsTheCommandOfACycleThatWasReportedLate() {
+    Cycle cycle = sendInput(1);
+    cycle.updateStatus(50_001, 50_000);
+    receiveCommand(cycle, DIGEST, 7, 60_000);
+
+    assertThat(events).containsExactly("status 1 LATE", "withhold 1 LATE");
+  }
+
   private Cycle sendInput(long tick) {
     substation.route = route;
     Cycle cycle = new Cycle(substation, tick);

@@ -37,7 +37,9 @@ final class Estimator implements Component {
     solution.solveVoltages(readings.getWeightedValues());
     WritableBytes frame = readings.allocateOutput(step);
     for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
-      int quality = (solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE) | (solution.isAccurate() ? Quality.GOOD : Quality.SUSPECT);
+      int quality =
+          (solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE)
+              | (solution.isAccurate() ? Quality.GOOD : Quality.SUSPECT);
       if (quality == Quality.GOOD) {
         buses.storeEstimate(busIndex, solution);
       }

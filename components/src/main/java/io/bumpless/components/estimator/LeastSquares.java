@@ -54,7 +54,8 @@ final class LeastSquares {
         Arrays.stream(goodIndexes)
             .filter(index -> isObservableByColumn[columns[2 * index]])
             .toArray();
-    int[] observableColumns = Arrays.stream(columnsByBus).filter(column -> isObservableByColumn[column]).toArray();
+    int[] observableColumns =
+        Arrays.stream(columnsByBus).filter(column -> isObservableByColumn[column]).toArray();
     observableCount = observableColumns.length;
     HermitianMatrix matrix = buildGainMatrix();
     double trace = 0;
@@ -78,7 +79,9 @@ final class LeastSquares {
     voltages.clear();
     loadResiduals(weightedValues);
     isAccurate = false;
-    for (int count = 0; count < MAX_SOLUTIONS && !isAccurate && conditionEstimate < MAX_CONDITION; count++) {
+    for (int count = 0;
+        count < MAX_SOLUTIONS && !isAccurate && conditionEstimate < MAX_CONDITION;
+        count++) {
       double relativeCorrection = correctVoltages();
       loadResiduals(weightedValues);
       for (int index : usedIndexes) {
@@ -146,7 +149,9 @@ final class LeastSquares {
             2 * jacobian.couplings().computeDotProduct(index, inverse.entries(), entries[index]);
       }
       sensitivities[index] = 1 - leverage;
-      double squaredNorm = coefficients.getSquaredMagnitude(2 * index) + coefficients.getSquaredMagnitude(2 * index + 1);
+      double squaredNorm =
+          coefficients.getSquaredMagnitude(2 * index)
+              + coefficients.getSquaredMagnitude(2 * index + 1);
       // The terms of the leverage cancel, and the factors are those of a perturbed matrix.
       errorBounds[index] = ROUNDING_ERROR * (diagonalTerms + gainTrace / squaredNorm);
     }
@@ -167,7 +172,8 @@ final class LeastSquares {
     double maxSquaredVoltage = 1;
     for (int column = 0; column < columnsByBus.length; column++) {
       voltages.addMultiple(column, 1, corrections, column);
-      maxSquaredCorrection = Math.max(maxSquaredCorrection, corrections.getSquaredMagnitude(column));
+      maxSquaredCorrection =
+          Math.max(maxSquaredCorrection, corrections.getSquaredMagnitude(column));
       maxSquaredVoltage = Math.max(maxSquaredVoltage, voltages.getSquaredMagnitude(column));
     }
     return Math.sqrt(maxSquaredCorrection / maxSquaredVoltage);

@@ -55,7 +55,9 @@ record Measurement(String name, double weight, List<Term> terms) {
       return new Measurement(name, 1 / currentSigmaPu, List.of());
     }
     List<Term> terms = computeCurrentTerms(branch, kind == 'F');
-    double minSigmaPu = terms.getLast().coefficient().getMagnitude() * Math.max(voltageSigmaPu / MAX_PRECISION_RATIO, MIN_VOLTAGE_DROP_SIGMA_PU);
+    double minSigmaPu =
+        terms.getLast().coefficient().getMagnitude()
+            * Math.max(voltageSigmaPu / MAX_PRECISION_RATIO, MIN_VOLTAGE_DROP_SIGMA_PU);
     return new Measurement(name, 1 / Math.max(currentSigmaPu, minSigmaPu), terms);
   }
 

@@ -86,7 +86,9 @@ final class RobustEstimator implements Component {
     if (ageTicks > 0) {
       return ageTicks > holdTicks ? Quality.MISSING : Quality.STALE;
     }
-    if (solution.isAccurate()) { buses.storeEstimate(busIndex, solution); }
+    if (solution.isAccurate()) {
+      buses.storeEstimate(busIndex, solution);
+    }
     return Quality.GOOD;
   }
 
@@ -123,7 +125,9 @@ final class RobustEstimator implements Component {
       double upperBound =
           isFractionKnown
               ? squaredResidual / (fraction - errorBound)
-              : 2 * Math.sqrt(squaredResidual) * Math.hypot(values[2 * index], values[2 * index + 1]);
+              : 2
+                  * Math.sqrt(squaredResidual)
+                  * Math.hypot(values[2 * index], values[2 * index + 1]);
       secondUpperBound = Math.max(secondUpperBound, Math.min(largestUpperBound, upperBound));
       if (upperBound > largestUpperBound) {
         largestUpperBound = upperBound;
@@ -132,6 +136,8 @@ final class RobustEstimator implements Component {
       }
     }
     // Noise gives a correct measurement such a lead as rarely as it causes a false alarm.
-    return largestLowerBound - secondUpperBound > ALARM_QUANTILE * ALARM_QUANTILE ? largestIndex : -1;
+    return largestLowerBound - secondUpperBound > ALARM_QUANTILE * ALARM_QUANTILE
+        ? largestIndex
+        : -1;
   }
 }

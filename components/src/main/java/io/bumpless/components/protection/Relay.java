@@ -1,5 +1,4 @@
 package io.bumpless.components.protection;
-import java.util.function.Function;
 
 import io.bumpless.components.phasor.PhasorFrame;
 import io.bumpless.sdk.Component;
@@ -9,6 +8,7 @@ import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -61,7 +61,8 @@ final class Relay implements Component {
   private RelayState advanceTimer(long tick, Condition condition) {
     // Only a normal value of the measurement that picked up ends its pickup.
     long pickupBits = timer.getLong(0, PICKUP_BITS_OFFSET);
-    timer.setLong(0, PICKUP_BITS_OFFSET, condition.pickupBits() | (pickupBits & condition.unknownBits()));
+    timer.setLong(
+        0, PICKUP_BITS_OFFSET, condition.pickupBits() | (pickupBits & condition.unknownBits()));
     if (condition.pickupBits() == 0) {
       return condition.unknownBits() == 0 ? RelayState.NORMAL : RelayState.UNKNOWN;
     }

@@ -26,7 +26,8 @@ public final class UnderVoltageType implements ComponentType {
         setup, phasorCount, frame -> evaluatePhasors(frame, phasorIndexes, thresholdPu));
   }
 
-  private static Condition evaluatePhasors(ReadableBytes frame, int[] phasorIndexes, double thresholdPu) {
+  private static Condition evaluatePhasors(
+      ReadableBytes frame, int[] phasorIndexes, double thresholdPu) {
     long pickupBits = 0;
     long unknownBits = 0;
     for (int index : phasorIndexes) {

@@ -1,10 +1,10 @@
 package io.bumpless.engine.binding;
-import io.bumpless.engine.loader.MachineErrors;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
 import io.bumpless.engine.loader.ComponentAbortedError;
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.MachineErrors;
 import io.bumpless.engine.loader.Meter;
 import io.bumpless.engine.loader.RegexOverflowError;
 import org.jspecify.annotations.Nullable;

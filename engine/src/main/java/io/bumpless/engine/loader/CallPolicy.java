@@ -1,9 +1,9 @@
 package io.bumpless.engine.loader;
-import java.util.regex.Pattern;
 
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -97,7 +97,7 @@ final class CallPolicy {
   private static final Set<String> FORBIDDEN_SIGNATURES =
       splitWords(
           "wait()V wait(J)V wait(JI)V printStackTrace()V"
- + " printStackTrace(Ljava/io/PrintStream;)V"
+              + " printStackTrace(Ljava/io/PrintStream;)V"
               + " parallelStream()Ljava/util/stream/Stream;");
 
   /** Readers of system properties, and bulk operations with a parallelism threshold. */

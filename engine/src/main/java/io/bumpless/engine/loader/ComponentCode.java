@@ -1,6 +1,4 @@
 package io.bumpless.engine.loader;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
 
 import io.bumpless.sdk.ComponentType;
 import java.lang.reflect.InvocationTargetException;
@@ -13,6 +11,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +114,8 @@ public final class ComponentCode {
   }
 
   private CheckedType analyzeType(ComponentType type) {
-    ReachableCode code = ReachableCode.analyzeClass(archive, type.getClass().getName().replace('.', '/'));
+    ReachableCode code =
+        ReachableCode.analyzeClass(archive, type.getClass().getName().replace('.', '/'));
     Set<String> classNames = code.getClassNames();
     var loader = (InstrumentingClassLoader) type.getClass().getClassLoader();
     loadClasses(loader, classNames);

@@ -1,4 +1,5 @@
 package io.bumpless.engine.loader;
+
 import java.util.function.Supplier;
 
 /**
@@ -31,7 +32,8 @@ public final class HeapGuard {
     long availableBytes = getAvailableBytes();
     if (sizeBytes > availableBytes) {
       throw new OutOfMemoryError(
-          "cannot allocate sizeBytes=%d: the worker's heap has availableBytes=%d".formatted(sizeBytes, Math.max(availableBytes, 0)));
+          "cannot allocate sizeBytes=%d: the worker's heap has availableBytes=%d"
+              .formatted(sizeBytes, Math.max(availableBytes, 0)));
     }
   }
 

@@ -1,5 +1,4 @@
 package io.bumpless.engine.loader;
-import java.util.function.Predicate;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,11 @@ final class InstrumentingClassLoader extends ClassLoader {
     IdentityHashes.assignCalendarHashes();
   }
 
-  private InstrumentingClassLoader(CodeArchive archive, Map<String, byte[]> instrumentedClasses, @Nullable InstrumentingClassLoader libraryLoader, Predicate<String> isLibraryClass) {
+  private InstrumentingClassLoader(
+      CodeArchive archive,
+      Map<String, byte[]> instrumentedClasses,
+      @Nullable InstrumentingClassLoader libraryLoader,
+      Predicate<String> isLibraryClass) {
     super(Meter.class.getClassLoader());
     this.libraryLoader = libraryLoader;
     this.isLibraryClass = isLibraryClass;
@@ -65,7 +69,9 @@ final class InstrumentingClassLoader extends ClassLoader {
     return new InstrumentingClassLoader(archive, instrumentedClasses, null, _ -> false);
   }
 
-  /** Like the other overload, but this loader supplies the classes that {@code isShared} accepts. */
+  /**
+   * Like the other overload, but this loader supplies the classes that {@code isShared} accepts.
+   */
   InstrumentingClassLoader createCopy(Predicate<String> isShared) {
     return new InstrumentingClassLoader(archive, instrumentedClasses, this, isShared);
   }

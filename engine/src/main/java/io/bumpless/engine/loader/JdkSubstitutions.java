@@ -77,21 +77,29 @@ final class JdkSubstitutions {
           new Rule("time.\\w+.now\\(\\)", supplyArgument("getClock")),
           new Rule("time.\\w+.now\\(Ljava/time/ZoneId", supplyArgument("getZonedClock")),
           new Rule("util.Date.<init>\\(\\)", supplyArgument("currentTimeMillis")),
-          new Rule("util.(Gregorian)?Calendar.getInstance", convertResult(CALLS, "setCalendarTime")),
+          new Rule(
+              "util.(Gregorian)?Calendar.getInstance", convertResult(CALLS, "setCalendarTime")),
           new Rule("util.GregorianCalendar.<init>\\([L)]", passNewObject("setCalendarTime")),
-          new Rule("time.Clock.tick(Millis|Seconds|Minutes)", (code, call) -> MethodReference.emitStaticCall(code, CALLS, call.name().stringValue())),
+          new Rule(
+              "time.Clock.tick(Millis|Seconds|Minutes)",
+              (code, call) ->
+                  MethodReference.emitStaticCall(code, CALLS, call.name().stringValue())),
           // Errors that would otherwise count as failures of the machine
-          new Rule("lang.(Internal|OutOfMemory|StackOverflow|Unknown|VirtualMachine)Error.<init>", passNewObject("markConstructedError")),
+          new Rule(
+              "lang.(Internal|OutOfMemory|StackOverflow|Unknown|VirtualMachine)Error.<init>",
+              passNewObject("markConstructedError")),
           // Random numbers
           new Rule("lang.(Strict)?Math.random", replaceWith(CALLS, "drawDouble")),
           new Rule(
               "util.((Splittable)?Random.<init>|random.RandomGeneratorFactory.create)\\(\\)",
               supplyArgument("drawSeed")),
           new Rule("util.random.RandomGenerator.getDefault", replaceWith(CALLS, "createRandom")),
-          new Rule("util.random.RandomGenerator(\\$\\w+)?\\.of\\(", (code, call) -> {
- MethodReference.emitStaticCall(code, CALLS, "createGenerator");
- code.checkcast(call.typeSymbol().returnType());
-}),
+          new Rule(
+              "util.random.RandomGenerator(\\$\\w+)?\\.of\\(",
+              (code, call) -> {
+                MethodReference.emitStaticCall(code, CALLS, "createGenerator");
+                code.checkcast(call.typeSymbol().returnType());
+              }),
           new Rule(
               "util.Collections.shuffle\\(Ljava/util/List;\\)", supplyArgument("createRandom")),
           new Rule("util.UUID.randomUUID", replaceWith(CALLS, "drawUuid")),

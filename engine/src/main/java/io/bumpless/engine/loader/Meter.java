@@ -102,7 +102,9 @@ public final class Meter {
     return environment;
   }
 
-  /** Estimates the bytes allocated since {@link #reset}, also by calls with a budget of their own. */
+  /**
+   * Estimates the bytes allocated since {@link #reset}, also by calls with a budget of their own.
+   */
   long getAllocatedBytes() {
     return allocationLimitBytes - Math.max(remainingBytes, 0) + nestedBytes + jdkIterations;
   }

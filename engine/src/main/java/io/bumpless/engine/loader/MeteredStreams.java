@@ -18,11 +18,13 @@ public final class MeteredStreams {
   private MeteredStreams() {}
 
   public static <T> Stream<T> wrap(Stream<T> stream) {
-    return stream.sequential().filter(
-        element -> {
-          CallMeter.chargeCopy(element);
-          return chargeElement();
-        });
+    return stream
+        .sequential()
+        .filter(
+            element -> {
+              CallMeter.chargeCopy(element);
+              return chargeElement();
+            });
   }
 
   public static IntStream wrap(IntStream stream) {

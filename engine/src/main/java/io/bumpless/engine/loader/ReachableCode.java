@@ -1,16 +1,15 @@
 package io.bumpless.engine.loader;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
-import java.util.function.Predicate;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.constantpool.PoolEntry;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,9 @@ final class ReachableCode {
     for (ClassModel model : classes.values()) {
       if (isLibraryClass.test(model.thisClass().asInternalName())) {
         for (PoolEntry entry : model.constantPool()) {
-          if (entry instanceof ClassEntry type && classes.containsKey(type.asInternalName()) && !isLibraryClass.test(type.asInternalName())) {
+          if (entry instanceof ClassEntry type
+              && classes.containsKey(type.asInternalName())
+              && !isLibraryClass.test(type.asInternalName())) {
             return _ -> false;
           }
         }
@@ -115,7 +117,9 @@ final class ReachableCode {
     if (method.code().isEmpty()) {
       return;
     }
-    hasStaticScratch |= getDomain(caller.owner()).equals(authorDomain) && StaticScratch.isAssignedBy(method, this::addClass);
+    hasStaticScratch |=
+        getDomain(caller.owner()).equals(authorDomain)
+            && StaticScratch.isAssignedBy(method, this::addClass);
     boolean followsTrue = false;
     for (CodeElement element : method.code().get()) {
       if (element instanceof MonitorInstruction) {
@@ -125,8 +129,13 @@ final class ReachableCode {
         if (field.owner().name().equalsString("java/lang/System")) {
           addViolation(caller, caller.describeViolation("reads System." + field.name()));
         }
-      } else if (followsTrue && element instanceof InvokeInstruction call && call.owner().name().equalsString("java/util/stream/StreamSupport")) {
-        addViolation(caller, caller.describeViolation("creates a parallel stream with StreamSupport." + call.name()));
+      } else if (followsTrue
+          && element instanceof InvokeInstruction call
+          && call.owner().name().equalsString("java/util/stream/StreamSupport")) {
+        addViolation(
+            caller,
+            caller.describeViolation(
+                "creates a parallel stream with StreamSupport." + call.name()));
       }
       if (element instanceof Instruction instruction) {
         followsTrue = instruction.opcode() == Opcode.ICONST_1;

@@ -44,7 +44,8 @@ public final class RetainedMemory {
   /** Starts a measurement of the code that {@code loader} has loaded. Each object counts once. */
   public RetainedMemory(ClassLoader loader) {
     this.loader = loader;
- libraryLoader = loader instanceof InstrumentingClassLoader copy ? copy.getLibraryLoader() : null;
+    libraryLoader =
+        loader instanceof InstrumentingClassLoader copy ? copy.getLibraryLoader() : null;
   }
 
   /** Instrumented code calls this at the end of each class initializer. */

@@ -1,11 +1,12 @@
 package io.bumpless.engine.loader;
+
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
 
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the time of the call that reads it, so a component may keep it in a field. */
 final class TickClock extends Clock {

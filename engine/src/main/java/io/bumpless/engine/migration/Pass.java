@@ -130,7 +130,7 @@ public final class Pass {
     StoredTable table = source.getTable(sourceIndex);
     int recordBytes = table.getLayout().recordBytes();
     UndoLog writes = source.getUndoLog();
- writtenRecords.clear();
+    writtenRecords.clear();
     for (int entry = writes.getLastEntry(); entry >= 0; entry = writes.getPreviousEntry(entry)) {
       if (writes.getTableIndex(entry) == sourceIndex) {
         long startByte = writes.getWordIndex(entry) * Long.BYTES;
@@ -140,7 +140,9 @@ public final class Pass {
       }
     }
     // A step may write one large record many thousand times.
-    writtenRecords.forEachRange((startIndex, endIndex) -> refresh(converter, scan, completedIndex, claimedIndex, startIndex, endIndex));
+    writtenRecords.forEachRange(
+        (startIndex, endIndex) ->
+            refresh(converter, scan, completedIndex, claimedIndex, startIndex, endIndex));
   }
 
   /** Converts the written records that this thread owns, and defers the claimed ones. */

@@ -1,4 +1,5 @@
 package io.bumpless.engine.migration;
+
 import java.util.Arrays;
 
 /** A reusable union of ranges of record indexes. */

@@ -1,9 +1,4 @@
 package io.bumpless.engine.loader;
-import java.util.Locale;
-import java.io.ByteArrayOutputStream;
-import java.util.TimeZone;
-import java.util.GregorianCalendar;
-import java.time.Clock;
 
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
@@ -11,8 +6,10 @@ import io.bumpless.sdk.Metric;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
 import io.bumpless.sdk.WritableBytes;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -20,12 +17,15 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -129,8 +129,13 @@ final class DeterminismFixtures {
               Instant.now(),
               LocalTime.now(ZoneOffset.ofHours(1)),
               Calendar.getInstance().getTimeInMillis());
-      case "storedClock" -> List.of(STORED_CLOCK.millis(), Clock.tickSeconds(ZoneOffset.UTC).millis());
-      case "calendar" -> List.of(new GregorianCalendar().getTimeInMillis(), new GregorianCalendar(TimeZone.getDefault(), Locale.US).getTimeInMillis(), Stream.generate(GregorianCalendar::new).findFirst().orElseThrow().getTimeInMillis());
+      case "storedClock" ->
+          List.of(STORED_CLOCK.millis(), Clock.tickSeconds(ZoneOffset.UTC).millis());
+      case "calendar" ->
+          List.of(
+              new GregorianCalendar().getTimeInMillis(),
+              new GregorianCalendar(TimeZone.getDefault(), Locale.US).getTimeInMillis(),
+              Stream.generate(GregorianCalendar::new).findFirst().orElseThrow().getTimeInMillis());
       case "internalError" -> throw new InternalError("invalid input");
       case "outOfMemoryError" -> throw new OutOfMemoryError("queue is full");
       case "locale" ->

@@ -58,7 +58,8 @@ class DeterminismTest {
 
   @Test
   void releasesALeakInsideAJdkBuffer() {
-    Instance instance = TestJars.loadInstance(DeterminismFixtures.BufferLeakType.class, "buffer-leak", "1");
+    Instance instance =
+        TestJars.loadInstance(DeterminismFixtures.BufferLeakType.class, "buffer-leak", "1");
     for (int tick = 0; tick < 300; tick++) {
       assertThat(TestJars.runTextStep(instance, tick).length()).as("retained MiB").isLessThan(32);
     }

@@ -1,9 +1,11 @@
 package io.bumpless.engine.loader;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.LongUnaryOperator;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
 
 class HeapGuardTest {
   /** Allocates 120 MiB in instrumented code, within its budget and beyond the heap. */
@@ -11,10 +13,15 @@ class HeapGuardTest {
     private Allocator() {}
 
     public static void main(String[] arguments) throws Exception {
-      var operator = (LongUnaryOperator) new InstrumentingClassLoader(CodeArchive.openClassPath())
-                  .loadClass(Fixtures.ArrayAllocation.class.getName()).getConstructor().newInstance();
+      var operator =
+          (LongUnaryOperator)
+              new InstrumentingClassLoader(CodeArchive.openClassPath())
+                  .loadClass(Fixtures.ArrayAllocation.class.getName())
+                  .getConstructor()
+                  .newInstance();
       try {
-        HeapGuard.callGuarded(() -> ExecutionBudget.callWithOwnBudget(10_000, () -> operator.applyAsLong(15 << 20)));
+        HeapGuard.callGuarded(
+            () -> ExecutionBudget.callWithOwnBudget(10_000, () -> operator.applyAsLong(15 << 20)));
       } catch (OutOfMemoryError e) {
         System.out.println(e.getMessage());
       }
@@ -23,11 +30,19 @@ class HeapGuardTest {
 
   @Test
   void refusesAnAllocationBeforeTheJvmExits() throws Exception {
-    Process process = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx100m", "-XX:+ExitOnOutOfMemoryError", "-cp", System.getProperty("java.class.path"), Allocator.class.getName())
-            .redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx100m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Allocator.class.getName())
+            .redirectErrorStream(true)
+            .start();
 
-    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains("cannot allocate sizeBytes=");
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("cannot allocate sizeBytes=");
     assertThat(process.waitFor()).isZero();
   }
 }

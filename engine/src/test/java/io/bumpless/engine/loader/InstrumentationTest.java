@@ -125,7 +125,8 @@ class InstrumentationTest {
 
   private static Set<String> findClasses(String fixture) {
     return ReachableCode.analyzeClass(
-        CodeArchive.openClassPath(), getClassName(fixture).replace('.', '/')).getClassNames();
+            CodeArchive.openClassPath(), getClassName(fixture).replace('.', '/'))
+        .getClassNames();
   }
 
   private LongUnaryOperator loadOperator(String fixture) throws Exception {

@@ -1,17 +1,18 @@
 package io.bumpless.engine.loader;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.bumpless.sdk.ComponentType;
-import java.io.IOException;
-import io.bumpless.model.Value;
-import io.bumpless.engine.Instance;
-import io.bumpless.sdk.Setup;
-import io.bumpless.sdk.Component;
-import io.bumpless.engine.State;
-import java.util.ServiceLoader;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.engine.Instance;
+import io.bumpless.engine.State;
+import io.bumpless.model.Value;
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Setup;
+import java.io.IOException;
+import java.util.ServiceLoader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rehearsal or shadow run creates and steps components while the live one is in a step. */
@@ -55,7 +56,8 @@ class ScratchIsolationTest {
 
     @Override
     byte[] getScratch() {
-      scratch = scratch == null ? new byte[1] : scratch; return scratch;
+      scratch = scratch == null ? new byte[1] : scratch;
+      return scratch;
     }
   }
 

@@ -39,16 +39,16 @@ final class TestJars {
 
   static ComponentDefinition defineComponent(String typeName, String version) {
     return new ComponentDefinition(
-            "component",
-            typeName,
-            null,
-            version,
-            List.of(),
-            List.of(),
-            1000,
-            new TreeMap<>(),
-            ComponentDefinition.FailedInputPolicy.FAIL,
-true);
+        "component",
+        typeName,
+        null,
+        version,
+        List.of(),
+        List.of(),
+        1000,
+        new TreeMap<>(),
+        ComponentDefinition.FailedInputPolicy.FAIL,
+        true);
   }
 
   static Map<String, byte[]> createEntries(Class<?>... types) {

@@ -216,7 +216,8 @@ public final class Delivery {
     @Override
     public void countLateCycle(int groupId, String substation, boolean wasBuffered) {
       GroupDelivery group = groupsById.get(groupId);
-      if (group != null) {
+      // A binding can name any group.
+      if (group != null && group.hasServed(substation)) {
         group.counters.countLateCycle(wasBuffered);
         group.activity.recordReportedMiss(substation);
       }

@@ -6,6 +6,8 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.substation.CycleRecord;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class GroupDelivery {
   private final int groupId;
   private final Value input = new Value();
   private final CRC32 crc = new CRC32();
+  private final Set<String> substationNames = new HashSet<>();
   private long cutTick;
 
   /** Runs ahead of the window while that is full, so that inputs are answered in any outage. */
@@ -56,6 +59,16 @@ final class GroupDelivery {
 
     window.feeds.applyPlan(plan);
     skipLoggedTicks();
+    for (GroupRevision revision : plan.revisions()) {
+      revision.substations().forEach(substation -> substationNames.add(substation.name()));
+    }
+  }
+
+  /**
+   * Returns true if a plan of this group has named {@code substation} since the gateway started.
+   */
+  boolean hasServed(String substation) {
+    return substationNames.contains(substation);
   }
 
   /** Returns the tick up to which the results after the cut are durable at this gateway. */

@@ -40,10 +40,27 @@ final class GroupTimeline {
     return null;
   }
 
-  /** Returns the timing of the next undecided tick. */
+  /**
+   * Returns the timing of the next undecided tick. Clients learn of a longer deadline from the
+   * answers of its first tick, so that tick keeps the previous input wait if it is shorter.
+   */
   Timing getTiming() {
-    GroupRevision revision = findRevision(decided.getEpochAt(decided.getEndTick()));
-    return (revision != null ? revision : plan.revisions().getLast()).timing();
+    Epoch epoch = decided.getEpochAt(decided.getEndTick());
+    GroupRevision revision = findRevision(epoch);
+    Timing timing = (revision != null ? revision : plan.revisions().getLast()).timing();
+    if (epoch.activationTick() != decided.getEndTick()) {
+      return timing;
+    }
+    Timing previous = timing;
+    for (GroupRevision other : plan.revisions()) {
+      previous = other.epoch().number() < epoch.number() ? other.timing() : previous;
+    }
+    return previous.deadlineUs() < timing.deadlineUs()
+        ? new Timing(
+            timing.rateHz(),
+            timing.deadlineUs(),
+            Math.min(previous.inputWaitUs(), timing.inputWaitUs()))
+        : timing;
   }
 
   /** Returns the first tick that anyone still needs. */

@@ -31,6 +31,7 @@ final class ScriptedManager implements Role {
   record Group(int id, List<String> gateways, long firstTick, long firstEpoch) {}
 
   final Timing timing;
+  final Map<Long, Timing> timingsByEpoch = new TreeMap<>();
   private final Environment environment;
   private final List<String> gateways;
   private final List<Group> groups = new ArrayList<>();
@@ -186,7 +187,13 @@ final class ScriptedManager implements Role {
     List<GroupRevision> revisions =
         LongStream.rangeClosed(group.firstEpoch(), preparedEpoch)
             .mapToObj(number -> new Epoch(number, Epoch.NOT_ACTIVATED))
-            .map(epoch -> new GroupRevision(epoch, timing, substations, List.of()))
+            .map(
+                epoch ->
+                    new GroupRevision(
+                        epoch,
+                        timingsByEpoch.getOrDefault(epoch.number(), timing),
+                        substations,
+                        List.of()))
             .toList();
     long cutTick = cutTicks.getOrDefault(group.id(), 0L);
     return new GroupPlan(

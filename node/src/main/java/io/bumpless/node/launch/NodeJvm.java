@@ -29,7 +29,8 @@ public final class NodeJvm {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
-          // Compiled code would otherwise throw exceptions without a message, which a step can read.
+          // Compiled code would otherwise throw exceptions without a message, which a step can
+          // read.
           "-XX:-OmitStackTraceInFastThrow",
           "-Dio.netty.leakDetection.level=disabled",
           // The performance counters are a mapped file, and writing one can wait for the disk.

@@ -1,12 +1,14 @@
 package io.bumpless.node.launch;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.NodeRole;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import java.nio.charset.StandardCharsets;
 
 class HotExceptionTest {
   /** Fails once a caught exception has no message. */
@@ -30,7 +32,9 @@ class HotExceptionTest {
 
   @Test
   void compiledCodeOfAWorkerKeepsExceptionMessages() throws Exception {
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xbatch"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xbatch"));
     command.addAll(NodeJvm.getOptions(NodeRole.WORKER));
     command.add(Divider.class.getName());
 

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The data frames in a packet capture, as the adapter's own decoder reads them.
@@ -29,11 +31,15 @@ public record Capture(List<DataFrame> frames, long skippedCount) {
     }
     List<DataFrame> frames = new ArrayList<>();
     long skippedCount = 0;
-    for (List<TransportSegment> segments :
-        groupByConnection(CaptureFile.readPackets(ByteBuffer.wrap(Files.readAllBytes(file))))) {
+    List<TransportSegment> captured = new ArrayList<>();
+    for (CaptureFile.Packet packet :
+        CaptureFile.readPackets(ByteBuffer.wrap(Files.readAllBytes(file)))) {
+      TransportSegment.parsePacket(packet).ifPresent(captured::add);
+    }
+    for (List<TransportSegment> segments : groupByConnection(shareConfigurations(captured))) {
       StreamDecoder decoder = new StreamDecoder(frames::add);
       if (segments.getFirst().flow().isTcp()) {
-        decodeTcp(segments, decoder);
+        decodeTcp(segments, decoder, _ -> {});
       } else {
         decodeUdp(segments, decoder);
       }
@@ -48,15 +54,46 @@ public record Capture(List<DataFrame> frames, long skippedCount) {
     return new Capture(frames, skippedCount);
   }
 
-  private static List<List<TransportSegment>> groupByConnection(List<CaptureFile.Packet> packets)
-      throws IOException {
+  /** Repeats each CFG-2 frame of a TCP stream in the UDP streams with its source and IDCODE. */
+  private static List<TransportSegment> shareConfigurations(List<TransportSegment> captured) {
+    IdentityHashMap<TransportSegment, List<ByteBuffer>> framesBySegment = new IdentityHashMap<>();
+    for (List<TransportSegment> segments : groupByConnection(captured)) {
+      if (segments.getFirst().flow().isTcp()) {
+        List<ByteBuffer> frames = new ArrayList<>();
+        decodeTcp(
+            segments,
+            new StreamDecoder(_ -> {}, frames::add),
+            segment -> {
+              framesBySegment.put(segment, List.copyOf(frames));
+              frames.clear();
+            });
+      }
+    }
+    Map<ByteBuffer, List<ByteBuffer>> framesBySource = new HashMap<>();
+    Map<TransportSegment.Flow, Integer> sharedCounts = new HashMap<>();
+    List<TransportSegment> segments = new ArrayList<>();
+    for (TransportSegment segment : captured) {
+      TransportSegment.Flow flow = segment.flow();
+      List<ByteBuffer> frames =
+          framesBySource.computeIfAbsent(flow.getSourceAddress(), _ -> new ArrayList<>());
+      if (flow.isTcp()) {
+        frames.addAll(framesBySegment.getOrDefault(segment, List.of()));
+      } else {
+        frames.subList(sharedCounts.getOrDefault(flow, 0), frames.size()).stream()
+            .filter(frame -> StreamDecoder.haveSameIdCode(frame, segment.payload()))
+            .forEach(
+                frame -> segments.add(new TransportSegment(flow, 0, false, frame.duplicate())));
+        sharedCounts.put(flow, frames.size());
+      }
+      segments.add(segment);
+    }
+    return segments;
+  }
+
+  private static List<List<TransportSegment>> groupByConnection(List<TransportSegment> segments) {
     List<List<TransportSegment>> connections = new ArrayList<>();
     Map<TransportSegment.Flow, List<TransportSegment>> newestConnections = new HashMap<>();
-    for (CaptureFile.Packet packet : packets) {
-      TransportSegment segment = TransportSegment.parsePacket(packet).orElse(null);
-      if (segment == null) {
-        continue;
-      }
+    for (TransportSegment segment : segments) {
       List<TransportSegment> connection = newestConnections.get(segment.flow());
       if (connection == null || segment.isSyn()) {
         connection = new ArrayList<>();
@@ -69,7 +106,10 @@ public record Capture(List<DataFrame> frames, long skippedCount) {
   }
 
   /** Reassembles the stream despite retransmitted, reordered and missing segments. */
-  private static void decodeTcp(List<TransportSegment> segments, StreamDecoder decoder) {
+  private static void decodeTcp(
+      List<TransportSegment> segments,
+      StreamDecoder decoder,
+      Consumer<TransportSegment> onDecoded) {
     int baseSequence = segments.getFirst().sequence();
     segments.sort(Comparator.comparingInt(segment -> segment.sequence() - baseSequence));
     int nextSequence = segments.getFirst().sequence();
@@ -79,9 +119,10 @@ public record Capture(List<DataFrame> frames, long skippedCount) {
         decoder.finishSegment();
       }
       if (overlapBytes < segment.payload().limit()) {
-        decoder.decodeBytes(segment.payload().position(Math.max(0, overlapBytes)));
+        decoder.decodeBytes(segment.payload().duplicate().position(Math.max(0, overlapBytes)));
         nextSequence = segment.sequence() + segment.payload().limit();
       }
+      onDecoded.accept(segment);
     }
     decoder.finishSegment();
   }

@@ -25,7 +25,11 @@ record TransportSegment(Flow flow, int sequence, boolean isSyn, ByteBuffer paylo
   private static final int SYN_FLAG = 2;
 
   /** One direction between two sockets. */
-  record Flow(ByteBuffer addresses, int ports, boolean isTcp) {}
+  record Flow(ByteBuffer addresses, int ports, boolean isTcp) {
+    ByteBuffer getSourceAddress() {
+      return addresses.slice(0, addresses.limit() / 2);
+    }
+  }
 
   /** Returns nothing for other protocols, IP fragments and truncated packets. */
   static Optional<TransportSegment> parsePacket(CaptureFile.Packet packet) throws IOException {

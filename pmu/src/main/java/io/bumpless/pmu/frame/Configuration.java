@@ -46,10 +46,17 @@ record Configuration(int timeBase, List<StationLayout> stations, int dataRate) {
       throw new MalformedFrameException("FRACSEC=" + fraction + " exceeds TIME_BASE=" + timeBase);
     }
     long seconds = Integer.toUnsignedLong(frame.getInt(Frames.SECONDS_OFFSET));
+    double interval = dataRate > 0 ? (double) timeBase / dataRate : (double) timeBase * -dataRate;
+    // Frames divide the second evenly, and each timestamp is rounded to the time base.
+    double nominalFraction = Math.rint(fraction / interval) * interval;
+    long nextFraction =
+        Math.round(
+            interval + (Math.abs(fraction - nominalFraction) < 1 ? nominalFraction : fraction));
     return new DataFrame(
         frame.getChar(Frames.ID_CODE_OFFSET),
         TimeUnit.SECONDS.toMicros(seconds) + Math.round(fraction * 1e6 / timeBase),
         Math.round(dataRate > 0 ? 1e6 / dataRate : -1e6 * dataRate),
+        TimeUnit.SECONDS.toMicros(seconds) + Math.round(nextFraction * 1e6 / timeBase),
         fractionField >>> 24,
         stations.stream().map(station -> station.decodeData(frame)).toList());
   }

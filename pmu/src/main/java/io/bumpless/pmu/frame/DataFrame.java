@@ -1,5 +1,7 @@
 package io.bumpless.pmu.frame;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -7,10 +9,16 @@ import java.util.concurrent.TimeUnit;
  * The measurements of a stream at one instant, in engineering units. An absent value is NaN.
  *
  * @param intervalUs the configured time between frames
+ * @param nextUnixUs the expected timestamp of the next frame
  * @param timeQuality the high byte of FRACSEC
  */
 public record DataFrame(
-    int idCode, long unixUs, long intervalUs, int timeQuality, List<Station> stations) {
+    int idCode,
+    long unixUs,
+    long intervalUs,
+    @JsonIgnore long nextUnixUs,
+    int timeQuality,
+    List<Station> stations) {
   private static final int CONFIGURATION_CHANGE_FLAG = 1 << 10;
   private static final int LEAP_PENDING = 0x10;
   private static final int LEAP_OCCURRED = 0x20;
@@ -25,10 +33,21 @@ public record DataFrame(
       double frequencyHz,
       double rocofHzPerSecond,
       List<Double> analogs,
-      List<Integer> digitalWords) {}
+      List<Integer> digitalWords) {
+    @JsonProperty("name")
+    public String getName() {
+      return identity.name();
+    }
+  }
 
   /** A voltage or current, with its RMS {@code magnitude}. */
   public record Phasor(double magnitude, double angleDegrees) {}
+
+  /** Creates a frame of a stream whose timestamps are not rounded. */
+  public DataFrame(
+      int idCode, long unixUs, long intervalUs, int timeQuality, List<Station> stations) {
+    this(idCode, unixUs, intervalUs, unixUs + intervalUs, timeQuality, stations);
+  }
 
   /**
    * Returns true during an inserted leap second. Unix time has no such second, so the timestamp is

@@ -125,7 +125,8 @@ record StationLayout(
   private static String readName(ByteBuffer frame) {
     byte[] name = new byte[NAME_BYTES];
     frame.get(name);
-    return new String(name, StandardCharsets.US_ASCII).trim();
+    // The standard asks for ASCII. This keeps names with other bytes distinct.
+    return new String(name, StandardCharsets.ISO_8859_1).trim();
   }
 
   private static <T> List<T> readList(int count, Supplier<T> reader) {

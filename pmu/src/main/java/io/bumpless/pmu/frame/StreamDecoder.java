@@ -25,6 +25,7 @@ public final class StreamDecoder {
   public record Counts(long dataCount, long malformedCount, long unconfiguredCount) {}
 
   private final Consumer<DataFrame> listener;
+  private final Consumer<ByteBuffer> configurationListener;
   private final ByteBuffer buffer = ByteBuffer.allocate(Frames.MAX_SIZE_BYTES);
   private final AtomicLong dataCount = new AtomicLong();
   private final AtomicLong malformedCount = new AtomicLong();
@@ -35,6 +36,12 @@ public final class StreamDecoder {
   private boolean isResynchronizing;
 
   public StreamDecoder(Consumer<DataFrame> listener) {
+    this(listener, _ -> {});
+  }
+
+  /** {@code configurationListener} gets a copy of each CFG-2 frame with a valid checksum. */
+  public StreamDecoder(Consumer<DataFrame> listener, Consumer<ByteBuffer> configurationListener) {
+    this.configurationListener = configurationListener;
     this.listener = listener;
   }
 
@@ -67,6 +74,12 @@ public final class StreamDecoder {
     changeFlags = null;
   }
 
+  /** Returns true if both buffers start with a frame header, and those have one IDCODE. */
+  public static boolean haveSameIdCode(ByteBuffer first, ByteBuffer second) {
+    return Math.min(first.limit(), second.limit()) >= Frames.HEADER_BYTES
+        && first.getChar(Frames.ID_CODE_OFFSET) == second.getChar(Frames.ID_CODE_OFFSET);
+  }
+
   public boolean needsConfiguration() {
     return configuration == null;
   }
@@ -88,6 +101,9 @@ public final class StreamDecoder {
           && Frames.computeCrc(frame.limit(sizeBytes)) == 0) {
         isResynchronizing = false;
         buffer.position(buffer.position() + sizeBytes);
+        if (getType(frame) == Frames.CONFIGURATION_2_TYPE) {
+          configurationListener.accept(ByteBuffer.allocate(sizeBytes).put(0, frame, 0, sizeBytes));
+        }
         handleFrame(frame.limit(sizeBytes - Frames.CHECKSUM_BYTES).position(Frames.HEADER_BYTES));
       } else {
         skipByte();

@@ -34,6 +34,22 @@ class CaptureTest {
   }
 
   @Test
+  void decodesUdpDataWithAConfigurationFromTcp() throws IOException {
+    ByteBuffer record = ByteBuffer.allocate(44 + DATA_BYTES).putInt(8, 28 + DATA_BYTES);
+    record
+        .put(16, (byte) 0x45)
+        .putChar(18, (char) (28 + DATA_BYTES))
+        .put(25, (byte) 17)
+        .put(44, SampleFrames.createData(80, 0, 0));
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    file.writeBytes(createCapture());
+    file.writeBytes(record.array());
+
+    assertThat(readCapture(file.toByteArray()).frames().getLast().unixUs() % 1_000_000)
+        .isEqualTo(80_000);
+  }
+
+  @Test
   void corruptFileGivesOnlyIntactFramesOrIoException() throws IOException {
     List<DataFrame> intactFrames = readCapture(createCapture()).frames();
     RandomGenerator random = new SplittableRandom(1);

@@ -71,7 +71,7 @@ public final class SampleFrames {
   }
 
   private static byte[] encodeName(String name) {
-    return "%-16s".formatted(name).getBytes(StandardCharsets.US_ASCII);
+    return "%-16s".formatted(name).getBytes(StandardCharsets.ISO_8859_1);
   }
 
   private static byte[] encodeFrame(int type, int fraction, ByteBuffer body) {

@@ -1,12 +1,12 @@
 package io.bumpless.testkit.grid;
-import io.bumpless.testkit.TestDefinition;
-import static org.assertj.core.api.Assertions.within;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.bumpless.testkit.ComponentHarness;
 import io.bumpless.testkit.Payloads;
+import io.bumpless.testkit.TestDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,8 +101,10 @@ class EstimatorTest {
   void doesNotResolveAnAmbiguousErrorOnAShortLineByRounding() {
     for (int index = 0; index < 60; index++) {
       double reactancePu = 1e-3 * Math.pow(0.85, index);
-      try (ComponentHarness harness = new ComponentHarness(defineFeeder("state-estimator-2", reactancePu, "V1 F1 V2"))) {
-        byte[] estimate = harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0.48, -0.15, 0, 0, 0, 0));
+      try (ComponentHarness harness =
+          new ComponentHarness(defineFeeder("state-estimator-2", reactancePu, "V1 F1 V2"))) {
+        byte[] estimate =
+            harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0.48, -0.15, 0, 0, 0, 0));
         assertThat(getQualities(estimate)).as("x=%s", reactancePu).startsWith(SUSPECT, SUSPECT);
       }
     }
@@ -110,8 +112,10 @@ class EstimatorTest {
 
   @Test
   void doesNotRejectAVoltageForAnAbsurdCurrentOnAShortLine() {
-    try (ComponentHarness harness = new ComponentHarness(defineFeeder("state-estimator-2", 1e-5, "V1 V1 F1 V2"))) {
-      byte[] estimate = harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 1, 0, 0, 0, -5e4, 0, 1, 0, 0));
+    try (ComponentHarness harness =
+        new ComponentHarness(defineFeeder("state-estimator-2", 1e-5, "V1 V1 F1 V2"))) {
+      byte[] estimate =
+          harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 1, 0, 0, 0, -5e4, 0, 1, 0, 0));
       assertThat(getQualities(estimate)).startsWith(SUSPECT, SUSPECT);
     }
   }
@@ -121,10 +125,14 @@ class EstimatorTest {
   void recoversTheStateBehindABusCoupler(String typeName) {
     for (int exponent = 3; exponent <= 14; exponent++) {
       double reactancePu = Math.pow(10, -exponent);
-      try (ComponentHarness harness = new ComponentHarness(defineFeeder(typeName, reactancePu, "V1 F1 F2"))) {
-        byte[] estimate = harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0, -0.5, 0, 0, -0.5, 0));
+      try (ComponentHarness harness =
+          new ComponentHarness(defineFeeder(typeName, reactancePu, "V1 F1 F2"))) {
+        byte[] estimate =
+            harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0, -0.5, 0, 0, -0.5, 0));
         assertThat(getQualities(estimate)).containsOnly(GOOD);
-        assertThat(Payloads.decodeDoubles(estimate)[8]).as("x=%s", reactancePu).isCloseTo(1 - 0.5 * (reactancePu + 0.3), within(TOLERANCE_PU));
+        assertThat(Payloads.decodeDoubles(estimate)[8])
+            .as("x=%s", reactancePu)
+            .isCloseTo(1 - 0.5 * (reactancePu + 0.3), within(TOLERANCE_PU));
       }
     }
   }
@@ -132,9 +140,14 @@ class EstimatorTest {
   @ParameterizedTest
   @ValueSource(strings = {"state-estimator", "state-estimator-2"})
   void marksANumericallySingularEstimateSuspect(String typeName) {
-    TestDefinition definition = defineFeeder(typeName, 1e-9, "V3 F1 F2").setParameter("voltage_sigma_pu", 1e-6).setParameter("current_sigma_pu", 1);
+    TestDefinition definition =
+        defineFeeder(typeName, 1e-9, "V3 F1 F2")
+            .setParameter("voltage_sigma_pu", 1e-6)
+            .setParameter("current_sigma_pu", 1);
     try (ComponentHarness harness = new ComponentHarness(definition)) {
-      assertThat(getQualities(harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0)))).containsOnly(SUSPECT);
+      assertThat(
+              getQualities(harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0))))
+          .containsOnly(SUSPECT);
     }
   }
 
@@ -186,7 +199,11 @@ class EstimatorTest {
   /** Three buses in a row. The first branch has {@code reactancePu}, and the second 0.3. */
   private static TestDefinition defineFeeder(String typeName, double reactancePu, String names) {
     return TestDefinition.ofBuiltIn(typeName)
-        .setParameter("case", "mpc.bus = [1 1; 2 1; 3 1];\nmpc.branch = [1 2 0 " + reactancePu + " 0 0 0 0 0 0 1; 2 3 0 0.3 0 0 0 0 0 0 1];")
+        .setParameter(
+            "case",
+            "mpc.bus = [1 1; 2 1; 3 1];\nmpc.branch = [1 2 0 "
+                + reactancePu
+                + " 0 0 0 0 0 0 1; 2 3 0 0.3 0 0 0 0 0 0 1];")
         .setParameter("measurements", names);
   }
 

@@ -63,13 +63,24 @@ class ProtectionTest {
   })
   void missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup(String frames, String expectedStates) {
     TestDefinition definition =
-        TestDefinition.ofBuiltIn("under-voltage").setParameter("phasors", List.of(0, 1)).setParameter("delay_ticks", 2);
+        TestDefinition.ofBuiltIn("under-voltage")
+            .setParameter("phasors", List.of(0, 1))
+            .setParameter("delay_ticks", 2);
     StringBuilder states = new StringBuilder();
     try (ComponentHarness harness = new ComponentHarness(definition)) {
       for (String frame : frames.split(" ", -1)) {
         double first = Double.parseDouble(frame.split("/", -1)[0]);
         double second = Double.parseDouble(frame.split("/", -1)[1]);
-        byte[] input = encodeDoubles(50, 0, first, 0, Double.isNaN(first) ? 8 : 0, second, 0, Double.isNaN(second) ? 8 : 0);
+        byte[] input =
+            encodeDoubles(
+                50,
+                0,
+                first,
+                0,
+                Double.isNaN(first) ? 8 : 0,
+                second,
+                0,
+                Double.isNaN(second) ? 8 : 0);
         states.append(decodeLongs(harness.step(input))[0]);
       }
     }
@@ -79,7 +90,8 @@ class ProtectionTest {
   @Test
   void onlyAnIncreaseOfResetCountClearsTheLatch() {
     TestDefinition definition = TestDefinition.ofBuiltIn("breaker-dispatcher");
-    try (ComponentHarness harness = new ComponentHarness(definition.setParameter("reset_count", 2))) {
+    try (ComponentHarness harness =
+        new ComponentHarness(definition.setParameter("reset_count", 2))) {
       assertThat(decodeLongs(harness.step(TRIPPED))).as("open").containsExactly(2);
       harness.swapTo(definition.setParameter("reset_count", 0));
       assertThat(decodeLongs(harness.step(NORMAL))).as("latched").containsExactly(2);

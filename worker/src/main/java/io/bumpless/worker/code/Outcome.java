@@ -1,8 +1,8 @@
 package io.bumpless.worker.code;
-import io.bumpless.engine.loader.HeapGuard;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
+import io.bumpless.engine.loader.HeapGuard;
 import java.util.function.Supplier;
 
 /**

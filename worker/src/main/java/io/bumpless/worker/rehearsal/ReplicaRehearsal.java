@@ -1,10 +1,10 @@
 package io.bumpless.worker.rehearsal;
-import io.bumpless.engine.loader.HeapGuard;
 
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Rehearsal;
+import io.bumpless.engine.loader.HeapGuard;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerReport;
@@ -50,8 +50,11 @@ public final class ReplicaRehearsal {
         .submit(
             Scheduler.Lane.COMPUTE,
             () ->
-                HeapGuard.callGuarded(() -> rehearsal.run(
-                    createTicks(firstTick, payloadsByInput), environment.clock()::getThreadCpuNs)),
+                HeapGuard.callGuarded(
+                    () ->
+                        rehearsal.run(
+                            createTicks(firstTick, payloadsByInput),
+                            environment.clock()::getThreadCpuNs)),
             result -> handleResult(replica, result, onOutputs));
   }
 

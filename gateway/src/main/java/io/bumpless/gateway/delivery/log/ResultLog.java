@@ -3,6 +3,7 @@ package io.bumpless.gateway.delivery.log;
 import io.bumpless.gateway.delivery.log.ResultStore.Origin;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.ResultBlock;
+import io.bumpless.protocol.substation.TickRanges;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.bumpless.gateway.delivery.log;
 import io.bumpless.protocol.ResultBlock;
 import io.bumpless.protocol.ResultPeerMessage.FetchResults;
 import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
+import io.bumpless.protocol.substation.TickRanges;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;

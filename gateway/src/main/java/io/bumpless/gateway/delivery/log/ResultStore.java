@@ -1,6 +1,7 @@
 package io.bumpless.gateway.delivery.log;
 
 import io.bumpless.protocol.ResultBlock;
+import io.bumpless.protocol.substation.TickRanges;
 import io.bumpless.runtime.Storage;
 import java.io.IOException;
 import java.util.ArrayList;

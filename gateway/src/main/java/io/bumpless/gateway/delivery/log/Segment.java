@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.delivery.log.SegmentFile.BlockLocation;
 import io.bumpless.protocol.ResultBlock;
+import io.bumpless.protocol.substation.TickRanges;
 import io.bumpless.runtime.Storage;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 
 /** Turns blocks of the result log into replies to clients. */
 final class BlockReplies {
+  private static final int MAX_FIRST_TICK_BYTES = 8 << 20;
+
   private BlockReplies() {}
 
   /** A substation that the group does not have at a logged tick has no input and no command. */
@@ -41,7 +43,12 @@ final class BlockReplies {
           readNextRecord(records, record);
           for (SubstationRequest.Binding binding : bindings.getOrDefault(substation, List.of())) {
             ResultEntry.writeEntry(batch, binding.handle(), tick, block.deadlineUs(), record);
-            if (batch.getSizeBytes() >= ResultQueries.MAX_REPLY_BYTES) {
+            // A client repeats the request from a tick that is incomplete, so the first one is
+            // whole.
+            if (batch.getSizeBytes()
+                >= (tick == blocks.getFirst().firstTick()
+                    ? MAX_FIRST_TICK_BYTES
+                    : ResultQueries.MAX_REPLY_BYTES)) {
               return new SubstationReply.Results(request.sessionId(), batch.takeBytes());
             }
           }

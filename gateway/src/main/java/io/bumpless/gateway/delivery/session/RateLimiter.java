@@ -19,6 +19,7 @@ final class RateLimiter {
   /** One client's work in the current second. */
   static final class Usage {
     long units;
+    int attachCount;
     boolean isNotified;
   }
 

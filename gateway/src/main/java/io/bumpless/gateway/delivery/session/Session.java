@@ -20,6 +20,13 @@ final class Session {
 
   private final Transport transport;
   private final BatchBuffer results = new BatchBuffer();
+  private long newestTick = -1;
+
+  /**
+   * Whether the queue was short at the first result of {@link #newestTick}. The results of one tick
+   * can fill it, however fast the client reads.
+   */
+  private boolean hadShortQueue;
 
   Session(Transport transport, String client, long sessionId) {
     this.transport = transport;
@@ -32,6 +39,10 @@ final class Session {
   }
 
   void addResult(int handle, long tick, long deadlineUs, CycleRecord record) {
+    if (tick > newestTick) {
+      newestTick = tick;
+      hadShortQueue = isWritable();
+    }
     ResultEntry.writeEntry(results, handle, tick, deadlineUs, record);
     if (results.getSizeBytes() >= MAX_BATCH_BYTES) {
       flush();
@@ -41,8 +52,12 @@ final class Session {
   /** Sends the batch, or drops it if the client is slow; the client then reads the result log. */
   void flush() {
     byte[] batch = results.takeBytes();
-    if (batch.length > 0 && transport.isWritable(client, Transport.TrafficClass.CYCLE)) {
+    if (batch.length > 0 && (hadShortQueue || isWritable())) {
       transport.send(client, new SubstationReply.Results(sessionId, batch));
     }
+  }
+
+  private boolean isWritable() {
+    return transport.isWritable(client, Transport.TrafficClass.CYCLE);
   }
 }

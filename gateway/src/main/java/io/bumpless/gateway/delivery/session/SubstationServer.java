@@ -60,8 +60,10 @@ public final class SubstationServer {
   public void handleRequest(String client, SubstationRequest request) {
     RateLimiter.Usage usage = limiter.getUsage(client);
     long budget = RateLimiter.getBudget(sessions.getBindingCount(client));
+    // Without a session, a large client exceeds its budget at once. Only an attach ends that.
+    boolean isFirstAttach = request instanceof SubstationRequest.Attach && usage.attachCount++ == 0;
     try {
-      if (usage.units < budget) {
+      if (usage.units < budget || isFirstAttach) {
         usage.units += dispatchRequest(client, request, budget - usage.units);
       } else if (!usage.isNotified) {
         usage.isNotified = true;
@@ -166,6 +168,7 @@ public final class SubstationServer {
     Session session = sessions.touchSession(client, report.sessionId());
     if (session == null) {
       earlyReports.addReport(client, report);
+      sendStatus(client, report.sessionId(), null);
       return;
     }
     for (int handle : report.handles()) {

@@ -13,6 +13,7 @@ import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
 import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
@@ -34,6 +35,7 @@ class SubstationServerTest {
   private final List<String> submittedSubstations = new ArrayList<>();
   private final Transport transport = new RecordingTransport();
   private SubstationServer server;
+  private int maxQueuedCount = Integer.MAX_VALUE;
 
   @BeforeEach
   void attachSubstations() {
@@ -136,6 +138,36 @@ class SubstationServerTest {
     assertThat(getRejections()).hasSize(1);
   }
 
+  @Test
+  void clientThatLostItsSessionAttachesDespiteItsLateReports() {
+    server.handleRequest(
+        "c",
+        new SubstationRequest.ReportLate(SESSION_ID, new int[RateLimiter.UNITS_PER_SUBSTATION]));
+    assertThat(replies).containsExactly(new SubstationReply.SessionStatus(SESSION_ID, 0, 0, 0));
+
+    server.handleRequest(
+        "c",
+        new SubstationRequest.Attach(
+            SESSION_ID, 1, List.of(new Binding(0, 1, "c"), new Binding(1, 2, "c"))));
+    server.handleRequest("c", createInputs(0, 1));
+
+    assertThat(submittedSubstations).containsExactly("c");
+  }
+
+  @Test
+  void dropsResultsOnlyIfThoseOfAnEarlierTickFillTheQueue() {
+    maxQueuedCount = 1;
+    Session session = new Session(transport, "a", SESSION_ID);
+    CycleRecord record = new CycleRecord();
+    record.setAnswer(CycleRecord.NO_INPUT);
+    for (long tick : new long[] {1, 1, 1, 2}) {
+      session.addResult(0, tick, 100_000, record);
+      session.flush();
+    }
+
+    assertThat(replies).hasSize(3);
+  }
+
   private List<String> getRejections() {
     return replies.stream().map(reply -> ((SubstationReply.Rejected) reply).reason()).toList();
   }
@@ -155,7 +187,7 @@ class SubstationServerTest {
 
     @Override
     public boolean isWritable(String peer, TrafficClass trafficClass) {
-      return true;
+      return replies.size() < maxQueuedCount;
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.bumpless.gateway.delivery.log;
+package io.bumpless.protocol.substation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,13 +1,13 @@
-package io.bumpless.gateway.delivery.log;
+package io.bumpless.protocol.substation;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A set of ticks, stored as disjoint ranges. Each range excludes its end tick. */
-final class TickRanges {
+public final class TickRanges {
   private final NavigableMap<Long, Long> endTicksByFirstTick = new TreeMap<>();
 
-  void addRange(long firstTick, long endTick) {
+  public void addRange(long firstTick, long endTick) {
     var before = endTicksByFirstTick.floorEntry(firstTick);
     long first = before != null && before.getValue() >= firstTick ? before.getKey() : firstTick;
     long end = findMissingTick(endTick);
@@ -15,17 +15,17 @@ final class TickRanges {
     endTicksByFirstTick.put(first, end);
   }
 
-  void addRanges(TickRanges other) {
+  public void addRanges(TickRanges other) {
     other.endTicksByFirstTick.forEach(this::addRange);
   }
 
-  TickRanges copyRanges() {
+  public TickRanges copyRanges() {
     TickRanges copy = new TickRanges();
     copy.addRanges(this);
     return copy;
   }
 
-  void removeRange(long firstTick, long endTick) {
+  public void removeRange(long firstTick, long endTick) {
     long remainderEndTick = findMissingTick(endTick);
     var before = endTicksByFirstTick.lowerEntry(firstTick);
     if (before != null && before.getValue() > firstTick) {
@@ -38,13 +38,13 @@ final class TickRanges {
   }
 
   /** Returns the first tick from {@code tick} on that is not in the set. */
-  long findMissingTick(long tick) {
+  public long findMissingTick(long tick) {
     var range = endTicksByFirstTick.floorEntry(tick);
     return range == null ? tick : Math.max(tick, range.getValue());
   }
 
   /** Returns the first tick from {@code tick} on that is in the set, or {@link Long#MAX_VALUE}. */
-  long findPresentTick(long tick) {
+  public long findPresentTick(long tick) {
     if (findMissingTick(tick) > tick) {
       return tick;
     }
@@ -53,11 +53,19 @@ final class TickRanges {
   }
 
   /** Returns the count of ticks before {@code endTick} that are not in the set. */
-  long countMissingTicks(long endTick) {
+  public long countMissingTicks(long endTick) {
     long count = endTick;
     for (var range : endTicksByFirstTick.headMap(endTick).entrySet()) {
       count -= Math.min(range.getValue(), endTick) - range.getKey();
     }
     return count;
+  }
+
+  /** Adds the ticks between the oldest ranges, until {@code maxRangeCount} ranges remain. */
+  public void mergeOldestRanges(int maxRangeCount) {
+    while (endTicksByFirstTick.size() > maxRangeCount) {
+      long firstTick = endTicksByFirstTick.pollFirstEntry().getKey();
+      addRange(firstTick, endTicksByFirstTick.firstKey());
+    }
   }
 }

@@ -1,0 +1,67 @@
+package io.bumpless.gateway.delivery;
+
+import static io.bumpless.gateway.delivery.DeliveryFixture.GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.CycleStatus;
+import io.bumpless.client.substation.SensorInput;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClientSessionTest {
+  private final DeliveryFixture fixture = new DeliveryFixture(1);
+
+  @Test
+  void inputThatIsRepeatedAfterItsResultStartsNoSecondCycle() {
+    fixture.runForSeconds(1);
+    List<CycleResult> results = fixture.drainResults();
+    int resultCount = results.size();
+    long tick = results.getLast().tick();
+
+    fixture.executeOnClient(
+        client -> client.sendInput(new SensorInput("a", tick, new byte[] {(byte) tick})));
+    fixture.runForSeconds(5);
+
+    assertThat(results).hasSize(resultCount);
+  }
+
+  @Test
+  void removedSubstationReceivesItsCommandsInFlight() {
+    fixture.runForSeconds(1);
+    fixture.simulation.runFor(Duration.ofMillis(10));
+    var removal = new SubstationReply.Locations(Long.MAX_VALUE, List.of(), List.of("a"));
+
+    fixture.executeOnClient(client -> client.handleMessage("gateway-0", removal));
+
+    assertThat(fixture.drainResults())
+        .extracting(CycleResult::status)
+        .containsOnly(CycleStatus.ON_TIME);
+  }
+
+  @Test
+  void groupCountsLateReportsOnlyForItsOwnSubstations() {
+    fixture.runForSeconds(1);
+    Delivery delivery = fixture.deliveries.get("gateway-0");
+    var bindings =
+        List.of(
+            new SubstationRequest.Binding(0, GROUP_ID, "a"),
+            new SubstationRequest.Binding(1, GROUP_ID, "foreign"));
+
+    fixture
+        .simulation
+        .getNode("gateway-0")
+        .execute(
+            () -> {
+              delivery.handleRequest("client", new SubstationRequest.Attach(9, 1, bindings));
+              delivery.handleRequest(
+                  "client", new SubstationRequest.ReportLate(9, new int[] {0, 1, 1}));
+            });
+    fixture.runForSeconds(3);
+
+    assertThat(delivery.getStatistics(GROUP_ID).lateCount()).isOne();
+  }
+}

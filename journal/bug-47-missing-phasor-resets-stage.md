@@ -1,0 +1,14 @@
+# Bug 47: one lost frame reset a stage with several phasors
+
+**Found by** a model that tested the clients. With one of two watched buses at 0.5 pu and every eighth frame of it lost, the faulted breaker stayed
+closed and an interlocked one opened.
+
+**Cause.** The stage skipped phasors that were not good, and took the rest for normal.
+
+**Fix.** A stage is normal only if every phasor is good. That alone would have been a new bug: with one phasor dead for good, nothing would reset the
+timer, and separate dips would add up to a trip. So the timer records which phasors picked up, and is reset when those are normal. The record keeps
+its layout; a stored 1 means any phasor.
+
+**Cost.** A stage with a dead phasor now reports unknown, so it blocks as an interlock, and its breaker reports unprotected.
+
+**Test.** `ProtectionTest.missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup`.

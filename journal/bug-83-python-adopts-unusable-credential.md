@@ -1,0 +1,11 @@
+# Bug 83: the Python client adopted unusable credentials
+
+**Found by** a model that tested the clients. A revocation list from a fast clock or another authority disconnected it from every gateway.
+
+**Cause.** It adopted whatever OpenSSL could parse, and closed its working connections. Lists were not backdated as certificates are.
+
+**Fix.** The standard library cannot verify a signature, so the client tries new files on a further connection first. Lists are backdated.
+
+**Cost.** While the files are unusable, the client opens two connections a second to each gateway.
+
+**Test.** `PythonClientTest.keepsItsCredentialIfGatewaysRefuseTheNewFiles`.
