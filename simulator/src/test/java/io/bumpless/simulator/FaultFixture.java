@@ -88,6 +88,15 @@ final class FaultFixture {
    * tick.
    */
   long corruptInput(String worker) {
+    return corruptCopies(worker, false);
+  }
+
+  /** Like {@link #corruptInput(String)}, but also in every recomputation. */
+  void corruptInputPermanently(String worker) {
+    corruptCopies(worker, true);
+  }
+
+  private long corruptCopies(String worker, boolean isPermanent) {
     long lastTick = testbed.feed.getLastTick();
     assertThat(
             simulation.runUntil(() -> testbed.feed.getLastTick() > lastTick, Duration.ofSeconds(1)))
@@ -102,22 +111,21 @@ final class FaultFixture {
             .addFilter(
                 (_, receiver, message) -> {
                   if (receiver.equals(worker)
-                      && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)
-                      && sizeBytes > payload.length
-                      && Arrays.equals(
-                          batch,
-                          sizeBytes - payload.length,
-                          sizeBytes,
-                          payload,
-                          0,
-                          payload.length)) {
-                    batch[sizeBytes - 1] ^= 1;
-                    isCorrupted.set(true);
+                      && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)) {
+                    for (int end = payload.length; end <= sizeBytes; end++) {
+                      if (Arrays.equals(
+                          batch, end - payload.length, end, payload, 0, payload.length)) {
+                        batch[end - 1] ^= 1;
+                        isCorrupted.set(true);
+                      }
+                    }
                   }
                   return true;
                 });
     simulation.runFor(Duration.ofMillis(10));
-    removeFilter.run();
+    if (!isPermanent) {
+      removeFilter.run();
+    }
     assertThat(isCorrupted).as("a copy of the input reached %s", worker).isTrue();
     return tick;
   }

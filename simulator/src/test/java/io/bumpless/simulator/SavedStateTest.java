@@ -12,6 +12,7 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.StateExport;
+import io.bumpless.protocol.api.StateService;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -212,6 +214,21 @@ class SavedStateTest {
   }
 
   @Test
+  void keepsARestorePointThroughChangesThatSaveNothing() {
+    Network successor = createNetwork("successor", 1, 0, 8, 3);
+    checkRestoration(
+        NETWORK,
+        successor,
+        () -> {
+          for (int index = 0; index < 5; index++) {
+            fixture.applyNetwork(successor);
+          }
+        });
+
+    fixture.checkHistory();
+  }
+
+  @Test
   void savesALargeStateOnlyOnRequest() {
     IntFunction<Network> versions = version -> createNetwork(COMPONENT, version, 0, 65 << 20, 1);
     startNetwork(versions.apply(1));
@@ -233,6 +250,24 @@ class SavedStateTest {
     ChangeStatus restoration = fixture.restoreState(revert, extended);
 
     assertThat(restoration.state()).as(restoration.reason()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  @Test
+  void refusesAnOlderAuditRecordAfterANewerOne() {
+    startNetwork(NETWORK);
+    byte[] older = fixture.<Supplier<byte[]>>callStateService(StateService::readAuditRecord).get();
+    startNetwork(createNetwork(COMPONENT, 2, 0, STATE_BYTES, 3));
+    byte[] newer = fixture.<Supplier<byte[]>>callStateService(StateService::readAuditRecord).get();
+    SavedStateFixture restored = new SavedStateFixture(2);
+    restored.callStateService(service -> service.restoreAuditRecord("administrator", newer));
+
+    restored.callStateService(service -> service.restoreAuditRecord("administrator", newer));
+
+    assertThatThrownBy(
+            () ->
+                restored.callStateService(
+                    service -> service.restoreAuditRecord("administrator", older)))
+        .hasMessageContaining("another backup");
   }
 
   @Test

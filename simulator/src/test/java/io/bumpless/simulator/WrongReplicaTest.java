@@ -109,6 +109,25 @@ class WrongReplicaTest {
   }
 
   @Test
+  void aRepairDuringADisputeGivesTheWrongWorkerNoSecondVote() {
+    FaultFixture fixture = new FaultFixture(1, 4);
+    fixture.testbed.operator.applyNetwork(
+        Probes.createNetwork(
+            Probes.createProbe("estimator", 1, "a", 0, 2, 3),
+            Probes.createProbe("a-relay", 1, "estimator", 1, 2, 3)));
+    fixture.waitForCutAfter(0);
+    fixture.simulation.getNode("worker-2").crash();
+    fixture.runSeconds(2);
+
+    fixture.corruptInputPermanently("worker-0");
+    fixture.runSeconds(20);
+    fixture.simulation.getNode("worker-2").start();
+    fixture.runSeconds(10);
+
+    fixture.testbed.checkHistory();
+  }
+
+  @Test
   void aReplicaReturnsDuringASeriesOfDisputesAndEndsIt() {
     Simulation simulation = new Simulation(1);
     simulation.getNetwork().addFilter(this::inspectMessage);

@@ -27,8 +27,12 @@ public final class StreamHub {
   private static final int CHECKS_PER_RENEWAL = 8;
   private static final int WARM_UP_CHECKS = 10;
 
-  /** Limits the accepted frames that this node's readers have not consumed yet. */
-  private static final long MAX_BUFFERED_BYTES = 128L << 20;
+  /**
+   * Limits the accepted frames that this node's readers have not consumed yet. While a buffer
+   * grows, it needs three times its content on the heap.
+   */
+  private static final long MAX_BUFFERED_BYTES =
+      Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final StreamRoute NO_ROUTE = StreamRoute.createUnvoted(List.of(), List.of());
 
@@ -50,7 +54,9 @@ public final class StreamHub {
   private long activeCheckCount;
   private long divergenceCount;
   private boolean hasReceivedFrames;
-  private boolean isOverMemoryLimit;
+
+  /** The total at the last timeout check, and what has been accepted since. */
+  private long bufferedBytes;
 
   /** {@code listener} is null for a gateway, which computes nothing and is trusted. */
   public StreamHub(Environment environment, @Nullable StreamListener listener) {
@@ -209,7 +215,11 @@ public final class StreamHub {
   }
 
   boolean isOverMemoryLimit() {
-    return isOverMemoryLimit;
+    return bufferedBytes > MAX_BUFFERED_BYTES;
+  }
+
+  void addBufferedBytes(int byteCount) {
+    bufferedBytes += byteCount;
   }
 
   String getNodeName() {
@@ -282,16 +292,16 @@ public final class StreamHub {
     long nowNs = getMonotonicNs();
     boolean isRenewalDue = ++checkCount % CHECKS_PER_RENEWAL == 0;
     activeCheckCount += hasReceivedFrames ? 1 : 0;
-    long bufferedBytes = 0;
+    long totalBytes = 0;
     report =
         new StreamReport(
             new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Subscription subscription : subscriptions.values()) {
       subscription.checkTimeouts(nowNs, isRenewalDue);
       subscription.addToReport(report, nowNs);
-      bufferedBytes += subscription.getBufferedBytes();
+      totalBytes += subscription.getBufferedBytes();
     }
-    isOverMemoryLimit = bufferedBytes > MAX_BUFFERED_BYTES;
+    bufferedBytes = totalBytes;
     if (isRenewalDue) {
       peers.values().forEach(peer -> closeTimedOutSubscribers(peer, nowNs));
     }

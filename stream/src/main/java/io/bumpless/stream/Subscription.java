@@ -200,7 +200,9 @@ public final class Subscription {
     publisher.wasTrustedAlone = isTrustedAlone;
     windowTicks = Math.clamp(WINDOW_BYTES / frame.sizeBytes, MIN_WINDOW_TICKS, MAX_WINDOW_TICKS);
     long endTick = getEndTick();
+    int previousBytes = getBufferedBytes();
     voter.addCopy(publisher, frame, isTrustedAlone);
+    hub.addBufferedBytes(getBufferedBytes() - previousBytes);
     if (getEndTick() != endTick) {
       isStalled = false;
       extendWindow();

@@ -67,6 +67,16 @@ record RecordedTick(
     commands.putAll(other.commands);
   }
 
+  /**
+   * Returns this tick for a candidate network. A link from one of {@code silentProducers}, which
+   * had no output, is present if the candidate's producer has one.
+   */
+  RecordedTick withoutAbsencesOf(Set<String> silentProducers) {
+    Set<SubstationReply.AbsentLink> lateLinks = new HashSet<>(absentLinks);
+    lateLinks.removeIf(link -> silentProducers.contains(link.producer()));
+    return new RecordedTick(tick, inputs, delayedInputs, lateLinks, commands);
+  }
+
   void runOn(Interpreter interpreter) {
     interpreter.runTick(tick, inputs::get, this::isLinkAbsent, delayedInputs::get);
   }

@@ -6,6 +6,7 @@ import io.bumpless.engine.Interpreter;
 import io.bumpless.engine.State;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import io.bumpless.protocol.api.StoredSnapshot;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Recomputes one region tick by tick, with the changes that it went through. */
 final class RegionReplay implements AutoCloseable {
@@ -109,6 +111,13 @@ final class RegionReplay implements AutoCloseable {
     RecordedTick recorded = recordedTicks.readTick(running.groups(), tick);
     recorded.runOn(interpreter);
     return recorded;
+  }
+
+  /** Returns the components whose output at {@link #getTick} is absent or failed. */
+  Stream<String> listComponentsWithoutOutput() {
+    return running.components().stream()
+        .map(version -> version.definition().name())
+        .filter(name -> interpreter.getOutput(name).kind() != ValueKind.PRESENT);
   }
 
   /** Passes each component that has failed by itself at this tick, and why, to {@code consumer}. */

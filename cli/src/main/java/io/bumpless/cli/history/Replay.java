@@ -120,10 +120,16 @@ final class Replay implements AutoCloseable {
             ReplayScope.selectComponents(candidate, requiredNames));
       }
       for (long tick = fromTick; tick <= toTick; tick++) {
+        Set<String> silentProducers =
+            candidate == null
+                ? Set.of()
+                : regions.stream()
+                    .flatMap(RegionReplay::listComponentsWithoutOutput)
+                    .collect(Collectors.toSet());
         RecordedTick recorded = runRegions(tick);
         compareTick(recorded, substations, this::getRecomputedCommand, recomputed);
         if (candidate != null) {
-          candidateReplay.runTick(recorded);
+          candidateReplay.runTick(recorded.withoutAbsencesOf(silentProducers));
           compareTick(recorded, substations, candidateReplay::getCommand, candidateComparison);
         }
       }

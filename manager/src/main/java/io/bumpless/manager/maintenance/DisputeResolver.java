@@ -60,6 +60,11 @@ final class DisputeResolver {
       recompute(dispute);
       return;
     }
+    if (!dispute.isUnpipelined() && !region.isPipelined()) {
+      // A worker has joined a second pipeline, and may have spoiled the votes of its first.
+      recompute(dispute);
+      return;
+    }
     List<RecomputationVote> unconfirmed =
         components.stream()
             .map(component -> new RecomputationVote(evidence, component, dispute))
@@ -97,7 +102,7 @@ final class DisputeResolver {
   /** Recomputing discards the running states, so each must be recoverable without them. */
   private void recompute(ComponentTrust.Dispute dispute) {
     if (components.stream().allMatch(evidence::hasBaseImage)) {
-      restartFromCut(dispute);
+      restartFromCut(dispute.withPipelining(region.isPipelined()));
       resolution.describe(
           Resolution.Kind.RECOMPUTATION_STARTED,
           "no quorum of replicas agrees at tick " + dispute.tick() + "; recomputing region %s",

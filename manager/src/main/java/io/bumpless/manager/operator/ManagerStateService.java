@@ -193,7 +193,8 @@ final class ManagerStateService implements StateService {
             context.propose(new LogEntry.RestoreAudit(restored, context.createOrigin(user)));
           } else if (!restored.isRestoredIn(changes)) {
             throw new ApiException(
-                Code.CONFLICT, "this cluster has changes of its own; restore onto a new cluster");
+                Code.CONFLICT,
+                "this cluster has changes of its own, or those of another backup; restore onto a new cluster");
           }
           return requests.waitForProposal(
               () -> restored.isRestoredIn(context.getState().getChanges()));

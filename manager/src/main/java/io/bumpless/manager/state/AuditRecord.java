@@ -1,7 +1,9 @@
 package io.bumpless.manager.state;
 
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a backup keeps of the managers' state: the finished changes, which can no longer be
@@ -24,9 +26,17 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
         snapshot.administration().actions());
   }
 
+  /** Returns false also if {@code queue} has the applied changes of a later backup. */
   public boolean isRestoredIn(ChangeQueue queue) {
-    Change known = changes.isEmpty() ? null : queue.find(changes.getLast().getId());
     return changes.isEmpty()
-        || (known != null && known.submission().equals(changes.getLast().submission()));
+        || (findLastApplied(changes).equals(findLastApplied(queue.getAll()))
+            && queue.find(changes.getLast().getId()) != null);
+  }
+
+  private static Optional<Change.Submission> findLastApplied(List<Change> finished) {
+    return finished.reversed().stream()
+        .filter(change -> change.state() == ChangeState.APPLIED)
+        .map(Change::submission)
+        .findFirst();
   }
 }

@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.model.Since;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,8 +35,18 @@ public record ComponentTrust(
    * A tick for whose outputs, or else snapshots, no quorum of replicas agrees.
    *
    * @param retryCount the earlier recomputations that a missing replica left undecided
+   * @param isUnpipelined true if every fragment waited for a quorum when the recomputation started
    */
-  public record Dispute(long tick, boolean isOverSnapshots, int retryCount) {
+  public record Dispute(
+      long tick, boolean isOverSnapshots, int retryCount, @Since(3) boolean isUnpipelined) {
+    public Dispute(long tick, boolean isOverSnapshots, int retryCount) {
+      this(tick, isOverSnapshots, retryCount, false);
+    }
+
+    public Dispute withPipelining(boolean isPipelined) {
+      return new Dispute(tick, isOverSnapshots, retryCount, !isPipelined);
+    }
+
     public Dispute addRetry() {
       return new Dispute(tick, isOverSnapshots, retryCount + 1);
     }

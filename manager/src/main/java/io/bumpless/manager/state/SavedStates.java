@@ -187,9 +187,13 @@ public record SavedStates(
     List<RestorePoint> pending = new ArrayList<>();
     pendingRestorePoints.forEach(
         point -> (point.changeId().equals(changeId) ? points : pending).add(point));
-    // Routine changes must not displace the only copy of a state.
+    // Neither routine changes nor those that save nothing may displace the only copy of a state.
     for (List<RestorePoint> sameKind :
-        points.stream().collect(Collectors.partitioningBy(RestorePoint::isRequired)).values()) {
+        points.stream()
+            .collect(
+                Collectors.groupingBy(
+                    point -> List.of(point.isRequired(), point.imagesByComponent().isEmpty())))
+            .values()) {
       if (sameKind.size() > MAX_RESTORE_POINT_COUNT) {
         points.remove(sameKind.getFirst());
       }
