@@ -4,14 +4,12 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bumpless.model.file.Document;
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.model.file.Entry;
 import io.bumpless.pmu.frame.StationChannels;
 import io.bumpless.pmu.frame.StationChannels.Channel;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 
@@ -45,15 +43,7 @@ public final class ChannelFile {
             .build()
             .writerWithDefaultPrettyPrinter()
             .writeValueAsBytes(Map.of("stations", layout));
-    Files.createDirectories(file.toAbsolutePath().getParent());
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(
-        temporaryFile,
-        json,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.writeFile(file, json);
   }
 
   private static StationChannels readStation(Entry entry) {

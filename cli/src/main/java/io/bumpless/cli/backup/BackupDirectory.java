@@ -9,13 +9,12 @@ import io.bumpless.manager.state.Artifacts;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.protocol.http.ApiJson;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -88,11 +87,7 @@ record BackupDirectory(Path path) {
 
   /** Syncs the files, and then durably renames the directory to {@code target}. */
   void publishAs(Path target) throws IOException {
-    for (Path entry : listEntries()) {
-      syncPath(entry);
-    }
-    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(target.resolve(".."));
+    DurableFiles.renameTree(path, target);
   }
 
   void deleteIfExists() throws IOException {
@@ -116,12 +111,6 @@ record BackupDirectory(Path path) {
           path + " is not a complete backup: cannot read " + file.getFileName());
     }
     return file;
-  }
-
-  private static void syncPath(Path entry) throws IOException {
-    try (FileChannel channel = FileChannel.open(entry)) {
-      channel.force(true);
-    }
   }
 
   private static void checkIntact(Path file, boolean isIntact) {

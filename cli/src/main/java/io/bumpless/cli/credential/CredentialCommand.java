@@ -5,6 +5,7 @@ import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.cli.Text;
+import io.bumpless.cli.deployment.HostBundles;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority.IssuedCertificate;
 import io.bumpless.runtime.security.Identity;
@@ -81,18 +82,30 @@ public final class CredentialCommand {
       throws IOException {
     ClusterDirectory directory = new ClusterDirectory(cluster.getDirectory());
     List<String> serials = new ArrayList<>();
-    requireUnrevokedCertificates(directory, name).forEach(each -> serials.add(each.serial()));
+    // An interrupted command may have revoked the certificates without publishing the list.
+    boolean wasOutdated = directory.publishRevocations();
+    wasOutdated |= HostBundles.updateRevocations(directory);
+    boolean isResumed =
+        wasOutdated
+            && directory.readAuthority().listCertificates().stream()
+                .anyMatch(each -> each.name().equals(name));
+    List<IssuedCertificate> certificates =
+        isResumed
+            ? findUnrevokedCertificates(directory, name)
+            : requireUnrevokedCertificates(directory, name);
+    certificates.forEach(each -> serials.add(each.serial()));
     if (keepsCurrent) {
       serials.remove(directory.readCredential(name).certificate().getSerialNumber().toString(16));
     }
     for (String serial : serials) {
       directory.revokeCertificate(new BigInteger(serial, 16));
     }
+    HostBundles.updateRevocations(directory);
     Path file = directory.getRevocationFile();
     output.printResult(
         Map.of("revoked_serials", serials, "revocation_file", file.toString()),
         () ->
-            serials.isEmpty()
+            serials.isEmpty() && !isResumed
                 ? name + " has no replaced certificate."
                 : "Revoked %d certificate(s) of %s. Copy %s to every other machine."
                     .formatted(serials.size(), name, file));
@@ -129,6 +142,7 @@ public final class CredentialCommand {
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.INVALID_INPUT, String.valueOf(e.getMessage()));
     }
+    HostBundles.updateCredential(directory, identity.name());
     Path path = directory.getCredentialDirectory(identity.name());
     output.printResult(
         Map.of("directory", path.toString()),

@@ -1,13 +1,14 @@
 package io.bumpless.cli.deployment;
 
 import io.bumpless.cli.Text;
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
 /**
@@ -52,18 +53,42 @@ public final class HostBundles {
       copyCredential(
           directory.getCredentialDirectory(node.name()),
           bundle.getCredentialDirectory(node.name()));
-      cluster.writeFile(bundle.getClusterFile());
-      if (Files.exists(directory.getRevocationFile())) {
-        Files.copy(
-            directory.getRevocationFile(),
-            bundle.getRevocationFile(),
-            StandardCopyOption.REPLACE_EXISTING);
-      }
-
-      Files.writeString(
-          getUnitFile(bundle, node), UNIT.formatted(node.name(), Text.formatEnum(node.role())));
+      DurableFiles.copyFile(directory.getClusterFile(), bundle.getClusterFile());
+      DurableFiles.writeFile(
+          getUnitFile(bundle, node),
+          UNIT.formatted(node.name(), Text.formatEnum(node.role()))
+              .getBytes(StandardCharsets.UTF_8));
     }
+    updateRevocations(directory);
     return hostsDirectory;
+  }
+
+  /** Copies the revocation list to every bundle. Returns true if one of them was outdated. */
+  public static boolean updateRevocations(ClusterDirectory directory) throws IOException {
+    boolean wasOutdated = false;
+    if (Files.isDirectory(getHostsDirectory(directory))
+        && Files.exists(directory.getRevocationFile())) {
+      try (Stream<Path> bundles = Files.list(getHostsDirectory(directory))) {
+        for (Path bundle : bundles.filter(Files::isDirectory).toList()) {
+          wasOutdated |=
+              DurableFiles.copyFile(
+                  directory.getRevocationFile(), new ClusterDirectory(bundle).getRevocationFile());
+        }
+      }
+    }
+    return wasOutdated;
+  }
+
+  /** Copies the credential {@code name} to the bundle of its host, if it is a node's. */
+  public static void updateCredential(ClusterDirectory directory, String name) throws IOException {
+    for (Member node : directory.readCluster().members()) {
+      Path bundle = getHostsDirectory(directory).resolve(node.host());
+      if (node.name().equals(name) && Files.isDirectory(bundle)) {
+        copyCredential(
+            directory.getCredentialDirectory(name),
+            new ClusterDirectory(bundle).getCredentialDirectory(name));
+      }
+    }
   }
 
   /**
@@ -93,14 +118,9 @@ public final class HostBundles {
   }
 
   private static void copyCredential(Path source, Path target) throws IOException {
-    Files.createDirectories(target);
     try (Stream<Path> files = Files.list(source)) {
       for (Path file : files.toList()) {
-        Files.copy(
-            file,
-            target.resolve(source.relativize(file)),
-            StandardCopyOption.COPY_ATTRIBUTES,
-            StandardCopyOption.REPLACE_EXISTING);
+        DurableFiles.copyFile(file, target.resolve(source.relativize(file)));
       }
     }
   }

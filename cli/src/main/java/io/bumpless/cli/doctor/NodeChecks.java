@@ -52,6 +52,13 @@ public final class NodeChecks {
     Identity expected = new Identity(Identity.Kind.fromRole(node.role()), node.name());
     try {
       Credential credential = directory.readCredential(node.name());
+      String fingerprint = directory.readAuthorityFingerprint(directory.readCluster());
+      if (!fingerprint.isEmpty() && !fingerprint.equals(credential.getAuthorityFingerprint())) {
+        throw new CertificateException(
+            "the credential is from another cluster: authority_sha256=%s, expected %s"
+                .formatted(credential.getAuthorityFingerprint(), fingerprint));
+      }
+      credential.addRevocations(node.revokedSerials());
       X509Certificate certificate = credential.certificate();
       credential
           .createTrustManager(expected::equals)

@@ -9,12 +9,12 @@ import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.operator.StateClient;
 import io.bumpless.engine.state.StateFile;
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.protocol.api.StateExport;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,9 +42,8 @@ final class StateExportCommand extends OperatorCommand {
         target.write(
             new StateFile(export.tick(), export.sizeBytes(), export.crc32c()).encodeHeader());
         states.downloadExport(export, target, new CopyProgress(output, export.sizeBytes()));
-        target.getFD().sync();
       }
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.renameTree(partialFile, file);
       states.deleteExport(export);
       output.printResult(
           export,

@@ -10,9 +10,14 @@ import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +72,57 @@ class CredentialCommandTest {
         .contains("not a file name");
     assertThat(runCommand("issue", "viewer", "x", "--days=0").assertExitCode(2).stderr())
         .contains("--days=0");
+  }
+
+  @Test
+  void rotationAndRevocationUpdateTheHostDirectories() throws IOException {
+    ClusterDirectory bundle =
+        new ClusterDirectory(Files.createDirectories(directory.path().resolve("hosts/127.0.0.1")));
+
+    runCommand("rotate", "manager-0").assertExitCode(0);
+    runCommand("revoke", "manager-0", "--keep-current").assertExitCode(0);
+
+    assertThat(bundle.getRevocationFile()).hasSameBinaryContentAs(directory.getRevocationFile());
+    assertThat(bundle.readCredential("manager-0").certificate())
+        .isEqualTo(directory.readCredential("manager-0").certificate());
+    assertThat(
+            Files.getPosixFilePermissions(
+                bundle.getCredentialDirectory("manager-0").resolve("key.pem")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void repeatedRevocationCompletesAnInterruptedOne() throws IOException {
+    runCommand("revoke", "administrator").assertExitCode(0);
+    Files.delete(directory.getRevocationFile());
+
+    runCommand("revoke", "administrator").assertExitCode(0);
+
+    Credential revoked = directory.readCredential("administrator");
+    assertThatThrownBy(() -> revoked.verifyCertificate(revoked.certificate()))
+        .hasMessageContaining("revoked");
+    runCommand("revoke", "administrator").assertExitCode(2);
+  }
+
+  @Test
+  void syncsEveryDirectoryThatItChanges(@TempDir Path recordingDirectory) throws IOException {
+    Path recordingFile = recordingDirectory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      runCommand("issue", "viewer", "console").assertExitCode(0);
+      runCommand("revoke", "console").assertExitCode(0);
+      directory.readCluster().writeFile(directory.getClusterFile());
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .extracting(event -> Path.of(event.getString("path")))
+        .contains(
+            directory.path(),
+            directory.getAuthorityDirectory(),
+            directory.getCredentialDirectory("console"),
+            directory.getRevocationFile().getParent());
   }
 
   private CommandResult runCommand(String... arguments) {

@@ -42,4 +42,18 @@ class DoctorChecksTest {
     assertThat(NodeChecks.checkAddress(WORKER, false).level()).isEqualTo(Finding.Level.OK);
     assertThat(NodeChecks.checkAddress(WORKER, true).level()).isEqualTo(Finding.Level.ERROR);
   }
+
+  @Test
+  void refusesTheCredentialOfAnotherCluster(@TempDir Path path) throws IOException {
+    ClusterDirectory site = new ClusterDirectory(path.resolve("site"));
+    ClusterDirectory host = new ClusterDirectory(path.resolve("host"));
+    site.createCluster(new Cluster(List.of(WORKER), List.of()));
+    host.createCluster(new Cluster(List.of(WORKER), List.of()));
+    Files.move(host.getAuthorityDirectory(), path.resolve("previous-authority"));
+    assertThat(NodeChecks.checkCertificate(host, WORKER).level()).isEqualTo(Finding.Level.OK);
+
+    site.readCluster().writeFile(host.getClusterFile());
+
+    assertThat(NodeChecks.checkCertificate(host, WORKER).level()).isEqualTo(Finding.Level.ERROR);
+  }
 }

@@ -61,9 +61,11 @@ public final class OperatorClient implements AutoCloseable {
     for (Member manager : cluster.getMembers(NodeRole.MANAGER)) {
       String host = manager.host().contains(":") ? "[" + manager.host() + "]" : manager.host();
       managerUris.put(manager.name(), URI.create("https://" + host + ":" + manager.httpPort()));
+      credential.addRevocations(manager.revokedSerials());
     }
     SSLContext sslContext =
-        credential.createSslContext(peer -> peer.kind() == Identity.Kind.MANAGER);
+        credential.createSslContext(
+            peer -> peer.kind() == Identity.Kind.MANAGER && managerUris.containsKey(peer.name()));
     connections = new ManagerConnections(managerUris, sslContext, retryTimeout);
   }
 

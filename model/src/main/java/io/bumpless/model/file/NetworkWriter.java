@@ -30,12 +30,13 @@ public final class NetworkWriter {
    * nothing.
    */
   public static Path writeDirectory(NetworkFile content, Path directory) throws IOException {
-    Files.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     for (Map.Entry<String, byte[]> jar : content.artifacts().entrySet()) {
-      Files.write(
-          directory.resolve(getJarName(jar.getKey())),
-          jar.getValue(),
-          StandardOpenOption.CREATE_NEW);
+      DurableFiles.syncPath(
+          Files.write(
+              directory.resolve(getJarName(jar.getKey())),
+              jar.getValue(),
+              StandardOpenOption.CREATE_NEW));
     }
     DumpSettings settings =
         DumpSettings.builder()
@@ -43,10 +44,14 @@ public final class NetworkWriter {
             .setSplitLines(false)
             .setDereferenceAliases(true)
             .build();
-    return Files.writeString(
-        directory.resolve(FILE_NAME),
-        new Dump(settings).dumpToString(convertNetwork(content.network())),
-        StandardOpenOption.CREATE_NEW);
+    Path file =
+        Files.writeString(
+            directory.resolve(FILE_NAME),
+            new Dump(settings).dumpToString(convertNetwork(content.network())),
+            StandardOpenOption.CREATE_NEW);
+    DurableFiles.syncPath(file);
+    DurableFiles.syncPath(directory);
+    return file;
   }
 
   private static Map<String, Object> convertNetwork(Network network) {

@@ -2,13 +2,13 @@ package io.bumpless.runtime.cluster;
 
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.model.file.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,8 +21,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The nodes of a cluster and their addresses: the content of the cluster file. */
-public record Cluster(List<Member> members, List<Topology.Link> links) {
+/**
+ * The nodes of a cluster and their addresses: the content of the cluster file.
+ *
+ * @param authorityFingerprint identifies the certificate authority; empty in a file without it
+ */
+public record Cluster(
+    List<Member> members, List<Topology.Link> links, String authorityFingerprint) {
   public static final int FORMAT_VERSION = 1;
 
   public Cluster {
@@ -34,6 +39,11 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
         throw new IllegalArgumentException("node " + member.name() + " is listed twice");
       }
     }
+  }
+
+  /** Creates a cluster that has no certificate authority yet. */
+  public Cluster(List<Member> members, List<Topology.Link> links) {
+    this(members, links, "");
   }
 
   /**
@@ -61,7 +71,7 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
                 getText(properties, prefix + ".second_zone"),
                 getNumber(properties, prefix + ".delay_us")));
       }
-      return new Cluster(members, links);
+      return new Cluster(members, links, properties.getProperty("authority_sha256", "").strip());
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
@@ -70,6 +80,9 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
   public void writeFile(Path file) throws IOException {
     List<String> lines = new ArrayList<>();
     lines.add("format_version=" + FORMAT_VERSION);
+    if (!authorityFingerprint.isEmpty()) {
+      lines.add("authority_sha256=" + authorityFingerprint);
+    }
     lines.add("nodes=" + members.stream().map(Member::name).collect(Collectors.joining(" ")));
     for (Member member : members) {
       String prefix = "node." + member.name();
@@ -100,14 +113,8 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
       lines.add("link." + index + ".second_zone=" + links.get(index).secondZone());
       lines.add("link." + index + ".delay_us=" + links.get(index).delayUs());
     }
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(
-        temporaryFile,
-        lines,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.writeFile(
+        file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   public Member getMember(String name) {
@@ -131,7 +138,7 @@ public record Cluster(List<Member> members, List<Topology.Link> links) {
     Map<String, Member> membersByName = new LinkedHashMap<>();
     members.forEach(each -> membersByName.put(each.name(), each));
     membersByName.put(member.name(), member);
-    return new Cluster(List.copyOf(membersByName.values()), links);
+    return new Cluster(List.copyOf(membersByName.values()), links, authorityFingerprint);
   }
 
   public Topology getTopology() {

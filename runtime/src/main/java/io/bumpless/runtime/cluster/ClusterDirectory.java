@@ -1,6 +1,7 @@
 package io.bumpless.runtime.cluster;
 
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
@@ -32,7 +33,7 @@ public record ClusterDirectory(Path path) {
    * {@link #ADMINISTRATOR} and for {@link #CONCENTRATOR}.
    */
   public void createCluster(Cluster cluster) throws IOException {
-    Files.createDirectories(path);
+    DurableFiles.createDirectories(path);
     CertificateAuthority authority = CertificateAuthority.createAuthority(getAuthorityDirectory());
     List<Identity> identities = new ArrayList<>();
     identities.add(new Identity(Identity.Kind.ADMINISTRATOR, ADMINISTRATOR));
@@ -43,7 +44,8 @@ public record ClusterDirectory(Path path) {
     for (Identity identity : identities) {
       issueCredential(authority, cluster, identity, CertificateAuthority.CREDENTIAL_LIFETIME);
     }
-    cluster.writeFile(getClusterFile());
+    new Cluster(cluster.members(), cluster.links(), readAuthorityFingerprint(cluster))
+        .writeFile(getClusterFile());
   }
 
   public Cluster readCluster() throws IOException {
@@ -81,6 +83,20 @@ public record ClusterDirectory(Path path) {
   /** Revokes a certificate for every process that uses a credential of this directory. */
   public void revokeCertificate(BigInteger serial) throws IOException {
     readAuthority().revokeCertificate(serial, getRevocationFile());
+  }
+
+  /** Writes the authority's revocation list again. Returns true if it was outdated. */
+  public boolean publishRevocations() throws IOException {
+    return readAuthority().publishRevocations(getRevocationFile());
+  }
+
+  /**
+   * Returns the fingerprint of the authority on this machine, or else that of {@code cluster},
+   * which may be empty.
+   */
+  public String readAuthorityFingerprint(Cluster cluster) throws IOException {
+    return CertificateAuthority.readFingerprint(getAuthorityDirectory())
+        .orElse(cluster.authorityFingerprint());
   }
 
   public CertificateAuthority readAuthority() throws IOException {

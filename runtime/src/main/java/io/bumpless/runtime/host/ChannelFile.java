@@ -1,5 +1,6 @@
 package io.bumpless.runtime.host;
 
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.runtime.StorageFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -49,7 +50,7 @@ final class ChannelFile implements StorageFile {
   public void sync() throws IOException {
     channel.force(false);
     if (!isNameSynced) {
-      FileStorage.syncDirectory(directory);
+      DurableFiles.syncPath(directory);
       isNameSynced = true;
     }
   }

@@ -1,7 +1,6 @@
 package io.bumpless.runtime.host;
 
-import static java.util.Objects.requireNonNull;
-
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.Closeable;
@@ -32,7 +31,7 @@ public final class FileStorage implements Storage, Closeable {
   /** Creates {@code directory} if necessary, and locks it. */
   public FileStorage(Path directory) throws IOException {
     this.directory = directory.toAbsolutePath();
-    createDirectory(this.directory);
+    DurableFiles.createDirectories(this.directory);
     this.hasDirectIo = probeDirectIo();
     this.lockChannel = openChannel(LOCK_FILE);
     if (lockChannel.tryLock() == null) {
@@ -71,7 +70,7 @@ public final class FileStorage implements Storage, Closeable {
         directory.resolve(sourceName),
         directory.resolve(targetName),
         StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   @Override
@@ -93,12 +92,6 @@ public final class FileStorage implements Storage, Closeable {
     lockChannel.close();
   }
 
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
-  }
-
   /** The JDK exports this option, but javac gives a warning for it that cannot be suppressed. */
   private static OpenOption findDirectOption() {
     try {
@@ -106,15 +99,6 @@ public final class FileStorage implements Storage, Closeable {
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("the Java runtime lacks the module jdk.unsupported", e);
-    }
-  }
-
-  private static void createDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Path parent = requireNonNull(directory.getParent());
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
     }
   }
 

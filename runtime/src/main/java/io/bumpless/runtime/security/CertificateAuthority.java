@@ -1,5 +1,6 @@
 package io.bumpless.runtime.security;
 
+import io.bumpless.model.file.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -139,9 +141,7 @@ public final class CertificateAuthority {
    */
   public void revokeCertificate(BigInteger serial, Path listFile) throws IOException {
     Path ownFile = directory.resolve(RevocationList.FILE_NAME);
-    try (FileChannel lock =
-        FileChannel.open(
-            directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel lock = openLockFile()) {
       lock.lock();
       Map<BigInteger, Instant> revocations = RevocationList.readFile(ownFile, certificate);
       revocations.putIfAbsent(serial, Instant.now());
@@ -159,6 +159,26 @@ public final class CertificateAuthority {
     } catch (OperatorCreationException e) {
       throw new IOException("cannot sign the revocation list", e);
     }
+  }
+
+  /**
+   * Copies the authority's list, if any, to {@code listFile}, which completes an interrupted
+   * revocation. Returns true if {@code listFile} was outdated.
+   */
+  public boolean publishRevocations(Path listFile) throws IOException {
+    Path ownFile = directory.resolve(RevocationList.FILE_NAME);
+    try (FileChannel lock = openLockFile()) {
+      lock.lock();
+      return Files.exists(ownFile) && DurableFiles.copyFile(ownFile, listFile);
+    }
+  }
+
+  /** Returns the fingerprint of the authority in {@code directory}, without reading its key. */
+  public static Optional<String> readFingerprint(Path directory) throws IOException {
+    Path file = directory.resolve(PemFiles.CERTIFICATE_FILE);
+    return Files.isReadable(file)
+        ? Optional.of(PemFiles.computeFingerprint(PemFiles.readCertificate(file)))
+        : Optional.empty();
   }
 
   /** Returns every certificate that this authority has issued, ordered by name and expiry. */
@@ -185,6 +205,11 @@ public final class CertificateAuthority {
     certificates.sort(
         Comparator.comparing(IssuedCertificate::name).thenComparing(IssuedCertificate::expiry));
     return certificates;
+  }
+
+  private FileChannel openLockFile() throws IOException {
+    return FileChannel.open(
+        directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   private static KeyPair generateKeys() throws GeneralSecurityException {

@@ -39,6 +39,9 @@ public final class Credential {
 
   private final Map<Path, byte[]> contentsByFile = new HashMap<>();
 
+  /** An unusable certificate is tried again at each reload, but logged once. */
+  private String lastKeyFailure = "";
+
   private Credential(Path directory) throws IOException {
     this.directory = directory;
     this.revocationFile = directory.resolveSibling(RevocationList.FILE_NAME);
@@ -62,6 +65,11 @@ public final class Credential {
 
   public X509Certificate authority() {
     return keyManager.getFiles().authority();
+  }
+
+  /** Returns the identifier of this credential's cluster. */
+  public String getAuthorityFingerprint() {
+    return PemFiles.computeFingerprint(authority());
   }
 
   public KeyManager getKeyManager() {
@@ -132,8 +140,13 @@ public final class Credential {
     }
     try {
       reloadKey();
+      lastKeyFailure = "";
     } catch (IOException | CertificateException e) {
-      LOGGER.warn("Keeping the previous certificate of {}: {}", identity().name(), e.toString());
+      if (!lastKeyFailure.equals(e.toString())) {
+        lastKeyFailure = e.toString();
+        LOGGER.warn(
+            "Keeping the previous certificate of {}: {}", identity().name(), lastKeyFailure);
+      }
     }
   }
 
@@ -144,11 +157,6 @@ public final class Credential {
   }
 
   private void reloadKey() throws IOException, CertificateException {
-    boolean hasNewKey = detectChange(directory.resolve(PemFiles.KEY_FILE));
-    boolean hasNewCertificate = detectChange(directory.resolve(PemFiles.CERTIFICATE_FILE));
-    if (!hasNewKey && !hasNewCertificate) {
-      return;
-    }
     if (PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE))
         .equals(certificate())) {
       return;

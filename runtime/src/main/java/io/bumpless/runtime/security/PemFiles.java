@@ -1,13 +1,12 @@
 package io.bumpless.runtime.security;
 
-import static java.util.Objects.requireNonNull;
-
+import io.bumpless.model.Sha256;
+import io.bumpless.model.file.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -52,15 +51,15 @@ final class PemFiles {
    */
   static void writeFile(Path file, String label, byte[] bytes) throws IOException {
     String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
-    Path directory = Files.createDirectories(requireNonNull(file.getParent()));
-    Path temporary = Files.createTempFile(directory, ".", ".tmp");
-    Files.writeString(
-        temporary,
-        "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n",
-        StandardOpenOption.SYNC);
-    if (!file.endsWith(KEY_FILE)) {
-      Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString("rw-r--r--"));
-    }
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    String text = "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+    DurableFiles.writeFile(
+        file,
+        text.getBytes(StandardCharsets.UTF_8),
+        PosixFilePermissions.fromString(file.endsWith(KEY_FILE) ? "rw-------" : "rw-r--r--"));
+  }
+
+  /** Returns the hexadecimal SHA-256 of the public key of {@code certificate}. */
+  static String computeFingerprint(X509Certificate certificate) {
+    return Sha256.computeHex(certificate.getPublicKey().getEncoded());
   }
 }

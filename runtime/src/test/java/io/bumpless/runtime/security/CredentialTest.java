@@ -94,4 +94,18 @@ class CredentialTest {
           .isEqualTo(identity);
     }
   }
+
+  @Test
+  void adoptsRotationOnceTheAuthorityFileIsComplete() throws IOException {
+    Credential next = authority.issueCredential(IDENTITY, root.resolve("live"));
+    Path authorityFile = root.resolve("live/authority.pem");
+    byte[] content = Files.readAllBytes(authorityFile);
+    Files.write(authorityFile, new byte[0]);
+    credential.reloadFiles();
+
+    Files.write(authorityFile, content);
+    credential.reloadFiles();
+
+    assertThat(credential.certificate()).isEqualTo(next.certificate());
+  }
 }
