@@ -34,7 +34,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
-    <ratis.version>3.2.2</ratis.version>
+    <ratis.version>3.3.1</ratis.version>
+    <!-- The source of ratis-metrics-default is identical in 3.2.2 and 3.3.1. -->
+    <ratis-metrics.version>3.2.2</ratis-metrics.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 

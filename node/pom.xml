@@ -41,7 +41,7 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
+      <version>${ratis-metrics.version}</version>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

@@ -167,6 +167,11 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     if (leader == null) {
       throw createNotLeaderException();
     }
+    if (!log.hasLeaderLease()) {
+      throw new ApiException(
+          ApiException.Code.UNAVAILABLE,
+          "no majority of managers confirms " + environment.nodeName() + " as the leader");
+    }
     return leader;
   }
 

@@ -38,6 +38,12 @@ public interface ReplicatedLog {
    */
   void propose(byte[] entry);
 
-  /** Returns this leader and the followers that have answered it within the last second. */
+  /**
+   * Returns this leader and the followers that have answered it within the last second, and store
+   * what it commits.
+   */
   List<String> getActiveVoters();
+
+  /** Returns true if a majority has answered this leader too recently to have elected another. */
+  boolean hasLeaderLease();
 }

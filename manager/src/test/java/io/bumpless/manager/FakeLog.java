@@ -16,6 +16,7 @@ final class FakeLog implements ReplicatedLog {
 
   final List<byte[]> entries = new ArrayList<>();
   Predicate<LogEntry> isLost = _ -> false;
+  boolean hasLeaderLease = true;
 
   private Environment environment;
   private StateMachine stateMachine;
@@ -52,6 +53,11 @@ final class FakeLog implements ReplicatedLog {
   @Override
   public List<String> getActiveVoters() {
     return List.of(environment.nodeName());
+  }
+
+  @Override
+  public boolean hasLeaderLease() {
+    return hasLeaderLease;
   }
 
   ClusterState.Snapshot readState() {

@@ -23,5 +23,8 @@ public final class FormatVersions {
   /** The index of a worker's checkpoint file. */
   public static final int CHECKPOINT = 1;
 
+  /** The file that names the cluster and node of a data directory. */
+  public static final int DIRECTORY_OWNER = 1;
+
   private FormatVersions() {}
 }

@@ -1,6 +1,9 @@
 package io.bumpless.protocol;
 
-/** Between managers, outside the Raft protocol: how a restarted one catches up before it votes. */
+/**
+ * Between managers, outside the Raft protocol: how a restarted one catches up before it votes, and
+ * which one can reach the other nodes.
+ */
 public sealed interface ManagerPeerMessage extends Message {
 
   /** Asks the receiver to raise its term to {@code minimumTerm}, and for its {@link Position}. */
@@ -24,4 +27,12 @@ public sealed interface ManagerPeerMessage extends Message {
   /** Part of the sender's snapshot and log, as captured once for {@code requestId}. */
   record ImageChunk(long requestId, int totalBytes, int offset, byte[] bytes)
       implements ManagerPeerMessage {}
+
+  /** Asks for the receiver's {@link Reachability}. */
+  record QueryReachability(long round) implements ManagerPeerMessage {}
+
+  /**
+   * {@code roleCount} counts the roles, of gateway and worker, whose majority the sender reaches.
+   */
+  record Reachability(long round, int roleCount) implements ManagerPeerMessage {}
 }

@@ -35,6 +35,14 @@ public interface Transport {
    */
   boolean isWritable(String peer, TrafficClass trafficClass);
 
+  /**
+   * Checks the connection to {@code node} in the background, and returns true if it is established.
+   * Repeated calls notice within seconds that the node has stopped or started answering.
+   */
+  default boolean probeNode(String node) {
+    return isWritable(node, TrafficClass.CYCLE);
+  }
+
   /** Returns a sender of {@link StreamMessage.Entries} to the node {@code peer}. */
   default EntrySender getEntrySender(String peer) {
     return (batch, sizeBytes) -> {

@@ -86,6 +86,11 @@ final class ConsensusModel {
               .toList());
     }
 
+    @Override
+    public boolean hasLeaderLease() {
+      return leader == this && wasHeardWithin(ELECTION_TIMEOUT_NS);
+    }
+
     boolean wasHeardWithin(long durationNs) {
       return simulation.getNowNs() - lastHeardNs < durationNs;
     }

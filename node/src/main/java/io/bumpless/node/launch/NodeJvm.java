@@ -103,8 +103,9 @@ public final class NodeJvm {
     options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it. With one thread,
-      // collecting that took over a second.
-      options.addAll(List.of("-XX:NewSize=42m", "-XX:MaxNewSize=512m", "-XX:GCTimeRatio=19"));
+      // collecting that took over a second. A fixed limit would leave a small machine no old
+      // generation.
+      options.addAll(List.of("-XX:NewSize=42m", "-XX:NewRatio=3", "-XX:GCTimeRatio=19"));
     } else {
       // Component state is off the heap, so a small young generation is collected in milliseconds.
       options.addAll(List.of("-Xmn42m", "-XX:-UseAdaptiveSizePolicy", "-XX:ParallelGCThreads=1"));

@@ -2,18 +2,22 @@ package io.bumpless.node.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.file.DurableFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Properties;
+import java.util.stream.StreamSupport;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -24,11 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces Ratis's files while Ratis is not running. Its calls block. */
 final class RaftDirectory {
-  private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
-
   private final Path root;
   private final Path stagedRoot;
   private final Path replacedRoot;
+  private final Path groupDirectory;
+  private final Path currentDirectory;
+  private final Path snapshotDirectory;
 
   /**
    * What is readable on disk.
@@ -42,36 +47,49 @@ final class RaftDirectory {
     root = dataDirectory.resolve("raft");
     stagedRoot = dataDirectory.resolve("raft.staged");
     replacedRoot = dataDirectory.resolve("raft.replaced");
+    groupDirectory = getGroupDirectory(root);
+    currentDirectory = groupDirectory.resolve("current");
+    snapshotDirectory = groupDirectory.resolve("sm");
   }
 
   Path getRoot() {
     return root;
   }
 
+  /**
+   * Syncs and reads the files. Only a failed checksum or parse counts as corruption.
+   *
+   * @throws IOException for any other error, which says nothing about the stored content
+   */
   Content readContent() throws IOException {
-    if (Files.exists(replacedRoot) && !Files.exists(root)) {
-      Files.move(replacedRoot, root);
-    }
-    long term = 0;
+    recoverFromCrash();
+    List<SegmentFile> segments =
+        listFiles(currentDirectory, "log_*").stream()
+            .flatMap(file -> SegmentFile.parseName(file).stream())
+            .sorted(Comparator.comparingLong(SegmentFile::firstIndex))
+            .toList();
     RaftImage.Snapshot snapshot = null;
     List<RaftImage.Entry> entries = new ArrayList<>();
     Exception corruption = null;
     boolean isLastEntryTorn = false;
-    try (RaftStorage storage = openStorage(root)) {
-      term = storage.getMetadataFile().getMetadata().getTerm();
-      snapshot = SnapshotFiles.readLatest(openSnapshots(storage));
-      for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
-        try {
-          readEntries(segment, snapshot == null ? 0 : snapshot.index() + 1, entries);
-        } catch (IOException e) {
-          isLastEntryTorn =
-              segment.getPath().toFile().getName().startsWith(OPEN_SEGMENT_PREFIX)
-                  && TornEntryDetector.isLastEntryTorn(Files.readAllBytes(segment.getPath()));
-          throw e;
+    try {
+      snapshot = SnapshotFiles.readLatest(snapshotDirectory);
+      for (SegmentFile segment : segments) {
+        if (segment.readEntries(snapshot == null ? 0 : snapshot.index() + 1, entries)) {
+          isLastEntryTorn = segment.equals(segments.getLast());
+          throw new CorruptedFileException(segment.path().toFile(), "its last entry is incomplete");
         }
       }
-    } catch (IOException | IllegalStateException e) {
+    } catch (CorruptedFileException e) {
       corruption = e;
+    }
+    // The stored term has no checksum, but cannot precede that of the last entry.
+    long term = Math.max(0, new RaftImage(0, snapshot, entries).getLogEnd().getTerm());
+    try {
+      term = Math.max(term, readTerm(!segments.isEmpty()));
+    } catch (CorruptedFileException e) {
+      corruption = e;
+      isLastEntryTorn = false;
     }
     return new Content(new RaftImage(term, snapshot, entries), corruption, isLastEntryTorn);
   }
@@ -89,54 +107,84 @@ final class RaftDirectory {
       if (!image.entries().isEmpty()) {
         writeEntries(storage, image.entries());
       }
-      persistMetadata(storage, RaftStorageMetadata.valueOf(image.term(), null));
+      storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(image.term(), null));
     }
-    syncDirectory(stagedRoot);
-    Files.move(root, replacedRoot);
-    Files.move(stagedRoot, root);
-    syncDirectory(requireNonNull(root.getParent()));
+    if (Files.exists(root)) {
+      Files.move(root, replacedRoot);
+    }
+    DurableFiles.renameTree(stagedRoot, root);
     FileUtils.deleteFully(replacedRoot);
   }
 
   /** Records a vote for {@code nodeName} itself, so that it grants none up to {@code term}. */
   void abstainThroughTerm(long term, String nodeName) throws IOException {
     try (RaftStorage storage = openStorage(root)) {
-      persistMetadata(storage, RaftStorageMetadata.valueOf(term, RaftPeerId.valueOf(nodeName)));
+      storage
+          .getMetadataFile()
+          .persist(RaftStorageMetadata.valueOf(term, RaftPeerId.valueOf(nodeName)));
     }
-    syncDirectory(root);
-    syncDirectory(requireNonNull(root.getParent()));
+    Files.createDirectories(snapshotDirectory);
+    syncFiles();
   }
 
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
+  /** Returns the sorted files that match {@code glob}, or none if {@code directory} is missing. */
+  static List<Path> listFiles(Path directory, String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
+      return StreamSupport.stream(files.spliterator(), false).sorted().toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
     }
   }
 
-  private static void persistMetadata(RaftStorage storage, RaftStorageMetadata metadata)
-      throws IOException {
-    storage.getMetadataFile().persist(metadata);
-    syncDirectory(storage.getStorageDir().getCurrentDir().toPath());
-    syncDirectory(storage.getStorageDir().getRoot().toPath());
+  /** Undoes interrupted replacements, and syncs what the last process left in the page cache. */
+  private void recoverFromCrash() throws IOException {
+    if (Files.exists(replacedRoot) && Files.notExists(root)) {
+      Files.move(replacedRoot, root);
+    }
+    if (Files.notExists(root)) {
+      return;
+    }
+    // Ratis installs a snapshot with two renames, of which the first creates this directory.
+    for (Path previous : listFiles(groupDirectory, "sm.tmp*").reversed()) {
+      if (Files.notExists(snapshotDirectory)) {
+        Files.move(previous, snapshotDirectory);
+      }
+      FileUtils.deleteFully(previous);
+    }
+    FileUtils.deleteFully(groupDirectory.resolve("tmp"));
+    // Ratis's copies of the membership have no checksum. Without them, it uses the cluster file's.
+    for (Path membership : listFiles(currentDirectory, "*.{conf,bootstrap}")) {
+      Files.delete(membership);
+    }
+    syncFiles();
   }
 
-  private static void readEntries(
-      LogSegmentPath segment, long firstIndex, List<RaftImage.Entry> entries) throws IOException {
-    LogSegment.readSegmentFile(
-        segment.getPath().toFile(),
-        segment.getStartEnd(),
-        RatisSettings.MAX_ENTRY_SIZE,
-        CorruptionPolicy.EXCEPTION,
-        null,
-        entry -> {
-          long expectedIndex = firstIndex + entries.size();
-          if (entry.getIndex() > expectedIndex) {
-            throw new IllegalStateException("the log has no entry at index " + expectedIndex);
-          }
-          if (entry.getIndex() == expectedIndex) {
-            entries.add(new RaftImage.Entry(entry.getTerm(), expectedIndex, entry.toByteArray()));
-          }
-        });
+  private void syncFiles() throws IOException {
+    DurableFiles.syncTree(root);
+    DurableFiles.syncPath(requireNonNull(root.getParent()));
+  }
+
+  private long readTerm(boolean hasSegments) throws IOException {
+    Path file = currentDirectory.resolve("raft-meta");
+    Properties metadata = new Properties();
+    try {
+      metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+      if (!metadata.containsKey("votedFor")) {
+        throw new CorruptedFileException(file.toFile(), "votedFor is missing");
+      }
+      return Long.parseLong(metadata.getProperty("term", ""));
+    } catch (NoSuchFileException _) {
+      if (hasSegments) {
+        throw new CorruptedFileException(file.toFile(), "it is missing");
+      }
+      return 0;
+    } catch (IllegalArgumentException e) {
+      throw new CorruptedFileException(file.toFile(), e.toString());
+    }
+  }
+
+  private static Path getGroupDirectory(Path root) {
+    return root.resolve(RatisSettings.GROUP_ID.getUuid().toString());
   }
 
   private static void writeEntries(RaftStorage storage, List<RaftImage.Entry> entries)
@@ -145,7 +193,7 @@ final class RaftDirectory {
     int largestBytes = entries.stream().mapToInt(entry -> entry.encoded().length).max().orElse(0);
     try (SegmentedRaftLogOutputStream output =
         new SegmentedRaftLogOutputStream(
-            directory.resolve(OPEN_SEGMENT_PREFIX + entries.getFirst().index()).toFile(),
+            directory.resolve(SegmentFile.OPEN_PREFIX + entries.getFirst().index()).toFile(),
             false,
             Long.MAX_VALUE,
             RatisSettings.PREALLOCATED_SIZE.getSize(),
@@ -159,7 +207,7 @@ final class RaftDirectory {
   private static RaftStorage openStorage(Path root) throws IOException {
     RaftStorage storage =
         RaftStorage.newBuilder()
-            .setDirectory(root.resolve(RatisSettings.GROUP_ID.getUuid().toString()).toFile())
+            .setDirectory(getGroupDirectory(root).toFile())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStorageFreeSpaceMin(SizeInBytes.ZERO)
             .build();

@@ -9,6 +9,8 @@ import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
 import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.QueryReachability;
+import io.bumpless.protocol.ManagerPeerMessage.Reachability;
 import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
@@ -45,6 +47,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final Credential credential;
   private final RaftDirectory directory;
   private final ImageServer imageServer;
+  private final LeadershipTransfer transfer;
   private @Nullable StateMachine stateMachine;
   private @Nullable RaftSource source;
   private @Nullable VoterRecovery recovery;
@@ -69,6 +72,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     checkedRevocationCount = credential.getRevocationCount();
     directory = new RaftDirectory(dataDirectory.toAbsolutePath());
     imageServer = new ImageServer(environment);
+    transfer =
+        new LeadershipTransfer(environment.transport(), getPeerNames(), this::transferLeadership);
     peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
     prober =
         new PeerProber(
@@ -83,6 +88,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         .scheduler()
         .submit(Scheduler.Lane.CONTROL, directory::readContent, this::startRecovery);
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
+    environment
+        .scheduler()
+        .scheduleRepeating(
+            LeadershipTransfer.ROUND_INTERVAL_NS,
+            () -> transfer.startRound(environment.nodeName().equals(reportedLeadership.leader())));
   }
 
   @Override
@@ -94,7 +104,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public List<String> getActiveVoters() {
-    return server == null ? List.of() : server.getActiveVoters();
+    return server == null ? List.of() : server.getFollowers().getActiveVoters();
+  }
+
+  @Override
+  public boolean hasLeaderLease() {
+    // A follower refuses to elect another leader for this long after a message from this one.
+    return server != null
+        && server.getFollowers().hasMajority(RatisSettings.MIN_ELECTION_TIMEOUT_MS);
   }
 
   /** Adopts a newer cluster file, and reconnects to each manager that it replaces. */
@@ -114,6 +131,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       case Recover request ->
           handleRecover(sender, request, source.getPosition(request.requestId()));
       case FetchImage request -> imageServer.handleFetch(sender, request, source);
+      case QueryReachability query -> transfer.handleQuery(sender, query);
+      case Reachability reply -> transfer.handleReply(sender, reply);
       case Position position ->
           Optional.ofNullable(recovery)
               .ifPresent(active -> active.handlePosition(sender, position));
@@ -147,9 +166,23 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     environment.transport().send(sender, position);
   }
 
-  private void startRecovery(RaftDirectory.Content content) {
+  private List<String> getPeerNames() {
     List<String> peers = new ArrayList<>(cluster.getTopology().getNames(NodeRole.MANAGER));
     peers.remove(environment.nodeName());
+    return peers;
+  }
+
+  private void transferLeadership(String successor) {
+    LOG.warn(
+        "transferring the leadership to {}, which reaches more gateways or workers", successor);
+    RunningServer running = requireNonNull(server);
+    environment
+        .scheduler()
+        .execute(Scheduler.Lane.LOG, () -> running.transferLeadership(successor), () -> {});
+  }
+
+  private void startRecovery(RaftDirectory.Content content) {
+    List<String> peers = getPeerNames();
     if (content.isLastEntryTorn()) {
       LOG.warn("discarding the last entry in {}, whose write was interrupted", directory.getRoot());
     } else if (content.corruption() != null) {
@@ -205,11 +238,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private synchronized Optional<RunningServer> startServer() throws IOException {
     if (!isClosed) {
+      var adapter =
+          new StateMachineAdapter(requireNonNull(stateMachine), eventLoop, this::reportLeadership);
+      var durability = new DurabilityInterceptor(adapter);
       server =
           new RunningServer(
-              RatisSettings.createBuilder(cluster, peerResolver, credential, directory.getRoot()),
-              new StateMachineAdapter(
-                  requireNonNull(stateMachine), eventLoop, this::reportLeadership));
+              RatisSettings.createBuilder(
+                  cluster, peerResolver, credential, directory.getRoot(), durability),
+              adapter,
+              durability);
     }
     return Optional.ofNullable(server);
   }
@@ -225,6 +262,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       checkedRevocationCount = credential.getRevocationCount();
       connectedCertificate = credential.certificate();
       reconnectPeers(cluster.getMembers(NodeRole.MANAGER));
+    }
+    if (server != null) {
+      server.getFollowers().sampleCommitIndex(environment.clock().getMonotonicNs());
     }
     imageServer.releaseIdleCaptures();
     reportLeadership();

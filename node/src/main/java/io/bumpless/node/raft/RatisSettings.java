@@ -50,7 +50,11 @@ final class RatisSettings {
 
   /** Returns a builder that lacks only the state machine. */
   static RaftServer.Builder createBuilder(
-      Cluster cluster, PeerResolverProvider peerResolver, Credential credential, Path directory)
+      Cluster cluster,
+      PeerResolverProvider peerResolver,
+      Credential credential,
+      Path directory,
+      DurabilityInterceptor durability)
       throws IOException {
     Member self = cluster.getMember(credential.identity().name());
     RaftProperties properties = new RaftProperties();
@@ -64,25 +68,29 @@ final class RatisSettings {
     RaftServerConfigKeys.LeaderElection.setPreVote(properties, true);
     configureTimeouts(properties);
     configureLog(properties);
+    List<String> managerNames = cluster.getTopology().getNames(NodeRole.MANAGER);
+    if (managerNames.size() == 1) {
+      // A power loss can then tear only the last entry, which TornEntryDetector relies on.
+      Log.setForceSyncNum(properties, 1);
+    }
 
-    // Ratis does no authorization, so only a manager's certificate completes the handshake.
+    // Ratis does no authorization, so only a listed manager's certificate completes the handshake.
     Parameters parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(
         parameters,
         new GrpcTlsConfig(
             credential.getKeyManager(),
-            credential.createTrustManager(peer -> peer.kind() == Identity.Kind.MANAGER),
+            credential.createTrustManager(
+                peer -> peer.kind() == Identity.Kind.MANAGER && managerNames.contains(peer.name())),
             true));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
             builder
+                .intercept(durability)
                 .intercept(new CertificateInterceptor(credential))
                 .intercept(new PreVoteInterceptor()));
-    List<RaftPeer> peers =
-        cluster.getMembers(NodeRole.MANAGER).stream()
-            .map(manager -> peerResolver.createPeer(manager.name()))
-            .toList();
+    List<RaftPeer> peers = managerNames.stream().map(peerResolver::createPeer).toList();
     return RaftServer.newBuilder()
         .setServerId(RaftPeerId.valueOf(self.name()))
         .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
@@ -108,6 +116,8 @@ final class RatisSettings {
     Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
     Log.setWriteBufferSize(
         properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + ENTRY_FRAMING_BYTES));
+    // If enabled, an append with the first index of a queued one is acknowledged without a write.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     Log.setPreallocatedSize(properties, PREALLOCATED_SIZE);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(8L << 20));
     Log.setSegmentCacheNumMax(properties, 2);

@@ -10,11 +10,12 @@ import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -29,10 +30,13 @@ import org.slf4j.LoggerFactory;
 /** A started Ratis server. */
 final class RunningServer implements RaftSource, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RunningServer.class);
+  private static final long ADMIN_TIMEOUT_MS = 3000;
 
   private final RaftServer server;
   private final RaftServer.Division division;
   private final StateMachineAdapter adapter;
+  private final DurabilityInterceptor durability;
+  private final FollowerTracker followers;
   private final ClientId clientId = ClientId.randomId();
   private long nextCallId;
 
@@ -40,14 +44,21 @@ final class RunningServer implements RaftSource, Closeable {
   record Leadership(@Nullable String leader, long term) {}
 
   /** Starts the server, which blocks. */
-  RunningServer(RaftServer.Builder builder, StateMachineAdapter adapter) throws IOException {
+  RunningServer(
+      RaftServer.Builder builder, StateMachineAdapter adapter, DurabilityInterceptor durability)
+      throws IOException {
+    this.durability = durability;
     this.adapter = adapter;
     server = builder.setStateMachine(adapter).build();
     server.start();
     division = server.getDivision(RatisSettings.GROUP_ID);
+    followers = new FollowerTracker(division);
   }
 
-  /** Names this node only once Ratis has applied every entry of earlier terms. */
+  /**
+   * Names this node only once Ratis has applied every entry of earlier terms, and only while a
+   * majority answers it. Ratis checks that only when it has no proposals.
+   */
   Leadership getLeadership() {
     DivisionInfo info = division.getInfo();
     if (!info.isAlive()) {
@@ -55,20 +66,15 @@ final class RunningServer implements RaftSource, Closeable {
     }
     long term = info.getCurrentTerm();
     String leader = Objects.toString(info.getLeaderId(), null);
-    boolean isUnready = server.getId().toString().equals(leader) && !info.isLeaderReady();
+    boolean isUnready =
+        server.getId().toString().equals(leader)
+            && !(info.isLeaderReady()
+                && followers.hasMajority(2 * RatisSettings.MIN_ELECTION_TIMEOUT_MS));
     return new Leadership(isUnready || term != info.getCurrentTerm() ? null : leader, term);
   }
 
-  /** Returns, on a leader, this node and the followers that have answered it recently. */
-  List<String> getActiveVoters() {
-    List<String> voters = new ArrayList<>(List.of(server.getId().toString()));
-    for (ServerRpcProto follower :
-        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
-      if (follower.getLastRpcElapsedTimeMs() < RatisSettings.MIN_ELECTION_TIMEOUT_MS) {
-        voters.add(follower.getId().getId().toStringUtf8());
-      }
-    }
-    return List.copyOf(voters);
+  FollowerTracker getFollowers() {
+    return followers;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The proposer sees the entry if it is applied.
@@ -85,6 +91,23 @@ final class RunningServer implements RaftSource, Closeable {
               .build());
     } catch (IOException e) {
       LOG.warn("dropped a proposal of {} bytes", entry.length, e);
+    }
+  }
+
+  /** Asks {@code successor} to start an election once it has the whole log. It may block. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller repeats it while this node leads.
+  void transferLeadership(String successor) {
+    try {
+      server.transferLeadershipAsync(
+          new TransferLeadershipRequest(
+              ClientId.randomId(),
+              server.getId(),
+              RatisSettings.GROUP_ID,
+              0,
+              RaftPeerId.valueOf(successor),
+              ADMIN_TIMEOUT_MS));
+    } catch (IOException e) {
+      LOG.warn("cannot transfer the leadership to {}", successor, e);
     }
   }
 
@@ -108,6 +131,10 @@ final class RunningServer implements RaftSource, Closeable {
    * from {@code recoveringPeer}, whose reply nobody counts.
    */
   void raiseTerm(String recoveringPeer, long term) {
+    durability.runExclusively(() -> requestVote(recoveringPeer, term));
+  }
+
+  private void requestVote(String recoveringPeer, long term) {
     RaftRpcRequestProto.Builder header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(RaftPeerId.valueOf(recoveringPeer).toByteString())
@@ -120,7 +147,11 @@ final class RunningServer implements RaftSource, Closeable {
               .setCandidateTerm(term)
               .setCandidateLastEntry(TermIndex.INITIAL_VALUE.toProto())
               .build());
+      adapter.syncLogDirectory();
     } catch (IOException e) {
+      if (DiskErrors.isDiskError(e)) {
+        adapter.stopNode("cannot store the Raft term", e);
+      }
       LOG.warn("cannot raise the Raft term to {} for {}", term, recoveringPeer, e);
     }
   }
@@ -131,7 +162,7 @@ final class RunningServer implements RaftSource, Closeable {
     RaftLog log = division.getRaftLog();
     TermIndex end = getLogEnd();
     try {
-      RaftImage.Snapshot snapshot = SnapshotFiles.readLatest(adapter.getStateMachineStorage());
+      RaftImage.Snapshot snapshot = adapter.readLatestSnapshot();
       List<RaftImage.Entry> entries = new ArrayList<>();
       for (long index = snapshot == null ? 0 : snapshot.index() + 1;
           index <= end.getIndex();
@@ -147,9 +178,18 @@ final class RunningServer implements RaftSource, Closeable {
           ? Optional.of(new RaftImage(division.getInfo().getCurrentTerm(), snapshot, entries))
           : Optional.empty();
     } catch (IOException e) {
-      LOG.warn("cannot copy the Raft log for a recovering peer", e);
+      LOG.warn("cannot copy the Raft log for a recovering peer; writing a new snapshot", e);
+      requestSnapshot();
       return Optional.empty();
     }
+  }
+
+  /** Supersedes unreadable files with the state in memory. A failed write stops the node. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The peer's next attempt repeats the request.
+  private void requestSnapshot() {
+    server.snapshotManagementAsync(
+        SnapshotManagementRequest.newCreate(
+            ClientId.randomId(), server.getId(), RatisSettings.GROUP_ID, 0, ADMIN_TIMEOUT_MS, 1));
   }
 
   @Override

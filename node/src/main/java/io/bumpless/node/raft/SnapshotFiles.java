@@ -2,15 +2,15 @@ package io.bumpless.node.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +18,29 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotFiles {
   private SnapshotFiles() {}
 
-  static RaftImage.@Nullable Snapshot readLatest(SimpleStateMachineStorage storage)
-      throws IOException {
-    SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
+  /** Throws {@link CorruptedFileException} only for a failed checksum or an invalid digest file. */
+  static RaftImage.@Nullable Snapshot readLatest(Path directory) throws IOException {
+    Path latest = null;
+    MD5Hash expectedDigest = null;
+    for (Path file : RaftDirectory.listFiles(directory, "snapshot.*")) {
+      if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches()) {
+        // Ratis finds no snapshot at all if the digest file of an older one is invalid.
+        MD5Hash digest = readDigest(file);
+        if (latest == null || getPosition(file).getIndex() > getPosition(latest).getIndex()) {
+          latest = file;
+          expectedDigest = digest;
+        }
+      }
+    }
     if (latest == null) {
       return null;
     }
-    Path file = latest.getFile().getPath();
-    byte[] state = Files.readAllBytes(file);
-    if (!computeDigest(state).equals(latest.getFile().getFileDigest())) {
-      throw new IOException(file + " does not match its checksum");
+    byte[] state = Files.readAllBytes(latest);
+    if (!computeDigest(state).equals(expectedDigest)) {
+      throw new CorruptedFileException(latest.toFile(), "it does not match its checksum");
     }
-    return new RaftImage.Snapshot(latest.getTerm(), latest.getIndex(), state);
+    TermIndex position = getPosition(latest);
+    return new RaftImage.Snapshot(position.getTerm(), position.getIndex(), state);
   }
 
   static void writeSnapshot(SimpleStateMachineStorage storage, RaftImage.Snapshot snapshot)
@@ -37,14 +48,25 @@ final class SnapshotFiles {
     File file = storage.getSnapshotFile(snapshot.term(), snapshot.index());
     // The digest comes first, so that a crash never leaves a snapshot without one.
     MD5FileUtil.saveMD5File(file, computeDigest(snapshot.state()));
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
-      output.write(snapshot.state(), 0, snapshot.state().length);
-    }
-    RaftDirectory.syncDirectory(requireNonNull(file.toPath().getParent()));
+    DurableFiles.syncPath(requireNonNull(file.toPath().getParent()));
+    Path temporaryFile = Path.of(file + ".tmp");
+    DurableFiles.renameTree(Files.write(temporaryFile, snapshot.state()), file.toPath());
     storage.loadLatestSnapshot();
   }
 
   private static MD5Hash computeDigest(byte[] content) {
     return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+  }
+
+  private static TermIndex getPosition(Path file) {
+    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
+  }
+
+  private static @Nullable MD5Hash readDigest(Path file) throws IOException {
+    try {
+      return MD5FileUtil.readStoredMd5ForFile(file.toFile());
+    } catch (IOException e) {
+      throw DiskErrors.isDiskError(e) ? e : new CorruptedFileException(file.toFile(), e.toString());
+    }
   }
 }

@@ -1,7 +1,11 @@
 package io.bumpless.node.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.ReplicatedLog;
+import io.bumpless.model.file.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -13,10 +17,12 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** Passes Ratis's callbacks, in order, to the manager's state machine on its event loop. */
 final class StateMachineAdapter extends BaseStateMachine {
@@ -25,6 +31,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final Runnable onLeaderEvent;
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final CompletableFuture<Void> closeRequest = new CompletableFuture<>();
+  private volatile @Nullable RaftStorageDirectory directory;
 
   StateMachineAdapter(
       ReplicatedLog.StateMachine target, Executor eventLoop, Runnable onLeaderEvent) {
@@ -37,16 +44,50 @@ final class StateMachineAdapter extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
     super.initialize(server, groupId, storage);
+    directory = storage.getStorageDir();
     snapshots.init(storage);
     reinitialize();
   }
 
-  /** Ratis pauses the state machine before it installs a leader's snapshot. */
+  /** Ratis calls this before it renames a received snapshot, which it has not synced. */
   @Override
   public void pause() {
+    try {
+      DurableFiles.syncTree(requireNonNull(directory).getTmpDir().toPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
+  }
+
+  /** Ratis calls this before each sync of a segment, and never syncs the segment's name. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      syncLogDirectory();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  void syncLogDirectory() throws IOException {
+    DurableFiles.syncPath(requireNonNull(directory).getCurrentDir().toPath());
+  }
+
+  /** Returns the server of this state machine. It exists before the Raft port opens. */
+  RaftServer.Division getDivision() {
+    try {
+      return getServer().join().getDivision(RatisSettings.GROUP_ID);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  RaftImage.@Nullable Snapshot readLatestSnapshot() throws IOException {
+    return SnapshotFiles.readLatest(requireNonNull(directory).getStateMachineDir().toPath());
   }
 
   @Override
@@ -108,7 +149,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     stopNode("cannot write the Raft log", cause);
   }
 
-  private void stopNode(String problem, Throwable cause) {
+  void stopNode(String problem, Throwable cause) {
     eventLoop.execute(
         () -> {
           throw new IllegalStateException(problem + ": " + cause, cause);
@@ -116,7 +157,8 @@ final class StateMachineAdapter extends BaseStateMachine {
   }
 
   private void restoreLatestSnapshot() throws IOException {
-    RaftImage.Snapshot snapshot = SnapshotFiles.readLatest(snapshots);
+    snapshots.loadLatestSnapshot();
+    RaftImage.Snapshot snapshot = readLatestSnapshot();
     if (snapshot != null) {
       eventLoop.execute(() -> target.restoreSnapshot(snapshot.index(), snapshot.state()));
       setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
@@ -17,35 +18,74 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 final class TornEntryDetector {
   private static final int SECTOR_BYTES = 512;
   private static final int MAX_VARINT_BYTES = 5;
+  private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
   private TornEntryDetector() {}
 
   /** Returns true if the first invalid entry is the last one, and a part of it is unwritten. */
   static boolean isLastEntryTorn(byte[] segment) {
     int offset = SegmentedRaftLogFormat.getHeaderLength();
-    while (!isUnwritten(segment, offset, segment.length)) {
-      CodedInputStream input =
-          CodedInputStream.newInstance(segment, offset, segment.length - offset);
-      int length;
-      try {
-        length = input.readRawVarint32();
-      } catch (IOException _) {
-        return segment.length - offset < MAX_VARINT_BYTES;
-      }
-      if (length <= 0 || length > RatisSettings.MAX_ENTRY_SIZE.getSize()) {
-        return false;
-      }
-      int checksumOffset = offset + input.getTotalBytesRead() + length;
-      int endOffset = checksumOffset + Integer.BYTES;
-      if (endOffset > segment.length || !hasValidChecksum(segment, offset, checksumOffset)) {
-        return isUnwritten(segment, endOffset, segment.length)
-            && (isUnwritten(segment, checksumOffset, endOffset)
-                || hasUnwrittenSector(segment, offset, endOffset))
-            && !hasCorruptLength(segment, offset);
-      }
+    for (int endOffset; (endOffset = findEntryEnd(segment, offset)) >= 0; ) {
       offset = endOffset;
     }
-    return false;
+    return !isUnwritten(segment, offset, segment.length)
+        && isPartlyUnwritten(segment, offset)
+        && !hasCorruptLength(segment, offset)
+        && IntStream.range(offset + 1, segment.length)
+            .noneMatch(laterOffset -> findEntryEnd(segment, laterOffset) >= 0);
+  }
+
+  /** Returns the offset after the valid entry at {@code offset}, or -1 if there is none. */
+  static int findEntryEnd(byte[] segment, int offset) {
+    // The tag of the first field rules out most offsets without computing a checksum.
+    int contentOffset = skipVarint(segment, offset);
+    if (contentOffset >= segment.length || segment[contentOffset] != TERM_TAG) {
+      return -1;
+    }
+    int length = readLength(segment, offset);
+    int endOffset = contentOffset + length + Integer.BYTES;
+    return length > 0
+            && endOffset <= segment.length
+            && hasValidChecksum(segment, offset, contentOffset + length)
+        ? endOffset
+        : -1;
+  }
+
+  private static boolean isPartlyUnwritten(byte[] segment, int offset) {
+    int contentOffset = skipVarint(segment, offset);
+    if (isUnwritten(segment, offset, (offset / SECTOR_BYTES + 1) * SECTOR_BYTES)
+        || contentOffset > segment.length
+        || hasUnwrittenSector(segment, offset, contentOffset)) {
+      // The length is lost, so the end of the entry is unknown.
+      return true;
+    }
+    int length = readLength(segment, offset);
+    int checksumOffset = contentOffset + length;
+    int endOffset = checksumOffset + Integer.BYTES;
+    return length > 0
+        && isUnwritten(segment, endOffset, segment.length)
+        && (isUnwritten(segment, checksumOffset, endOffset)
+            || hasUnwrittenSector(segment, offset, endOffset));
+  }
+
+  /** Returns the length of the entry at {@code offset}, or 0 if it is invalid. */
+  private static int readLength(byte[] segment, int offset) {
+    try {
+      int length =
+          CodedInputStream.newInstance(segment, offset, segment.length - offset).readRawVarint32();
+      return length < 0 || length > RatisSettings.MAX_ENTRY_SIZE.getSize() ? 0 : length;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private static int skipVarint(byte[] segment, int offset) {
+    int lastOffset = offset;
+    while (lastOffset < Math.min(segment.length, offset + MAX_VARINT_BYTES)
+        && segment[lastOffset] < 0) {
+      lastOffset++;
+    }
+    return lastOffset + 1;
   }
 
   /**
@@ -93,7 +133,7 @@ final class TornEntryDetector {
             sector -> isUnwritten(segment, sector * SECTOR_BYTES, (sector + 1) * SECTOR_BYTES));
   }
 
-  private static boolean isUnwritten(byte[] segment, int offset, int endOffset) {
+  static boolean isUnwritten(byte[] segment, int offset, int endOffset) {
     return IntStream.range(offset, Math.min(endOffset, segment.length))
         .allMatch(index -> segment[index] == 0);
   }

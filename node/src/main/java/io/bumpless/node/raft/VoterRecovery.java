@@ -54,6 +54,9 @@ final class VoterRecovery {
 
   private @Nullable String imageSource;
 
+  /** The source of the last attempt that failed. A peer with an equal log is preferred to it. */
+  private @Nullable String failedSource;
+
   /** The term to adopt, and a peer's image if that is more recent than the local one. */
   record Result(long term, @Nullable RaftImage peerImage) {}
 
@@ -109,7 +112,9 @@ final class VoterRecovery {
     }
     Map.Entry<String, Position> mostRecent =
         Collections.max(
-            positions.entrySet(), Comparator.comparing(entry -> getLogEnd(entry.getValue())));
+            positions.entrySet(),
+            Comparator.comparing((Map.Entry<String, Position> entry) -> getLogEnd(entry.getValue()))
+                .thenComparing(entry -> !entry.getKey().equals(failedSource)));
     if (getLogEnd(mostRecent.getValue()).compareTo(localImage.getLogEnd()) <= 0) {
       onCompletion.accept(new Result(getHighestTerm(), null));
       return;
@@ -144,6 +149,7 @@ final class VoterRecovery {
     lastProgressNs = environment.clock().getMonotonicNs();
     positions.clear();
     receivedBytes.reset();
+    failedSource = imageSource;
     imageSource = null;
   }
 

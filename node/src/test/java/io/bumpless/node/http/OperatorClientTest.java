@@ -14,6 +14,7 @@ import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
@@ -71,6 +72,33 @@ class OperatorClientTest {
   void stopServers() {
     client.close();
     apis.forEach(TestApi::close);
+  }
+
+  @Test
+  void refusesManagersThatTheClusterFileHasReplaced() throws IOException {
+    List<Member> replacements = new ArrayList<>();
+    for (Member old : directory.readCluster().members()) {
+      replacements.add(
+          new Member(
+              old.name(),
+              old.role(),
+              old.zone(),
+              0,
+              old.host(),
+              old.port(),
+              old.raftPort(),
+              old.httpPort(),
+              1,
+              List.of(directory.readCredential(old.name()).certificate().getSerialNumber())));
+    }
+
+    try (OperatorClient updated =
+        new OperatorClient(
+            new Cluster(replacements, List.of()),
+            directory.readCredential(ClusterDirectory.ADMINISTRATOR),
+            Duration.ofSeconds(3))) {
+      assertThatThrownBy(updated::getStatus).isInstanceOfAny(IOException.class, ApiException.class);
+    }
   }
 
   @Test

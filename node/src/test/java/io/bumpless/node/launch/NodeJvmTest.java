@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class NodeJvmTest {
@@ -24,6 +27,29 @@ class NodeJvmTest {
     assertThat(NodeJvm.getOverheadBytes(NodeRole.MANAGER)).isEqualTo(256L << 20);
     assertThat(NodeJvm.getOverheadBytes(NodeRole.GATEWAY)).isEqualTo(576L << 20);
     assertThat(NodeJvm.getOverheadBytes(NodeRole.WORKER)).isEqualTo(576L << 20);
+  }
+
+  @Test
+  void leavesAManagerAnOldGenerationOnASmallMachine() throws Exception {
+    List<String> command = new ArrayList<>(NodeJvm.getOptions(NodeRole.MANAGER));
+    command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:MaxRAM=1g", "-XX:+PrintFlagsFinal", "-version"));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String flags = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(process.waitFor()).isZero();
+    assertThat(parseFlag(flags, "MaxHeapSize") - parseFlag(flags, "MaxNewSize"))
+        .isGreaterThan(128L << 20);
+  }
+
+  private static long parseFlag(String flags, String name) {
+    return Long.parseLong(
+        Pattern.compile(" " + name + " += (\\d+)")
+            .matcher(flags)
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1));
   }
 
   private static String findHeapOption(int workerCount) {

@@ -25,7 +25,6 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.retry.RetryPolicies;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
@@ -43,13 +42,15 @@ class RaftPortTest {
     directory = TestClusters.createCluster(path, 1);
     Cluster cluster = directory.readCluster();
     serverCredential = directory.readCredential(cluster.members().getFirst().name());
+    var adapter = new StateMachineAdapter(null, _ -> {}, () -> {});
     server =
         RatisSettings.createBuilder(
                 cluster,
                 new PeerResolverProvider(cluster::getMember),
                 serverCredential,
-                path.resolve("raft"))
-            .setStateMachine(new BaseStateMachine())
+                path.resolve("raft"),
+                new DurabilityInterceptor(adapter))
+            .setStateMachine(adapter)
             .build();
     server.start();
   }
@@ -61,14 +62,13 @@ class RaftPortTest {
 
   @Test
   void servesOnlyValidManagerCertificates(@TempDir Path foreignPath) throws IOException {
-    Identity manager = new Identity(Kind.MANAGER, "peer");
+    Identity manager = new Identity(Kind.MANAGER, "manager-0");
     Credential valid = directory.issueCredential(manager);
     List<Credential> refused = new ArrayList<>();
     refused.add(directory.issueCredential(manager, Duration.ofMinutes(-1)));
     for (Kind kind : Kind.values()) {
-      if (kind != Kind.MANAGER) {
-        refused.add(directory.issueCredential(new Identity(kind, "peer")));
-      }
+      String name = kind == Kind.MANAGER ? "unlisted" : manager.name();
+      refused.add(directory.issueCredential(new Identity(kind, name)));
     }
     // It trusts this cluster's authority, so that the refusal is the server's.
     Path foreign = foreignPath.resolve("peer");

@@ -2,12 +2,17 @@ package io.bumpless.node.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.node.TestClusters;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.Credential;
+import io.bumpless.worker.Worker;
+import java.io.File;
+import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,21 +134,11 @@ class RatisLogTest {
 
   @Test
   void electsALeaderAfterPartitionsThatLeaveEveryConnectionSilent() throws Exception {
-    directory = TestClusters.createCluster(temporaryDirectory, 3);
-    List<Member> members = directory.readCluster().members();
-    for (Member member : members) {
-      proxies.put(member.name(), new PartitionProxy(member.raftPort()));
-    }
-    for (Member self : members) {
-      List<Member> view =
-          members.stream().map(peer -> peer.equals(self) ? self : routeThroughProxy(peer)).toList();
-      managers.put(
-          self.name(), new TestManager(directory, new Cluster(view, List.of()), self.name()));
-    }
+    startClusterBehindProxies();
     commitEntries(1, 1);
 
     // A manager that has never led has no connection to lose, so one partition proves nothing.
-    for (int partitionIndex = 0; partitionIndex < members.size(); partitionIndex++) {
+    for (int partitionIndex = 0; partitionIndex < managers.size(); partitionIndex++) {
       for (PartitionProxy proxy : proxies.values()) {
         proxy.startPartition();
       }
@@ -155,6 +150,96 @@ class RatisLogTest {
         proxy.endPartition();
       }
 
+      commitEntries(1, 1);
+    }
+  }
+
+  @Test
+  void partitionedLeaderStepsDownWhileItKeepsProposing() throws Exception {
+    startClusterBehindProxies();
+    commitEntries(1, 1);
+    TestManager leader = awaitLeader();
+
+    for (PartitionProxy proxy : proxies.values()) {
+      proxy.startPartition();
+    }
+
+    waitUntil(
+        "the leader steps down",
+        () -> {
+          leader.proposeEntry("retried");
+          return !leader.isLeader();
+        });
+  }
+
+  @Test
+  void formerLeaderRejoinsAfterItsTermIsPurged() throws Exception {
+    startClusterBehindProxies();
+    commitEntries(1, 1);
+    TestManager formerLeader = awaitLeader();
+    Map<String, PartitionProxy> links = new TreeMap<>(proxies);
+    links.keySet().removeIf(link -> !link.contains(formerLeader.name));
+    for (PartitionProxy link : links.values()) {
+      link.startPartition();
+    }
+    managers.remove(formerLeader.name);
+    try {
+      commitEntries(300, 1);
+      Path logDirectory = getGroupDirectory(awaitLeader().name).resolve("current");
+      waitUntil(
+          "the first segment is purged",
+          () ->
+              Stream.of(logDirectory.toFile().list()).noneMatch(name -> name.startsWith("log_0-")));
+    } finally {
+      managers.put(formerLeader.name, formerLeader);
+    }
+
+    for (PartitionProxy link : links.values()) {
+      link.endPartition();
+    }
+
+    awaitReplication();
+  }
+
+  @Test
+  void recoversFromPeersWhoseSnapshotsAreCorrupt() throws Exception {
+    startCluster(3);
+    commitEntries(300, 1);
+    stopManager("manager-2");
+    for (String name : managers.keySet()) {
+      File snapshotDirectory = getGroupDirectory(name).resolve("sm").toFile();
+      FilenameFilter isSnapshot = (_, file) -> file.matches("snapshot\\.\\d+_\\d+");
+      waitUntil(name + " has a snapshot", () -> snapshotDirectory.list(isSnapshot).length > 0);
+      Files.writeString(snapshotDirectory.listFiles(isSnapshot)[0].toPath(), "corrupt");
+    }
+    commitEntries(1, 1);
+
+    startManager("manager-2");
+
+    awaitReplication();
+  }
+
+  @Test
+  void transfersLeadershipToAManagerThatReachesTheWorker() throws Exception {
+    directory = TestClusters.createCluster(temporaryDirectory, 4);
+    Member spare = directory.readCluster().members().getLast();
+    directory.writeMember(
+        new Member(
+            spare.name(), NodeRole.WORKER, spare.zone(), 0, spare.host(), spare.port(), 0, 0));
+    Credential workerCredential = directory.readCredential(spare.name());
+    try (RoleHost worker =
+        RoleHost.createNode(
+            directory.readCluster(), workerCredential, directory.getDataDirectory(spare.name()))) {
+      worker.start(new Worker(worker.getEnvironment(), directory.readCluster().getTopology()));
+      for (Member manager : directory.readCluster().getMembers(NodeRole.MANAGER)) {
+        startManager(manager.name());
+      }
+      TestManager leader = awaitLeader();
+
+      workerCredential.addRevocations(
+          List.of(directory.readCredential(leader.name).certificate().getSerialNumber()));
+
+      waitUntil("the leader steps down", () -> !leader.isLeader());
       commitEntries(1, 1);
     }
   }
@@ -312,7 +397,26 @@ class RatisLogTest {
     startAllManagers();
   }
 
-  private Member routeThroughProxy(Member peer) {
+  private void startClusterBehindProxies() throws IOException {
+    directory = TestClusters.createCluster(temporaryDirectory, 3);
+    List<Member> members = directory.readCluster().members();
+    for (Member self : members) {
+      List<Member> view = new ArrayList<>();
+      for (Member peer : members) {
+        view.add(peer.equals(self) ? self : routeThroughProxy(self, peer));
+      }
+      managers.put(
+          self.name(), new TestManager(directory, new Cluster(view, List.of()), self.name()));
+    }
+  }
+
+  private Path getGroupDirectory(String name) {
+    return directory.getDataDirectory(name).resolve("raft/" + RatisSettings.GROUP_ID.getUuid());
+  }
+
+  private Member routeThroughProxy(Member self, Member peer) throws IOException {
+    PartitionProxy proxy = new PartitionProxy(peer.raftPort());
+    proxies.put(self.name() + " to " + peer.name(), proxy);
     return new Member(
         peer.name(),
         peer.role(),
@@ -320,7 +424,7 @@ class RatisLogTest {
         peer.memoryBytes(),
         peer.host(),
         peer.port(),
-        proxies.get(peer.name()).getPort(),
+        proxy.getPort(),
         peer.httpPort());
   }
 

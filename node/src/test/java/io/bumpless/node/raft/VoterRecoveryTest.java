@@ -103,6 +103,20 @@ class VoterRecoveryTest implements Transport, Clock {
     assertThat(results).isEmpty();
   }
 
+  @Test
+  void fetchesAnEqualLogFromAnotherPeerAfterAFailedAttempt() {
+    for (String expectedSource : List.of("a", "b")) {
+      for (String peer : List.of("a", "b", "c", "d")) {
+        recovery.handlePosition(peer, new Position(requestId, 7, 6, 0));
+      }
+      assertThat(lastMessages.get(expectedSource)).isEqualTo(new FetchImage(requestId, 0));
+
+      nowNs += TimeUnit.MINUTES.toNanos(1);
+      recovery.sendRequests();
+      requestId = ((Recover) lastMessages.get("a")).requestId();
+    }
+  }
+
   private void addEmptyPositions(long term, String... peers) {
     for (String peer : peers) {
       recovery.handlePosition(peer, new Position(requestId, term, 0, -1));

@@ -63,8 +63,14 @@ public final class RoleHost implements Executor, AutoCloseable {
           "node %s has role=%s, but its certificate has kind=%s"
               .formatted(member.name(), member.role(), identity.kind()));
     }
-    return new RoleHost(
-        cluster, credential, new FileStorage(dataDirectory), HostThreads.create(credential));
+    FileStorage storage = new FileStorage(dataDirectory);
+    try {
+      DataDirectoryOwner.claimDirectory(dataDirectory, storage, credential);
+    } catch (IOException e) {
+      storage.close();
+      throw e;
+    }
+    return new RoleHost(cluster, credential, storage, HostThreads.create(credential));
   }
 
   /** Creates the host of a client, which has no port and no storage. */

@@ -6,6 +6,8 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.security.Identity;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Limits the work that one client certificate causes on the event loop, over all its connections.
@@ -22,6 +24,9 @@ final class ClientLimits {
    */
   static final int MAX_REQUEST_BYTES = 4_096;
 
+  /** Holds the largest frame on each connection of a substation. */
+  static final int MAX_BUFFER_BYTES = 16 << 20;
+
   private static final long SECOND_NS = 1_000_000_000;
   private static final long BURST_NS = SECOND_NS;
 
@@ -30,6 +35,7 @@ final class ClientLimits {
 
   private final ByteBuffer inputsTag;
   private final TokenBuckets<Identity> buckets = new TokenBuckets<>(BURST_NS);
+  private final Map<Identity, Integer> bufferBytesByPeer = new ConcurrentHashMap<>();
 
   ClientLimits(Codec<Message> codec) {
     inputsTag =
@@ -42,14 +48,31 @@ final class ClientLimits {
     }
   }
 
+  /** Call it as bytes arrive, whether or not they complete a frame. */
+  void admitBytes(Identity peer, int sizeBytes, long nowNs) throws ProtocolException {
+    if (isLimited(peer)) {
+      chargeCost(peer, SECOND_NS * sizeBytes / BYTES_PER_SECOND, nowNs);
+    }
+  }
+
+  /**
+   * Adds {@code growthBytes}, which may be negative, to the frame buffers of {@code peer}. Returns
+   * false if they have grown beyond their limit.
+   */
+  boolean resizeBuffers(Identity peer, int growthBytes) {
+    return growthBytes == 0
+        || !isLimited(peer)
+        || bufferBytesByPeer.merge(peer, growthBytes, Integer::sum) <= MAX_BUFFER_BYTES
+        || growthBytes < 0;
+  }
+
   /** Call it before {@code body} is decoded. */
   void admitFrame(Identity peer, ByteBuffer body, long nowNs) throws ProtocolException {
     if (!isLimited(peer)) {
       return;
     }
     int sizeBytes = body.remaining();
-    chargeCost(
-        peer, SECOND_NS / FRAMES_PER_SECOND + SECOND_NS * sizeBytes / BYTES_PER_SECOND, nowNs);
+    chargeCost(peer, SECOND_NS / FRAMES_PER_SECOND, nowNs);
     if (sizeBytes > MAX_REQUEST_BYTES
         && !body.slice(body.position(), TAG_BYTES).equals(inputsTag)) {
       throw new ProtocolException(

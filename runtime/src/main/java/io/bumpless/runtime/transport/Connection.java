@@ -73,6 +73,9 @@ final class Connection implements TlsSocket.Owner {
   private int rejectedCheckCount;
   private boolean isUnflushed;
 
+  /** The size of the decoder's buffer, as last reported to {@link ClientLimits}. */
+  private int reportedBufferBytes;
+
   /**
    * A node that dials sends nothing before the peer's hello. A peer with version 1 would otherwise
    * close the connection without naming its version.
@@ -149,6 +152,14 @@ final class Connection implements TlsSocket.Owner {
     }
   }
 
+  /** Sends an empty frame, which the peer must answer. Returns false before the peer's hello. */
+  boolean requestReceipt() {
+    if (peerName != null) {
+      addFrame(ByteBuffer.allocate(0));
+    }
+    return peerName != null;
+  }
+
   /** Writes a small batch at once if nothing is queued, which saves copying it to the queue. */
   void sendEntries(byte[] batch, int sizeBytes) {
     if (socket != null
@@ -221,6 +232,7 @@ final class Connection implements TlsSocket.Owner {
       return;
     }
     isClosed = true;
+    releaseDecoder();
     Object remote = dialedMember != null ? dialedMember.name() : remoteAddress;
     boolean isOrderly = cause instanceof EOFException && peer != null;
     if (!isOrderly && silence.isFailureLogged()) {
@@ -254,12 +266,23 @@ final class Connection implements TlsSocket.Owner {
 
   @Override
   public void handlePlaintext(ByteBuffer plaintext) {
+    if (isClosed || rejection != null) {
+      return;
+    }
     try {
+      endpoint.clientLimits.admitBytes(
+          requireNonNull(peer), plaintext.remaining(), System.nanoTime());
       for (ByteBuffer body;
           !isClosed
               && rejection == null
               && (body = requireNonNull(decoder).readBody(plaintext)) != null; ) {
         handleFrame(body);
+      }
+      if (!reportBufferSize()) {
+        throw new ProtocolException(
+            "the incomplete frames of this certificate exceed the limit of "
+                + ClientLimits.MAX_BUFFER_BYTES
+                + " bytes");
       }
     } catch (ProtocolException | MalformedDataException | BufferUnderflowException e) {
       rejectPeer(e);
@@ -268,6 +291,19 @@ final class Connection implements TlsSocket.Owner {
     if (peerName != null) {
       silence.recordReceivedData(isUnflushed);
     }
+  }
+
+  /** Returns false if the peer's buffers exceed their limit. */
+  private boolean reportBufferSize() {
+    int growthBytes = (decoder == null ? 0 : decoder.getBufferBytes()) - reportedBufferBytes;
+    reportedBufferBytes += growthBytes;
+    Identity identity = peer;
+    return identity == null || endpoint.clientLimits.resizeBuffers(identity, growthBytes);
+  }
+
+  private void releaseDecoder() {
+    decoder = null;
+    reportBufferSize();
   }
 
   private void handleFrame(ByteBuffer body) throws ProtocolException {
@@ -295,6 +331,7 @@ final class Connection implements TlsSocket.Owner {
       sendMessage(new SubstationReply.Rejected(String.valueOf(cause.getMessage())));
       flushFrames();
       rejection = cause;
+      releaseDecoder();
       updateReading();
     } else {
       closeWithCause(cause);

@@ -49,6 +49,10 @@ final class FrameDecoder {
     return body;
   }
 
+  int getBufferBytes() {
+    return partialBody.capacity();
+  }
+
   /** Returns false if {@code source} ends first. */
   private boolean readLength(ByteBuffer source) throws ProtocolException {
     for (; lengthByteCount < Integer.BYTES; lengthByteCount++) {

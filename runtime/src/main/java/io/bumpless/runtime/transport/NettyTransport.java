@@ -113,6 +113,13 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public boolean probeNode(String node) {
+    Dialer dialer = cyclePool.findDialer(node);
+    Connection connection = dialer == null ? null : dialer.openConnection();
+    return connection != null && connection.requestReceipt();
+  }
+
+  @Override
   public EntrySender getEntrySender(String peer) {
     Dialer dialer = isThisNode(peer) ? null : cyclePool.findDialer(peer);
     return dialer != null ? dialer : Transport.super.getEntrySender(peer);

@@ -31,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -243,6 +244,48 @@ class TransportSecurityTest {
 
     validPeer.sendMessage(HEARTBEAT);
     assertThat(inbox.take()).isEqualTo(HEARTBEAT);
+  }
+
+  @Test
+  void limitsTheIncompleteFramesOfOneCertificate() throws Exception {
+    startNode(NodeRole.GATEWAY);
+    Credential viewer = issueCredential(Kind.VIEWER, "viewer");
+    int bodyBytes = 2_000_000;
+    byte[] incompleteFrame = ByteBuffer.allocate(bodyBytes).putInt(bodyBytes).array();
+    for (int index = 0; index < 8; index++) {
+      connectPeer(viewer).exchangeHello().sendBytes(incompleteFrame);
+      // Stays below the rate limit.
+      Thread.sleep(400);
+    }
+
+    RawPeer lastPeer = connectPeer(viewer).exchangeHello();
+    Thread.startVirtualThread(new FutureTask<>(() -> lastPeer.sendBytes(incompleteFrame)));
+
+    assertThat(lastPeer.readRejection()).contains("incomplete frames");
+    connectSubstation("valid").sendMessage(HEARTBEAT);
+    assertThat(inbox.take()).isEqualTo(HEARTBEAT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesTheDataDirectoryOfAnotherClusterOrNode(NodeRole role, @TempDir Path foreignPath)
+      throws IOException {
+    Cluster cluster = directory.readCluster();
+    ClusterDirectory foreign = new ClusterDirectory(foreignPath);
+    foreign.createCluster(cluster);
+    Path dataDirectory = directory.getDataDirectory(role.name());
+    Credential owner = directory.readCredential(role.name());
+    RoleHost.createNode(cluster, owner, dataDirectory).close();
+
+    for (Credential other :
+        List.of(
+            foreign.readCredential(role.name()),
+            directory.readCredential(role == NodeRole.WORKER ? "GATEWAY" : "WORKER"))) {
+      assertThatThrownBy(() -> RoleHost.createNode(cluster, other, dataDirectory).close())
+          .hasMessageContaining("belongs to another node or cluster");
+    }
+    RoleHost.createNode(cluster, directory.issueCredential(owner.identity()), dataDirectory)
+        .close();
   }
 
   private static void assertClosed(ThrowingCallable call) {

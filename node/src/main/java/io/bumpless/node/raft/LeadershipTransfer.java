@@ -1,0 +1,77 @@
+package io.bumpless.node.raft;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.ManagerPeerMessage.QueryReachability;
+import io.bumpless.protocol.ManagerPeerMessage.Reachability;
+import io.bumpless.runtime.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Moves the leadership from a manager that cannot reach most gateways or most workers to one that
+ * can. Raft alone considers only the links between managers.
+ */
+final class LeadershipTransfer {
+  static final long ROUND_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Longer than managers take to notice that a node has stopped or started. */
+  private static final int REQUIRED_ROUND_COUNT = 5;
+
+  private static final List<NodeRole> ROLES = List.of(NodeRole.GATEWAY, NodeRole.WORKER);
+
+  private final Transport transport;
+  private final List<String> peers;
+  private final Consumer<String> onTransfer;
+
+  /** The peers that have reported more reachable roles than this leader in the current round. */
+  private final Set<String> candidates = new TreeSet<>();
+
+  private final Map<String, Integer> consecutiveRoundCounts = new TreeMap<>();
+  private long round;
+
+  LeadershipTransfer(Transport transport, List<String> peers, Consumer<String> onTransfer) {
+    this.transport = transport;
+    this.peers = peers;
+    this.onTransfer = onTransfer;
+  }
+
+  /** Call it every {@link #ROUND_INTERVAL_NS}. */
+  void startRound(boolean isLeader) {
+    round++;
+    consecutiveRoundCounts.keySet().retainAll(candidates);
+    candidates.clear();
+    if (isLeader && countReachableRoles() < ROLES.size()) {
+      peers.forEach(peer -> transport.send(peer, new QueryReachability(round)));
+    }
+  }
+
+  void handleQuery(String leader, QueryReachability query) {
+    transport.send(leader, new Reachability(query.round(), countReachableRoles()));
+  }
+
+  void handleReply(String peer, Reachability reply) {
+    if (reply.round() == round
+        && reply.roleCount() > countReachableRoles()
+        && candidates.add(peer)
+        && consecutiveRoundCounts.merge(peer, 1, Integer::sum) >= REQUIRED_ROUND_COUNT) {
+      consecutiveRoundCounts.clear();
+      onTransfer.accept(peer);
+    }
+  }
+
+  private int countReachableRoles() {
+    int roleCount = 0;
+    for (NodeRole role : ROLES) {
+      List<String> nodes = transport.getNodeNames(role);
+      if (2 * nodes.stream().filter(transport::probeNode).count() > nodes.size()) {
+        roleCount++;
+      }
+    }
+    return roleCount;
+  }
+}

@@ -1,0 +1,58 @@
+package io.bumpless.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.ManagerPeerMessage.QueryReachability;
+import io.bumpless.protocol.ManagerPeerMessage.Reachability;
+import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The leader reaches its gateway, but not its worker. */
+class LeadershipTransferTest implements Transport {
+  private final List<String> successors = new ArrayList<>();
+  private final LeadershipTransfer transfer =
+      new LeadershipTransfer(this, List.of("peer"), successors::add);
+  private long round;
+
+  @Test
+  void transfersToAPeerThatKeepsReachingMoreRoles() {
+    runRounds(2, 2, 2, 2, 2);
+
+    assertThat(successors).containsExactly("peer");
+  }
+
+  @Test
+  void keepsTheLeaderDuringOutagesThatThePeerNoticesLater() {
+    runRounds(2, 2, 2, 1, 1, 1, 1, 1, 1, 2, 2, 2, 1);
+
+    assertThat(successors).isEmpty();
+  }
+
+  private void runRounds(int... peerRoleCounts) {
+    for (int roleCount : peerRoleCounts) {
+      transfer.startRound(true);
+      // The transport may duplicate a message.
+      transfer.handleReply("peer", new Reachability(round, roleCount));
+      transfer.handleReply("peer", new Reachability(round, roleCount));
+    }
+  }
+
+  @Override
+  public void send(String peer, TrafficClass trafficClass, Message message) {
+    round = ((QueryReachability) message).round();
+  }
+
+  @Override
+  public boolean isWritable(String peer, TrafficClass trafficClass) {
+    return !peer.equals(NodeRole.WORKER.name());
+  }
+
+  @Override
+  public List<String> getNodeNames(NodeRole role) {
+    return List.of(role.name());
+  }
+}
