@@ -2,6 +2,8 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.api.ClusterStatus;
@@ -136,6 +138,50 @@ class HealthTest {
     assertThat(fixture.awaitResult(fixture.service.searchNames("TER-1")))
         .extracting(SearchResult::name)
         .containsExactly("filter-1");
+  }
+
+  @Test
+  void removedRegionIsNotListedBesideItsSuccessor() {
+    fixture.network.removeRegion(1);
+    fixture.applyChange("removal");
+    fixture.network.addRegion(1);
+    fixture.applyChange("addition");
+
+    assertThat(getStatus().regions())
+        .extracting(ClusterStatus.Region::name)
+        .containsExactly("group-sub-0", "group-sub-1");
+  }
+
+  @Test
+  void regionIsNotNamedAfterARemovedGroup() {
+    fixture.network.substations.remove("sub-1");
+    fixture.network.substations.put("mill", new SubstationSpec("mill", "control-1", null));
+    fixture.network.getComponent("filter-1").inputs = List.of("mill");
+    fixture.applyChange("renaming");
+
+    assertThat(getStatus().regions())
+        .extracting(ClusterStatus.Region::name)
+        .containsExactly("group-sub-0", "group-mill");
+  }
+
+  @Test
+  void substationOfAGroupWithoutAMajorityIsUnknown() {
+    fixture.crashNodes("gateway-0", "gateway-1");
+    fixture.runSeconds(2);
+
+    assertThat(
+            fixture
+                .awaitResult(fixture.service.listSubstations("group-sub-0"))
+                .getFirst()
+                .isReported())
+        .isFalse();
+  }
+
+  @Test
+  void firstChangeHasNoPreviousValues() {
+    assertThat(fixture.awaitResult(fixture.service.listEdits("initial")))
+        .extracting(FieldEdit::before)
+        .containsOnlyNulls();
   }
 
   private void reportCycles(GatewayReport.RecentCycles recent) {

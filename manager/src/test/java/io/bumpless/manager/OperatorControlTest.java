@@ -166,6 +166,22 @@ class OperatorControlTest {
         .hasMessageContainingAll("version 9", "versions 1 to " + FormatVersions.MANAGER_LOG);
   }
 
+  @Test
+  void freezeRefusesAChangeBehindAnUnfinishedRevert() {
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.applyChange("regretted");
+    cluster.workers.forEach(worker -> worker.unprepared.add("filter-0"));
+    cluster.submitRevert("undo", "regretted", false);
+    cluster.submitChange("queued");
+
+    cluster.awaitResult(
+        cluster.service.setSafeguard(
+            "administrator", new SafeguardRequest(Safeguard.FREEZE, true, "")));
+    cluster.runSeconds(1);
+
+    assertThat(cluster.getChange("queued").state()).isEqualTo(ChangeState.REFUSED);
+  }
+
   private boolean hasArtifact(String sha256) {
     return new ClusterState(cluster.log.readState()).getArtifacts().isComplete(sha256);
   }

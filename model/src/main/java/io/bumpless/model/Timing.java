@@ -7,6 +7,9 @@ package io.bumpless.model;
  * @param inputWaitUs time after the start of a tick from which an input may be refused
  */
 public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
+  /** Stands in before the first network. No valid network has it. */
+  public static final Timing NONE = new Timing(1, 0, 0);
+
   private static final long MICROSECONDS_PER_SECOND = 1_000_000;
 
   /** Returns the tick that contains {@code unixUs}. */

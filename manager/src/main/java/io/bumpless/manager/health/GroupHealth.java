@@ -48,8 +48,9 @@ public final class GroupHealth {
     return recent;
   }
 
+  /** Without a majority no tick is sealed, so no gateway can tell whether a substation sends. */
   public boolean isReported() {
-    return !members.isEmpty();
+    return hasMajority();
   }
 
   /** Returns the worst recent latency, or the length of an overdue backlog if that is longer. */
@@ -106,7 +107,9 @@ public final class GroupHealth {
                       name,
                       "group " + name + " lacks a gateway: " + deficit));
     }
-    collectCycleProblems(problems);
+    if (!getSubstations().isEmpty()) {
+      collectCycleProblems(problems);
+    }
     for (GatewayReport.SubstationStatus substation : recent.substations()) {
       if (substation.silentTickCount() > 0) {
         problems.addProblem(

@@ -10,6 +10,7 @@ import io.bumpless.manager.health.RegionHealth;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.api.ApiException;
@@ -32,10 +33,21 @@ final class NetworkViews {
 
   private final ClusterHealth health;
   private final ReportTotals totals;
+  private final Map<String, List<String>> delayedConsumersByProducer = new HashMap<>();
 
   NetworkViews(LeaderContext context) {
     health = StatusViews.captureHealth(context);
     totals = context.monitor().getTotals();
+    for (ComponentSpec consumer : health.deployment().network().components()) {
+      consumer
+          .definition()
+          .delayedInputs()
+          .forEach(
+              producer ->
+                  delayedConsumersByProducer
+                      .computeIfAbsent(producer, _ -> new ArrayList<>())
+                      .add(consumer.name()));
+    }
   }
 
   List<ComponentStatus> listComponents(String regionName) {
@@ -44,7 +56,7 @@ final class NetworkViews {
 
   /** Prefers components that have failed, then the costliest. The selection rarely changes. */
   List<ComponentStatus> listMonitoredComponents() {
-    return health.listRegions().stream()
+    return StatusViews.listRunningRegions(health).stream()
         .flatMap(this::describeComponents)
         .filter(component -> component.steps() != null)
         .sorted(
@@ -90,7 +102,7 @@ final class NetworkViews {
         .topology()
         .nodes()
         .forEach(node -> candidates.add(new SearchResult(SearchResult.Kind.NODE, node.name(), "")));
-    for (RegionHealth region : health.listRegions()) {
+    for (RegionHealth region : StatusViews.listRunningRegions(health)) {
       BiConsumer<SearchResult.Kind, String> addCandidate =
           (kind, name) -> candidates.add(new SearchResult(kind, name, region.name()));
       addCandidate.accept(SearchResult.Kind.REGION, region.name());
@@ -133,11 +145,12 @@ final class NetworkViews {
         health.observation().getStateBytes(component),
         definition.wcetUs(),
         totals.findSteps(componentHealth),
-        componentHealth.listProblems(region));
+        componentHealth.listProblems(region),
+        delayedConsumersByProducer.getOrDefault(definition.name(), List.of()));
   }
 
   private RegionHealth getRegion(String name) {
-    return health.listRegions().stream()
+    return StatusViews.listRunningRegions(health).stream()
         .filter(region -> region.name().equals(name))
         .findFirst()
         .orElseThrow(

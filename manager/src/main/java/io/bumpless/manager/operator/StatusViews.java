@@ -2,9 +2,11 @@ package io.bumpless.manager.operator;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.health.ClusterHealth;
+import io.bumpless.manager.health.GroupHealth;
 import io.bumpless.manager.health.RegionHealth;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.api.ApiException;
@@ -40,6 +42,15 @@ final class StatusViews {
                     ApiException.Code.UNAVAILABLE, "the new leader has not polled the nodes yet"));
   }
 
+  /** Leaves out removed regions, which run only until a cut retires them. */
+  static List<RegionHealth> listRunningRegions(ClusterHealth health) {
+    return health.listRegions().stream()
+        .filter(
+            region ->
+                !region.groups().stream().map(GroupHealth::getGroup).allMatch(Region::isRemoved))
+        .toList();
+  }
+
   StopVerdict checkSafeToStop(String node) {
     return health.checkSafeToStop(node);
   }
@@ -55,7 +66,7 @@ final class StatusViews {
         .forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
     List<Problem> problems = new ArrayList<>(health.listNodeProblems());
     List<ClusterStatus.Region> regions = new ArrayList<>();
-    for (RegionHealth region : health.listRegions()) {
+    for (RegionHealth region : listRunningRegions(health)) {
       List<Problem> regionProblems = region.listProblems();
       problems.addAll(regionProblems);
       regions.add(describeRegion(region, regionProblems));

@@ -1,6 +1,7 @@
 package io.bumpless.manager.state;
 
 import io.bumpless.model.plan.Replication;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.WorkerAssignment;
@@ -23,8 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record Region(List<GroupPlan> groups, List<DeployedComponent> components) {
 
+  /**
+   * Returns the name of its oldest group that is not removed, since a new group can reuse a removed
+   * one's name.
+   */
   public String getName() {
-    return groups.getFirst().name();
+    return groups.stream()
+        .filter(group -> !isRemoved(group))
+        .findFirst()
+        .orElse(groups.getFirst())
+        .name();
+  }
+
+  /** Returns true once a revision without substations has been activated. */
+  public static boolean isRemoved(GroupPlan group) {
+    GroupRevision newest = group.revisions().getLast();
+    return newest.substations().isEmpty() && newest.epoch().activationTick() != Epoch.NOT_ACTIVATED;
   }
 
   public int getId() {

@@ -80,6 +80,9 @@ public record FieldEdit(
 
   private static Map<String, String> getFields(Timing timing) {
     Map<String, String> fields = new LinkedHashMap<>();
+    if (timing.equals(Timing.NONE)) {
+      return fields;
+    }
     fields.put("rate_hz", Integer.toString(timing.rateHz()));
     fields.put("deadline_ms", formatMilliseconds(timing.deadlineUs()));
     fields.put("input_wait_ms", formatMilliseconds(timing.inputWaitUs()));

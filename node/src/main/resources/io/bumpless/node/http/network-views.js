@@ -17,6 +17,14 @@ function fetchRegion(name) {
   return Promise.all(["components", "substations"].map(part => queryLeader(`/regions/${encodeURIComponent(name)}/${part}`)));
 }
 
+/** Looks up the entry `name`, which a change may have moved out of `regionName`. Returns its region's name and content. */
+async function fetchRegionOf(kind, name, regionName) {
+  const content = await fetchRegion(regionName).catch(error => error.code === "not_found" ? [[], []] : Promise.reject(error));
+  if (content.flat().some(entry => entry.name === name)) return [regionName, ...content];
+  const match = (await searchNames(name)).find(candidate => candidate.kind === kind && candidate.name === name);
+  return match ? [match.region, ...await fetchRegion(match.region)] : [regionName, [], []];
+}
+
 function createHealthBadge({health}) {
   return createBadge(health, LEVELS_BY_HEALTH[health]);
 }
@@ -38,13 +46,18 @@ function formatMissedCount(region) {
   return region.is_missed_count_known ? formatNumber(region.missed_cycle_count) : "unknown";
 }
 
+function formatRecentMisses(substations) {
+  if (!substations.every(substation => substation.is_reported)) return "unknown";
+  return formatNumber(substations.reduce((sum, substation) => sum + substation.recent_missed_count, 0));
+}
+
 function createTotals({regions, nodes, epoch}) {
   const formatSum = field => formatNumber(regions.reduce((sum, region) => sum + region[field], 0));
   return createElement("div", {class: "totals", "data-key": "totals"}, Object.entries({
     Substations: formatSum("substation_count"),
     Components: formatSum("component_count"),
     "Nodes up": `${nodes.filter(node => node.is_up).length} of ${nodes.length}`,
-    "Missed cycles in total": regions.every(region => region.is_missed_count_known) ? formatSum("missed_cycle_count") : "unknown",
+    "Missed cycles of current regions": regions.every(region => region.is_missed_count_known) ? formatSum("missed_cycle_count") : "unknown",
     Epoch: epoch,
   }).map(([label, value]) => createElement("div", {}, createElement("strong", {}, value), label)));
 }
@@ -84,14 +97,14 @@ export async function renderRegion(status, name) {
         Latency: formatLatency(region),
         "Missed cycles in total": formatMissedCount(region),
         "Last checkpoint": region.cut_tick > 0 ? formatTickTime(region.cut_tick, status.timing) : "none yet",
-        "Latest changes": createList(status.changes.filter(change => change.regions.includes(name))
+        [`Among the cluster's last ${formatCount(status.changes.length, "change")}`]: createList(status.changes.filter(change => change.regions.includes(name))
           .slice(-RECENT_CHANGE_COUNT).reverse().map(change => createLink("change", change.id))),
       }))),
     createSection("Data flow", createGraph(components)),
     createSection("Substations", createTable(substations.toSorted((first, second) => isAffected(second) - isAffected(first)), {
       Substation: substation => createLink("substation", substation.name, name),
       Inputs: createSubstationBadge,
-      "Missed in the last minute": substation => formatNumber(substation.recent_missed_count),
+      "Missed in the last minute": substation => formatRecentMisses([substation]),
       "Command from": substation => createLink("component", substation.command_from, name),
     })),
     createSection("Components", createTable(components.toSorted((first, second) => second.problems.length - first.problems.length), {
@@ -119,8 +132,8 @@ function createStepProperties({steps, wcet_us}) {
   });
 }
 
-export async function renderComponent(status, name, regionName) {
-  const [components, substations] = await fetchRegion(regionName);
+export async function renderComponent(status, name, linkedRegion) {
+  const [regionName, components, substations] = await fetchRegionOf("component", name, linkedRegion);
   const component = components.find(candidate => candidate.name === name);
   if (!component) return renderMatches(status, name);
   const substationNames = new Set(substations.map(substation => substation.name));
@@ -139,14 +152,15 @@ export async function renderComponent(status, name, regionName) {
         Inputs: createLinks(component.inputs),
         "Delayed inputs": createList(component.delayed_inputs.map(input => createLink("find", input))),
         Consumers: createLinks(consumers.map(consumer => consumer.name)),
-        "Region's misses, last minute": formatNumber(substations.reduce((sum, substation) => sum + substation.recent_missed_count, 0)),
+        "Delayed consumers": createList(component.delayed_consumers.map(consumer => createLink("find", consumer))),
+        "Region's misses, last minute": formatRecentMisses(substations),
       })),
       createSection("Steps and declared metrics", createStepProperties(component))),
   ];
 }
 
-export async function renderSubstation(status, name, regionName) {
-  const [components, substations] = await fetchRegion(regionName);
+export async function renderSubstation(status, name, linkedRegion) {
+  const [regionName, components, substations] = await fetchRegionOf("substation", name, linkedRegion);
   const substation = substations.find(candidate => candidate.name === name);
   if (!substation) return renderMatches(status, name);
   const createLinks = isSelected => createList(components.filter(isSelected)
@@ -157,7 +171,7 @@ export async function renderSubstation(status, name, regionName) {
       Region: createLink("region", regionName),
       "Input group": substation.group,
       Gateways: createList(substation.gateways.map(gateway => createLink("node", gateway))),
-      "Missed in the last minute": substation.is_reported ? formatNumber(substation.recent_missed_count) : "unknown",
+      "Missed in the last minute": formatRecentMisses([substation]),
       "Read by": createLinks(component => component.inputs.includes(name)),
       "Command from": createLinks(component => component.name === substation.command_from),
     })),
@@ -165,11 +179,14 @@ export async function renderSubstation(status, name, regionName) {
   ];
 }
 
-/** Resolves a name whose kind or region is unknown. */
-export async function renderMatches(status, name) {
+/** Resolves a name whose kind or region is unknown. A group has no view, so it leads to the region `regionName`. */
+export async function renderMatches(status, name, regionName) {
   const matches = (await searchNames(name)).filter(match => match.name === name);
+  if (matches.length === 0 && regionName && (await fetchRegion(regionName))[1].some(substation => substation.group === name)) {
+    return renderRegion(status, regionName);
+  }
   if (matches.length === 0) return createNote(`The running network has no region, substation or component ${name}.`);
-  if (matches.length === 1 && location.hash === formatRoute("find", name)) {
+  if (matches.length === 1 && location.hash === formatRoute("find", name, regionName)) {
     location.replace(formatRoute(matches[0].kind, name, matches[0].region));
   }
   return createSection("Matches", createTable(matches, {

@@ -4,6 +4,8 @@ import {queryLeader} from "./api.js";
 import {createElement, updateChildren} from "./dom.js";
 import {createNote, formatRoute} from "./widgets.js";
 
+const MAX_RESULT_COUNT = 50;
+
 const input = document.getElementById("search");
 const list = document.getElementById("results");
 let results = [];
@@ -22,7 +24,8 @@ function renderResults() {
   updateChildren(list, results.length === 0 && createNote(message), results.map(({kind, name, region}, index) =>
     createElement("a", {
       id: `result-${index}`, role: "option", tabindex: -1, "aria-selected": index === selectedIndex, href: formatRoute(kind, name, region),
-    }, name, createElement("span", {class: "note"}, region && kind !== "region" ? `${kind} in ${region}` : kind))));
+    }, name, createElement("span", {class: "note"}, region && kind !== "region" ? `${kind} in ${region}` : kind))),
+  results.length >= MAX_RESULT_COUNT && createNote(`Only the ${MAX_RESULT_COUNT} shortest matches are listed.`));
   list.children[selectedIndex]?.scrollIntoView({block: "nearest"});
 }
 

@@ -59,7 +59,7 @@ export function createTable(items, columns, getKey = item => item.name) {
 }
 
 function createSubjectLinks({region, subjects, subject_count}) {
-  const links = subjects.slice(0, 3).map(name => createLink(region ? "find" : "node", name));
+  const links = subjects.slice(0, 3).map(name => createLink(region ? "find" : "node", name, region));
   return links.length > 0 && [createList(links), subject_count > links.length && ` and ${formatNumber(subject_count - links.length)} more`];
 }
 

@@ -169,6 +169,7 @@ final class FakeManager {
             8,
             5000,
             steps,
+            List.of(),
             List.of()));
   }
 }

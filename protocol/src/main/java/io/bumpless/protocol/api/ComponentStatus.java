@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A running component, and the workers that host it. {@code readyNodes} are up and caught up.
  *
  * @param steps null until a replica has sent a sample to this leader
+ * @param delayedConsumers the components of any region that read it as a delayed input
  */
 public record ComponentStatus(
     String name,
@@ -21,7 +22,8 @@ public record ComponentStatus(
     long stateBytes,
     long wcetUs,
     @Nullable Steps steps,
-    List<Problem> problems) {
+    List<Problem> problems,
+    List<String> delayedConsumers) {
 
   /**
    * The times are those of the slowest replica in the last few seconds. The counts are sums over

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param silenceUs the time since its last accepted input, or 0 if that is under a second
  * @param recentMissedCount its missed cycles in the last minute
- * @param isReported false if no gateway of its group answers, so that both numbers are unknown
+ * @param isReported false if no majority of its group's gateways votes, so that both numbers are
+ *     unknown
  */
 public record SubstationStatus(
     String name,
