@@ -79,9 +79,21 @@ public final class Main {
     System.exit(createCommandLine(arguments).setOut(stdout).execute(arguments));
   }
 
-  private static int executeAndCheckOutput(CommandLine.ParseResult parsed) {
-    int exitCode = new CommandLine.RunLast().execute(parsed);
+  private static int executeWithChecks(CommandLine.ParseResult parsed) {
     CommandLine command = parsed.commandSpec().commandLine();
+    for (String argument : parsed.originalArgs()) {
+      // The JVM replaces each byte that it cannot decode with this character.
+      if (argument.indexOf('\uFFFD') >= 0) {
+        command
+            .getErr()
+            .println(
+                "argument "
+                    + argument
+                    + " is not valid in the locale's encoding; use UTF-8 with LC_ALL=C.UTF-8");
+        return ExitCode.INVALID_INPUT;
+      }
+    }
+    int exitCode = new CommandLine.RunLast().execute(parsed);
     if (!command.getOut().checkError()) {
       return exitCode;
     }
@@ -113,7 +125,7 @@ public final class Main {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setExecutionStrategy(Main::executeAndCheckOutput)
+        .setExecutionStrategy(Main::executeWithChecks)
         .setExecutionExceptionHandler(new FailureHandler());
   }
 

@@ -68,4 +68,13 @@ class InvalidInputTest {
             "duplicate change id");
     assertThat(output).doesNotExist();
   }
+
+  @Test
+  void refusesAnArgumentThatTheLocaleCouldNotDecode() {
+    assertThat(
+            runCommand("set", "relay", "breaker=S\uFFFDd", "--cluster", directory)
+                .assertExitCode(2)
+                .stderr())
+        .contains("locale");
+  }
 }

@@ -130,6 +130,36 @@ public final class Instance {
     return sizesByName;
   }
 
+  /**
+   * Returns the size of a state of {@code previousFormat} after its migration, or 0 if it needs or
+   * has none.
+   *
+   * @param recordCounts those of its tables; empty for the initial counts
+   */
+  public long computeMigratedBytes(String previousFormat, List<Long> recordCounts) {
+    if (previousFormat.equals(profile.stateFormat())) {
+      return 0;
+    }
+    StateLayout source = StateLayout.parseDescription(previousFormat);
+    List<Long> counts =
+        recordCounts.size() == source.getTables().size()
+            ? recordCounts
+            : source.getTables().stream().map(TableLayout::getInitialRecordCount).toList();
+    try {
+      long sizeBytes = 0;
+      for (TableOrigin origin : component.planMigration(source)) {
+        long count =
+            origin.getRecordCount(
+                origin.getSourceIndex() < 0 ? 0 : counts.get(origin.getSourceIndex()));
+        sizeBytes +=
+            Math.min(count, origin.getLayout().maxRecordCount()) * origin.getLayout().recordBytes();
+      }
+      return sizeBytes;
+    } catch (ComponentException _) {
+      return 0;
+    }
+  }
+
   /** Returns a builder of the initial state. All work happens in {@link StateBuilder#advance}. */
   public StateBuilder createState() {
     return new InitialStateBuilder(this);

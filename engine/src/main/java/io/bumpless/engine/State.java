@@ -4,6 +4,8 @@ import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.engine.state.TableSet;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The off-heap state of one replica. It outlives the instances that step it. Only the stepping
@@ -25,6 +27,14 @@ public final class State implements AutoCloseable {
 
   public long getSizeBytes() {
     return tables.getSizeBytes();
+  }
+
+  public boolean hasGrown() {
+    return getSizeBytes() > tables.getLayout().getInitialSizeBytes();
+  }
+
+  public List<Long> getRecordCounts() {
+    return LongStream.of(tables.getRecordCounts()).boxed().toList();
   }
 
   /** Returns the size to which the tables can grow. */

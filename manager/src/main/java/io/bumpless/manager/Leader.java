@@ -3,10 +3,12 @@ package io.bumpless.manager;
 import io.bumpless.manager.change.AutomaticReverter;
 import io.bumpless.manager.change.ChangeScheduler;
 import io.bumpless.manager.change.RolloutDriver;
+import io.bumpless.manager.change.RunTimeTracker;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.health.HealthLog;
 import io.bumpless.manager.maintenance.Maintainer;
 import io.bumpless.manager.planning.PlanningService;
+import io.bumpless.manager.state.DesiredState;
 import java.util.Optional;
 
 /** What a manager does for the one term in which it leads. */
@@ -30,6 +32,7 @@ public final class Leader {
   private final HealthLog healthLog;
   private final AutomaticReverter reverter;
   private final RolloutDriver rollouts;
+  private final RunTimeTracker runTimes;
   private long timerCount;
   private boolean isAdvanceRequested = true;
   private boolean isAdvancePaused;
@@ -43,7 +46,8 @@ public final class Leader {
     healthLog = new HealthLog(context);
     maintainer = new Maintainer(context);
     reverter = new AutomaticReverter(context);
-    rollouts = new RolloutDriver(context);
+    runTimes = new RunTimeTracker(context);
+    rollouts = new RolloutDriver(context, runTimes);
   }
 
   public LeaderContext getContext() {
@@ -108,6 +112,7 @@ public final class Leader {
     }
     // One timer after a poll, its answers have arrived.
     if (timerCount % TIMERS_PER_POLL == 1 && !context.monitor().isInGracePeriod()) {
+      runTimes.observeChanges();
       rollouts.advance(reverter.revertDefects());
     }
     if (++timerCount % TIMERS_PER_MAINTENANCE == 0) {
@@ -128,6 +133,10 @@ public final class Leader {
     wasLastLayoutUsable =
         !context.monitor().isInGracePeriod()
             && (layout == null ? wasLastLayoutUsable : !layout.hasUnknownNodes());
-    return wasLastLayoutUsable ? Optional.ofNullable(layout) : Optional.empty();
+    DesiredState desired = context.getState().getDesired();
+    // The layout of a superseded transition is inconsistent until its driver has queued it again.
+    return wasLastLayoutUsable && desired.transitions().stream().noneMatch(desired::isSuperseded)
+        ? Optional.ofNullable(layout)
+        : Optional.empty();
   }
 }

@@ -6,10 +6,11 @@ import io.bumpless.manager.health.UtilizationCheck;
 import io.bumpless.manager.maintenance.RepairCache;
 import io.bumpless.manager.shadow.ShadowCoordinator;
 import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.EntryParts;
 import io.bumpless.manager.state.LogEntry;
-import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Topology;
 import io.bumpless.runtime.Environment;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** What the parts of a leader share. All of it but the replicated state ends with the term. */
@@ -28,8 +29,11 @@ public record LeaderContext(
     return state.get();
   }
 
-  public void propose(LogEntry entry) {
-    log.propose(VersionedCodec.ENTRY.encode(entry));
+  /** Proposes {@code entry}, and returns its stored size in bytes. */
+  public long propose(LogEntry entry) {
+    List<byte[]> parts = EntryParts.encodeEntry(entry);
+    parts.forEach(log::propose);
+    return parts.stream().mapToLong(part -> part.length).sum();
   }
 
   public LogEntry.Origin createOrigin(String user) {

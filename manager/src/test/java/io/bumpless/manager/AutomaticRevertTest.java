@@ -3,14 +3,17 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StepStatistics.ProblemKind;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AutomaticRevertTest {
@@ -96,6 +99,54 @@ class AutomaticRevertTest {
     cluster.runSeconds(3);
 
     assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "3, 2"})
+  void endedProblemsCountOnlyIfTheyShareATick(int offsetTicks, String expectedVersion) {
+    applyUpgrade(30_000);
+    int streamId = cluster.getComponent("filter-0").streamId();
+    for (int index = 0; index < 2; index++) {
+      long tick = cluster.getTick() + (long) index * offsetTicks;
+      var ended =
+          new StepStatistics.Problem(streamId, 2, ProblemKind.FAILING, tick, tick + 2, "", 0);
+      cluster.workers.get(index).steps =
+          new StepStatistics(3, List.of(), List.of(), List.of(ended));
+    }
+
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void overtakesARevertThatWaitsForItsApprover() {
+    cluster.network.getComponent("control-0").version = "2";
+    cluster.applyChange("earlier");
+    applyUpgrade(30_000);
+    enableSafeguard(Safeguard.SECOND_APPROVER);
+    cluster.submitRevert("pending", "earlier", false);
+    cluster.awaitState("pending", ChangeState.HELD);
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("1");
+    cluster.awaitState("pending", ChangeState.HELD);
+  }
+
+  @Test
+  void safeguardWatchesAnOperatorsRevertButNotAnAutomaticOne() {
+    enableSafeguard(Safeguard.AUTO_REVERT);
+    applyUpgrade(0);
+    cluster.submitRevert("undo", "upgrade", false);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+    assertThat(cluster.getChange("undo-revert-1").autoRevertMs()).isZero();
   }
 
   private void applyUpgrade(long autoRevertMs) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.api.ApiException;
@@ -17,6 +19,8 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.simulation.Simulation;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
 
 /** One production manager with fake gateways and workers, in simulated time. */
 final class ManagerFixture {
@@ -110,6 +115,20 @@ final class ManagerFixture {
 
   void submitRevert(String id, String revertedId, boolean resetState) {
     awaitResult(service.revertChange(USER, new RevertRequest(id, revertedId, resetState, "")));
+  }
+
+  /** Appends the entry that a release with log format 2 stored for {@code request}. */
+  void logFormatTwoRevert(RevertRequest request) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(2);
+    try (DeflaterOutputStream compressed = new DeflaterOutputStream(bytes)) {
+      compressed.write(
+          Codec.of(LogEntry.class, 2)
+              .encode(
+                  new LogEntry.Revert(request, new LogEntry.Origin(USER, simulation.getUnixUs()))));
+    }
+    log.propose(bytes.toByteArray());
+    runSeconds(1);
   }
 
   ChangeStatus getChange(String id) {

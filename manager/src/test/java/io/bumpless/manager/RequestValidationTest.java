@@ -10,8 +10,11 @@ import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RolloutRequest;
+import io.bumpless.protocol.http.ApiLimits;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,5 +83,23 @@ class RequestValidationTest {
         .contains("internal error", "NullPointerException");
     cluster.workers.forEach(worker -> worker.maxInspectionResultCount = Integer.MAX_VALUE);
     cluster.applyChange("next");
+  }
+
+  @Test
+  void appliesAChangeWhosePlanExceedsOneLogEntry() {
+    byte[] model = new byte[9 << 20];
+    new Random(1).nextBytes(model);
+    cluster
+        .network
+        .getComponent("filter-0")
+        .params
+        .put("model", Base64.getEncoder().encodeToString(model));
+
+    cluster.applyChange("large");
+
+    assertThat(cluster.getComponent("filter-0").spec().definition().params().get("model"))
+        .hasSize(12 << 20);
+    assertThat(cluster.log.entries.stream().map(entry -> entry.length))
+        .allMatch(length -> length <= ApiLimits.MAX_BODY_BYTES);
   }
 }

@@ -7,7 +7,9 @@ import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Sha256;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
@@ -131,5 +133,68 @@ class RevertTest {
     cluster.submitRevert("undo", "regretted", false);
 
     cluster.awaitState("undo", ChangeState.APPLIED);
+  }
+
+  @Test
+  void recordsTheDeletionOfState() {
+    filter.version = "2";
+    cluster.applyChange("regretted");
+
+    cluster.submitRevert("undo", "regretted", true);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+
+    assertThat(cluster.awaitResult(cluster.service.getAdministration()).actions())
+        .extracting(Administration.Action::description)
+        .containsExactly("deleted the state of filter-0");
+  }
+
+  @Test
+  void keepsLaterEditsThatHaveTheRevertedValues() {
+    filter.version = "2";
+    filter.params.put("gain", "16");
+    cluster.network.addComponent("meter", "sub-0");
+    cluster.applyChange("regretted");
+    filter.params.put("gain", "24");
+    cluster.network.components.remove("meter");
+    cluster.applyChange("removal");
+    filter.params.put("gain", "16");
+    cluster.network.addComponent("meter", "filter-0");
+    cluster.applyChange("addition");
+
+    cluster.submitRevert("undo", "regretted", false);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+
+    filter.version = "1";
+    assertThat(cluster.getDeployment().network()).isEqualTo(cluster.network.build());
+  }
+
+  @Test
+  void revertsTwoEditsOfOneFieldInReverseOrder() {
+    for (String version : List.of("2", "3")) {
+      filter.version = version;
+      cluster.applyChange(version);
+    }
+
+    for (String version : List.of("3", "2")) {
+      cluster.submitRevert("undo-" + version, version, false);
+      cluster.awaitState("undo-" + version, ChangeState.APPLIED);
+    }
+
+    assertThat(cluster.getComponent("filter-0").spec().definition().version()).isEqualTo("1");
+  }
+
+  @Test
+  void recordsTheJarThatItPutsBack() {
+    String sha256 = Sha256.computeHex(new byte[1]);
+    cluster.awaitResult(cluster.service.storeArtifact(sha256, new byte[1]));
+    filter.artifactSha256 = sha256;
+    cluster.applyChange("upgrade");
+    filter.artifactSha256 = null;
+    cluster.applyChange("regretted");
+
+    cluster.submitRevert("undo", "regretted", false);
+
+    assertThat(cluster.awaitState("undo", ChangeState.APPLIED).artifactSha256s())
+        .containsExactly(sha256);
   }
 }

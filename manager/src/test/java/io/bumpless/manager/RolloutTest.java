@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RolloutTest {
   private static final int REGION_COUNT = 20;
@@ -119,6 +121,22 @@ class RolloutTest {
     cluster.network.removeRegion(0);
 
     assertSecondWaveWaits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-0 gateway-1", "gateway-0 gateway-1 gateway-2 manager-0"})
+  void outageDoesNotUseUpTheWaitOrTheRevertPeriod(String nodes) {
+    startRollout(List.of(), List.of());
+    cluster.runSeconds(2);
+    cluster.crashNodes(nodes.split(" ", -1));
+    cluster.runSeconds(40);
+    cluster.startNodes(nodes.split(" ", -1));
+    cluster.runSeconds(5);
+
+    assertThat(getRollout().waves().get(1).state()).isNull();
+    cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+    assertThat(countUpgradedRegions()).isZero();
   }
 
   private void assertSecondWaveWaits() {

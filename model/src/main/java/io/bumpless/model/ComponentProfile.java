@@ -19,7 +19,10 @@ public record ComponentProfile(
     String stateFormat,
     String outputType,
     List<String> inputTypes) {
-  /** Accounts for a saved state whose growable tables make it larger than the initial state. */
+  /**
+   * Accounts for a saved or migrated state whose growable tables make it larger than the initial
+   * state.
+   */
   public ComponentProfile withMinStateBytes(long sizeBytes) {
     return new ComponentProfile(
         Math.max(stateBytes, sizeBytes), isStateful, stateFormat, outputType, inputTypes);

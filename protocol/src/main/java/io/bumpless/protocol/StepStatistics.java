@@ -1,16 +1,44 @@
 package io.bumpless.protocol;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * What a worker reports about the steps of its replicas. Its size is bounded, whatever their count.
+ * What a worker reports about the steps of its replicas.
  *
  * @param failedStepCount steps that failed by themselves since the worker started
- * @param problems the replicas that fail or overrun now, up to a limit
+ * @param problems the replicas that fail or overrun now, in {@link Problem#STREAM_ORDER}. Beyond a
+ *     limit, only significant ones are listed
  * @param samples some of the replicas; each gets its turn every few seconds
+ * @param endedProblems the first failure and the longest overrun that have ended in each running
+ *     revision, up to a limit. No leader may have seen them
  */
-public record StepStatistics(long failedStepCount, List<Problem> problems, List<Sample> samples) {
+public record StepStatistics(
+    long failedStepCount,
+    List<Problem> problems,
+    List<Sample> samples,
+    List<Problem> endedProblems) {
   public static final StepStatistics EMPTY = new StepStatistics(0, List.of(), List.of());
+
+  public StepStatistics(long failedStepCount, List<Problem> problems, List<Sample> samples) {
+    this(failedStepCount, problems, samples, List.of());
+  }
+
+  /** Returns the current problems of one component. */
+  public List<Problem> findProblems(int streamId) {
+    List<Problem> found = new ArrayList<>();
+    for (ProblemKind kind : ProblemKind.values()) {
+      int index =
+          Collections.binarySearch(
+              problems, new Problem(streamId, 0, kind, 0, 0, "", 0), Problem.STREAM_ORDER);
+      if (index >= 0) {
+        found.add(problems.get(index));
+      }
+    }
+    return found;
+  }
 
   /** What is wrong with a replica's steps. */
   public enum ProblemKind {
@@ -33,7 +61,25 @@ public record StepStatistics(long failedStepCount, List<Problem> problems, List<
       long firstTick,
       long lastTick,
       String detail,
-      long stepTimeNs) {}
+      long stepTimeNs) {
+    public static final Comparator<Problem> STREAM_ORDER =
+        Comparator.comparingInt(Problem::streamId).thenComparing(Problem::kind);
+
+    /**
+     * Smaller excesses over {@code wcet_us} are within the error of measuring a step by the wall
+     * clock.
+     */
+    private static final long MIN_OVERRUN_NS = 1_000_000;
+
+    public boolean isSignificant(long wcetNs) {
+      return kind == ProblemKind.FAILING || stepTimeNs - wcetNs >= MIN_OVERRUN_NS;
+    }
+
+    public Problem withoutDetail() {
+      return new Problem(
+          streamId, revisionEpoch, kind, firstTick, lastTick, "no detail", stepTimeNs);
+    }
+  }
 
   /**
    * One replica. The counts are totals since the worker created it, and the times cover the steps

@@ -16,11 +16,16 @@ public sealed interface WorkerCommand extends Message {
   /** Asks for a {@link WorkerReport.Inspection} of definitions that a change proposes. */
   record Inspect(long requestId, List<Candidate> candidates) implements WorkerCommand {}
 
-  /** A proposed definition, with the running one whose state it would take over. */
+  /**
+   * A proposed definition, with the running one whose state it would take over.
+   *
+   * @param previousRecordCounts those of the tables of that state; empty if none has grown
+   */
   record Candidate(
       ComponentDefinition definition,
       @Nullable ComponentDefinition previous,
-      String previousStateFormat) {}
+      String previousStateFormat,
+      List<Long> previousRecordCounts) {}
 
   /** Asks for a {@link WorkerReport.StateReply}. */
   record StateRequest(long requestId, StateOperation operation) implements WorkerCommand {}

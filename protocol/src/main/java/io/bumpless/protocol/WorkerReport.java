@@ -24,7 +24,8 @@ public sealed interface WorkerReport extends Message {
    * @param rehearsals the passed rehearsals of the uncommitted epochs, in ascending order of their
    *     streams
    * @param checkpoints every snapshot on this worker's disk
-   * @param stateSizes the replicas with at least 1 MiB of state
+   * @param stateSizes the replicas with a table that has grown or at least 1 MiB of state, in
+   *     ascending order of their streams
    * @param divergenceCount entries, since the restart, whose copies differed
    * @param clusterRevision the revision of this worker's cluster file
    */
@@ -50,6 +51,14 @@ public sealed interface WorkerReport extends Message {
           Collections.binarySearch(
               rehearsals, new Rehearsal(streamId, 0, 0, 0, 0), Rehearsal.STREAM_ORDER);
       return index < 0 ? null : rehearsals.get(index);
+    }
+
+    /** Returns the reported state size of a component, or null. */
+    public @Nullable StateSize findStateSize(int streamId) {
+      int index =
+          Collections.binarySearch(
+              stateSizes, new StateSize(streamId, 0, List.of()), StateSize.STREAM_ORDER);
+      return index < 0 ? null : stateSizes.get(index);
     }
 
     /** Returns the digest of a snapshot or saved state on this worker's disk, or null. */
@@ -89,8 +98,11 @@ public sealed interface WorkerReport extends Message {
    */
   record Checkpoint(long tick, int[] streamIds, int[] digests) {}
 
-  /** The current state size of a replica. */
-  record StateSize(int streamId, long sizeBytes) {}
+  /** The current state size of a replica, and the record count of each of its tables. */
+  record StateSize(int streamId, long sizeBytes, List<Long> recordCounts) {
+    public static final Comparator<StateSize> STREAM_ORDER =
+        Comparator.comparingInt(StateSize::streamId);
+  }
 
   /** The answer to a {@link WorkerCommand.Inspect}: one result per candidate, in order. */
   record Inspection(long requestId, List<InspectionResult> results) implements WorkerReport {}

@@ -74,6 +74,9 @@ final class ChangeTracker {
     if (wasCommitted && answer.state() != ChangeState.APPLIED) {
       throw new AssertionError("P3: a committed change was lost: " + describeChange());
     }
+    if (answer.reason().startsWith("internal error")) {
+      throw new AssertionError("a defect of the manager ended a change: " + describeChange());
+    }
     if (hasEnded()) {
       log.addEvent(
           describeChange() + " epoch=" + answer.epoch() + " tick=" + answer.activationTick());

@@ -5,9 +5,13 @@ import static io.bumpless.simulator.Probes.createProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.simulation.MemoryStorage;
@@ -98,6 +102,33 @@ class SnapshotDurabilityTest {
     fixture.testbed.checkDeadlines(result -> result.tick() > replacedTick);
     assertThat(fixture.testbed.feed.getResults().values())
         .noneMatch(result -> result.tick() > replacedTick && result.hasFailed());
+  }
+
+  @Test
+  void resettingAProducerDoesNotEndTheFailureOfItsConsumer() {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    for (int version = 1; version <= 2; version++) {
+      fixture.applyNetwork(
+          createNetwork(
+              createProbe("a-filter", version, "a"), createProbe("a-relay", 1, "a-filter")));
+    }
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+    eraseDisks(fixture, "worker-0", "worker-1", "worker-2");
+    fixture.startNodes(NodeRole.WORKER);
+    fixture.runSeconds(10);
+
+    RevertRequest reset = new RevertRequest("reset", "change-1", true, "");
+    ChangeStatus status =
+        fixture.testbed.awaitChange(service -> service.revertChange("operator", reset));
+    assertThat(status.state()).isEqualTo(ChangeState.APPLIED);
+    fixture.runSeconds(10);
+
+    assertThat(fixture.testbed.feed.getResults().values())
+        .filteredOn(
+            result ->
+                result.tick() >= status.activationTick() && result.input() == InputAnswer.ACCEPTED)
+        .isNotEmpty()
+        .allMatch(CycleResult::hasFailed);
   }
 
   private static void eraseDisks(FaultFixture fixture, String... workers) {

@@ -46,6 +46,10 @@ public final class ApplyCommand extends OperatorCommand {
             "--state: " + files.getNetworkPath() + " has no component " + name);
       }
     }
+    if (Repetition.isAccepted(
+        () -> client.getChange(request.id()), () -> client.submitChange(request))) {
+      return ChangeProgress.followChange(client, request.id(), request.hold(), output);
+    }
     ChangePreview preview = client.previewChange(request);
     long runningEpoch = preview.plan().baseEpoch();
     if (baseEpoch != null && baseEpoch > runningEpoch) {
@@ -57,9 +61,7 @@ public final class ApplyCommand extends OperatorCommand {
       return ExitCode.FAILURE;
     }
     output.printProgress("submitting change " + request.id());
-    if (!preview.diff().isEmpty()
-        || !importedStates.isEmpty()
-        || !isApplied(client, request.id())) {
+    if (!preview.diff().isEmpty() || !importedStates.isEmpty() || !isApplied(client, request)) {
       client.submitChange(pinToPreview(request, preview));
     }
     return ChangeProgress.followChange(client, request.id(), request.hold(), output);
@@ -74,14 +76,14 @@ public final class ApplyCommand extends OperatorCommand {
         .withBaseEpoch(baseEpoch);
   }
 
-  private static boolean isApplied(OperatorClient client, String id) throws IOException {
-    try {
-      return client.getChange(id).state() == ChangeState.APPLIED;
-    } catch (ApiException e) {
-      if (e.getCode() != ApiException.Code.NOT_FOUND) {
-        throw e;
-      }
-      return false;
-    }
+  /** A repetition with rebuilt JARs has another source hash, but no edit once it is applied. */
+  private static boolean isApplied(OperatorClient client, ChangeRequest request)
+      throws IOException {
+    return Repetition.trySend(() -> client.getChange(request.id()), ApiException.Code.NOT_FOUND)
+        .filter(
+            known ->
+                known.state() == ChangeState.APPLIED
+                    && known.autoRevertMs() >= request.autoRevertMs())
+        .isPresent();
   }
 }

@@ -11,6 +11,7 @@ import io.bumpless.protocol.api.PlanReport;
 import java.io.Console;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -77,7 +78,7 @@ final class ChangeOptions {
       return false;
     }
     Set<String> deletedNames = new TreeSet<>(importedNames);
-    plan.addedComponents().forEach(deletedNames::remove);
+    deletedNames.retainAll(new HashSet<>(plan.removedComponents()));
     output.printProgress(
         EditText.describePreview(preview) + PlanCommand.describePlan(plan, deletedNames));
     deletedNames.addAll(plan.deletedState().keySet());

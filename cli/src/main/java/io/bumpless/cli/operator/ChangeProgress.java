@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns successive statuses of a change into progress lines. */
@@ -88,6 +89,12 @@ public final class ChangeProgress {
               "; end it with `bumpless commit` or `bumpless cancel`\n" + describeRehearsals(status);
           case QUEUED, PREPARING, COMMITTED, REFUSED, ROLLED_BACK -> "";
         };
+  }
+
+  static String describeWarnings(ChangeStatus status) {
+    return status.warnings().stream()
+        .map(warning -> "warning: " + Text.escapeControls(warning) + "\n")
+        .collect(Collectors.joining());
   }
 
   private static String describeState(ChangeStatus status) {

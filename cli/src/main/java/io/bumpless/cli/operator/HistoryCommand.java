@@ -31,7 +31,7 @@ public final class HistoryCommand extends OperatorCommand {
       List<FieldEdit> edits = client.listEdits(id);
       output.printResult(
           new ResultWithEdits(change, edits),
-          () -> EditText.describeEdits(edits) + describeChange(change));
+          () -> EditText.describeEdits(edits) + describeChange(change, edits));
     }
     return ExitCode.SUCCESS;
   }
@@ -53,7 +53,10 @@ public final class HistoryCommand extends OperatorCommand {
     return Text.formatTable(rows);
   }
 
-  private static String describeChange(ChangeStatus change) {
+  private static String describeChange(ChangeStatus change, List<FieldEdit> edits) {
+    boolean hasDetails =
+        !change.substations().isEmpty()
+            || (change.state() == ChangeState.APPLIED && !edits.isEmpty());
     return Text.formatTable(
             List.of(
                 List.of("submitted", Text.formatTime(change.submittedUs())),
@@ -61,6 +64,7 @@ public final class HistoryCommand extends OperatorCommand {
                 List.of("decided by", change.decidedBy()),
                 List.of("comment", change.comment()),
                 List.of("reverts", change.revertedId()),
+                List.of("reverted by", change.revertedBy()),
                 List.of("rollout", change.rolloutId()),
                 List.of(
                     "automatic revert",
@@ -69,7 +73,10 @@ public final class HistoryCommand extends OperatorCommand {
                         : "for " + Text.formatDuration(1000 * change.autoRevertMs())),
                 List.of("regions", Text.formatNames(change.regions())),
                 List.of("artifacts", String.join(", ", change.artifactSha256s())),
-                List.of("substations", Text.formatNames(change.substations()))))
+                List.of(
+                    "substations",
+                    hasDetails ? Text.formatNames(change.substations()) : "not recorded")))
+        + ChangeProgress.describeWarnings(change)
         + ChangeProgress.describeResult(change)
         + ShadowText.describeRuns(change.shadowRuns());
   }

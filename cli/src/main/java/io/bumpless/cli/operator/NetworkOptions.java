@@ -52,6 +52,10 @@ final class NetworkOptions {
     for (Map.Entry<String, byte[]> artifact : artifacts.entrySet()) {
       client.uploadArtifact(artifact.getKey(), artifact.getValue());
     }
-    return requestFactory.apply(file.network()).withBase(base).withoutUneditedEntries();
+    return requestFactory
+        .apply(file.network())
+        .withBase(base)
+        .withoutUneditedEntries()
+        .withDefaultSource();
   }
 }

@@ -38,6 +38,10 @@ public final class RevertCommand extends OperatorCommand {
     client.revertChange(
         new RevertRequest(
             submission.getId(), revertedId, resetState, restoreState, submission.getComment()));
-    return ChangeProgress.followChange(client, submission.getId(), output);
+    int exitCode = ChangeProgress.followChange(client, submission.getId(), output);
+    ChangeProgress.describeWarnings(client.getChange(submission.getId()))
+        .lines()
+        .forEach(output::printProgress);
+    return exitCode;
   }
 }

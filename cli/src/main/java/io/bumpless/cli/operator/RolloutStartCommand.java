@@ -62,18 +62,16 @@ final class RolloutStartCommand extends OperatorCommand {
     waveSizes.forEach(size -> CommandException.checkRange("--waves", size, 1, Integer.MAX_VALUE));
     ChangeRequest change =
         files.uploadRequest(client, network -> options.createRequest(network, Map.of()));
-    ChangePreview preview = client.previewChange(change);
-    if (!options.reviewChange(preview, Set.of(), output)) {
-      return ExitCode.FAILURE;
+    if (!Repetition.isAccepted(
+        () -> client.getRollout(change.id()), () -> startRollout(client, change))) {
+      ChangePreview preview = client.previewChange(change);
+      if (!options.reviewChange(preview, Set.of(), output)) {
+        return ExitCode.FAILURE;
+      }
+      output.printProgress("starting rollout " + change.id());
+      startRollout(client, change.base() == null ? change.withEdits(preview.diff()) : change);
     }
-    output.printProgress("starting rollout " + change.id());
-    RolloutStatus status =
-        client.startRollout(
-            new RolloutRequest(
-                change.base() == null ? change.withEdits(preview.diff()) : change,
-                waitPeriod.toMillis(),
-                waveSizes,
-                firstRegions));
+    RolloutStatus status = client.getRollout(change.id());
     Set<RolloutStatus.Wave> printedWaves = new HashSet<>();
     while (!isDetached && !status.state().isFinal()) {
       for (RolloutStatus.Wave wave : status.waves()) {
@@ -90,5 +88,11 @@ final class RolloutStartCommand extends OperatorCommand {
     return status.state().isFinal() && status.state() != RolloutState.COMPLETED
         ? ExitCode.FAILURE
         : ExitCode.SUCCESS;
+  }
+
+  private RolloutStatus startRollout(OperatorClient client, ChangeRequest change)
+      throws IOException {
+    return client.startRollout(
+        new RolloutRequest(change, waitPeriod.toMillis(), waveSizes, firstRegions));
   }
 }

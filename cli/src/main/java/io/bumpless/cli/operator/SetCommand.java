@@ -5,7 +5,9 @@ import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
 import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.http.ApiJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +38,16 @@ public final class SetCommand extends OperatorCommand {
     Network base = client.getNetwork(name);
     Network edited =
         new Network(base.timing(), List.of(), List.of(setParams(base.components().getFirst())));
-    ChangeRequest request = options.createRequest(edited, Map.of()).withBase(base);
+    ChangeRequest request =
+        options
+            .createRequest(edited, Map.of())
+            .withBase(base)
+            .withSourceSha256(
+                Sha256.computeHex(ApiJson.writeValue(List.of(name, new TreeMap<>(values)))));
+    if (Repetition.isAccepted(
+        () -> client.getChange(request.id()), () -> client.submitChange(request))) {
+      return ChangeProgress.followChange(client, request.id(), request.hold(), output);
+    }
     if (!options.reviewChange(client.previewChange(request), Set.of(), output)) {
       return ExitCode.FAILURE;
     }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -309,6 +310,74 @@ class OperatorCommandsTest {
 
     assertThat(runCommand(ExitCode.FAILURE, "set", "relay", "output_bytes=16", "--id=setting"))
         .contains("change setting held");
+  }
+
+  @Test
+  void repeatedCommandsFollowTheirFirstSubmission() throws IOException {
+    Object[] setting = {"set", "relay", "output_bytes=16", "--id=setting"};
+    Object[] rollout = {
+      "rollout", "start", writeNetwork("relay", "2", "none"), "--wait=1s", "--id=upgrade"
+    };
+    runCommand(ExitCode.SUCCESS, rollout);
+    runCommand(ExitCode.SUCCESS, setting);
+
+    runCommand(ExitCode.SUCCESS, setting);
+    runCommand(ExitCode.SUCCESS, rollout);
+    runCommand(ExitCode.SUCCESS, "apply", writeNetwork("relay", "1", "none"), "--id=first");
+
+    assertThat(cluster.runForJson("history")).hasSize(3);
+    assertThat(runCommand(ExitCode.FAILURE, "set", "relay", "output_bytes=32", "--id=setting"))
+        .contains("needs another id");
+  }
+
+  @Test
+  void repeatedIdWithOtherOptionsIsRefused() {
+    runCommand(ExitCode.SUCCESS, "set", "relay", "output_bytes=16", "--id=setting", "--hold");
+
+    assertThat(
+            runCommand(
+                ExitCode.FAILURE,
+                "set",
+                "relay",
+                "output_bytes=16",
+                "--id=setting",
+                "--hold",
+                "--auto-revert=1m"))
+        .contains("needs another id");
+  }
+
+  @Test
+  void revertShowsTheWarningsOfItsPlan() throws IOException {
+    Path slow = Path.of(writeNetwork("relay", "1", "none"));
+    Files.writeString(slow, Files.readString(slow).replace("wcet_us: 50", "wcet_us: 90000"));
+    runCommand(ExitCode.SUCCESS, "apply", slow, "--allow-unproven");
+    runCommand(ExitCode.SUCCESS, "apply", writeNetwork("relay", "1", "none"), "--id=fast");
+
+    assertThat(runCommand(ExitCode.SUCCESS, "revert", "fast", "--reset-state", "--id=undo"))
+        .contains("not proven");
+    assertThat(runCommand(ExitCode.SUCCESS, "history", "undo"))
+        .contains("not proven", "deletes state of relay");
+  }
+
+  @Test
+  void overtakenChangeKeepsItsDeletedImport() throws Exception {
+    Path file = temporaryDirectory.resolve("relay.state");
+    String upgrade = writeNetwork("relay", "2", "none");
+    runCommand(ExitCode.SUCCESS, "apply", upgrade, "--id=upgrade");
+    runCommand(ExitCode.SUCCESS, "state", "export", "relay", file);
+    String id = cluster.runForJson("state", "import", file).get("id").asText();
+    runCommand(
+        ExitCode.SUCCESS, "apply", upgrade, "--state=relay=" + id, "--yes", "--hold", "--id=load");
+
+    runCommand(ExitCode.SUCCESS, "state", "delete", id);
+    assertThat(cluster.runForJson("state", "list")).isEmpty();
+    runCommand(ExitCode.SUCCESS, "revert", "upgrade");
+
+    InProcessCluster.waitUntil(
+        () ->
+            !Set.of("queued", "preparing")
+                .contains(cluster.runForJson("history", "load").get("state").asText()));
+    runCommand(ExitCode.SUCCESS, "commit", "load");
   }
 
   private String getRunningVersion() throws IOException {

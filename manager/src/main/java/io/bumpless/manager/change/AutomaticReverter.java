@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -43,11 +44,12 @@ public final class AutomaticReverter {
       return defectsByChange;
     }
     Set<String> revertedIds = new HashSet<>();
+    Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange = new HashMap<>();
     for (DefectDetector.Defect defect :
         new DefectDetector(
                 context.getState().getDesired().deployment(), context.monitor().observe())
             .findDefects()) {
-      List<Change> candidates = findWatchingChanges(defect);
+      List<Change> candidates = findWatchingChanges(defect, editsByChange);
       candidates.forEach(
           change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
       // A defect that outlasts this revert is then attributed to the next candidate.
@@ -62,36 +64,36 @@ public final class AutomaticReverter {
    * Returns the changes in whose period {@code defect} began, and of which the component still has
    * an edit, newest first.
    */
-  private List<Change> findWatchingChanges(DefectDetector.Defect defect) {
-    ChangeQueue changes = context.getState().getChanges();
+  private List<Change> findWatchingChanges(
+      DefectDetector.Defect defect,
+      Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
     List<Change> candidates = new ArrayList<>();
-    for (Change change : changes.getRevertible().reversed()) {
-      for (NetworkDiff.ComponentEdit edit :
-          requireNonNull(changes.findDiff(change.getId())).components()) {
-        if (!edit.name().equals(defect.component().name()) || isReverted(change)) {
-          continue;
-        }
-        if (isInPeriod(change, defect.firstTick()) && edit.isInEffect(defect.component())) {
+    for (Change change : context.getState().getChanges().getRevertible().reversed()) {
+      if (isInPeriod(change, defect.firstTick())) {
+        NetworkDiff.ComponentEdit edit =
+            editsByChange
+                .computeIfAbsent(change.getId(), this::indexRemainingEdits)
+                .get(defect.component().name());
+        if (edit != null && edit.isInEffect(defect.component())) {
           candidates.add(change);
-        }
-        // Earlier changes edited another component of this name.
-        if (edit.before() == null && !change.isRevert()) {
-          return candidates;
         }
       }
     }
     return candidates;
   }
 
-  private boolean isReverted(Change change) {
-    return context.getState().getChanges().findReverts(change.getId()).stream()
-        .anyMatch(revert -> revert.state() == ChangeState.APPLIED && !isReverted(revert));
+  private Map<String, NetworkDiff.ComponentEdit> indexRemainingEdits(String changeId) {
+    ChangeQueue changes = context.getState().getChanges();
+    return changes.findEffectiveRevert(changeId).isPresent()
+        ? Map.of()
+        : requireNonNull(changes.findRemainingDiff(changeId)).components().stream()
+            .collect(Collectors.toMap(NetworkDiff.ComponentEdit::name, edit -> edit));
   }
 
   private boolean isInPeriod(Change change, long tick) {
-    long elapsedTicks = tick - change.result().epoch().activationTick();
-    return elapsedTicks >= 0
-        && elapsedTicks
+    return change.submission().autoRevertMs() > 0
+        && tick >= change.result().epoch().activationTick()
+        && change.result().countRunTicks(tick)
             < context
                 .getState()
                 .getDesired()

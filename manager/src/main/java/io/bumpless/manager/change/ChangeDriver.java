@@ -11,6 +11,7 @@ import io.bumpless.manager.planning.Inspection;
 import io.bumpless.manager.planning.Plan;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.planning.Refusals;
+import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.ClusterState;
@@ -22,9 +23,12 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.PlanReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeDriver {
   private static final long PROPOSAL_RETRY_NS = 1_000_000_000;
+
+  /** A large entry is not proposed again while it may still be replicating at 2 MB/s. */
+  private static final long REPLICATION_NS_PER_BYTE = 500;
 
   /** How long a change that could be committed waits for the slowest nodes. */
   private static final long STRAGGLER_TIMEOUT_NS = 3_000_000_000L;
@@ -116,6 +123,11 @@ final class ChangeDriver {
     }
     if (!change.isCommitted() && context.getState().getAdministration().isFrozenFor(change)) {
       abort("a change freeze is in force");
+      return;
+    }
+    if (change.state() != ChangeState.QUEUED
+        && context.getState().getDesired().isSuperseded(getTransition())) {
+      propose(new LogEntry.Requeue(getTransition().epoch()));
       return;
     }
     switch (change.state()) {
@@ -226,10 +238,30 @@ final class ChangeDriver {
                   plan.transition(),
                   !plan.report().deletedState().isEmpty(),
                   context.getState().getDesired().deployment(),
-                  holders)));
+                  holders),
+              listWarnings(plan.report(), replacement)));
     } else {
       refuse(plan.report().refusals());
     }
+  }
+
+  /** An approver has not seen the plan, and a revert has no preview. */
+  private List<String> listWarnings(PlanReport report, StateReplacement replacement) {
+    List<String> warnings = new ArrayList<>();
+    Set<String> deletedNames = new TreeSet<>(report.deletedState().keySet());
+    Set<String> replacedNames = replacement.getSizesByComponent().keySet();
+    if (!replacedNames.isEmpty() && change.submission().stateMode() != Change.StateMode.RESET) {
+      warnings.add(
+          "the change starts "
+              + AdministrationLog.formatNames(replacedNames)
+              + " from a saved state");
+      deletedNames.removeAll(replacedNames);
+    }
+    if (!deletedNames.isEmpty()) {
+      warnings.add("the change deletes state of " + AdministrationLog.formatNames(deletedNames));
+    }
+    warnings.addAll(report.warnings());
+    return Refusals.truncateLines(warnings);
   }
 
   /** A scope cannot lock the name of an automatic group, which only planning chooses. */
@@ -277,14 +309,15 @@ final class ChangeDriver {
       return;
     }
     long epoch = transition.epoch();
+    boolean wasCommitted = change.decision().unixUs() != 0;
     boolean isHeld =
-        (change.request() != null && change.request().hold())
-            || !state.getAdministration().isApprovedBy(change, LogEntry.Origin.MANAGER);
+        (change.request() != null && change.request().hold() && !wasCommitted)
+            || !state.getAdministration().isApprovedBy(change, change.decision().user());
     if (isHeld) {
       propose(new LogEntry.Hold(epoch, preparation.getRehearsals()));
     } else {
       nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
-      scheduler.proposeCommit(change.getId(), LogEntry.Origin.MANAGER);
+      scheduler.proposeCommit(change.getId(), change.decision().user());
     }
   }
 
@@ -371,8 +404,8 @@ final class ChangeDriver {
   }
 
   private void propose(LogEntry entry) {
-    nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
-    context.propose(entry);
+    long sizeBytes = context.propose(entry);
+    nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS + sizeBytes * REPLICATION_NS_PER_BYTE;
   }
 
   private long getMonotonicNs() {

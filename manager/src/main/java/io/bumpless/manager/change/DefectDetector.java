@@ -7,22 +7,18 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Tells a defect of a component's version from a fault of a machine: a defect shows on most
  * replicas.
  */
 final class DefectDetector {
-  /**
-   * Smaller excesses over {@code wcet_us} are within the error of measuring a step by the wall
-   * clock.
-   */
-  private static final long MIN_OVERRUN_NS = 1_000_000;
 
   /** Shorter overruns are usual while new code is being compiled. */
   private static final long MIN_OVERRUN_PERIOD_NS = 1_000_000_000;
@@ -31,6 +27,8 @@ final class DefectDetector {
   record Defect(ComponentSpec component, long firstTick, String description) {}
 
   private record Symptom(int streamId, StepStatistics.ProblemKind kind) {}
+
+  private record Report(String worker, StepStatistics.Problem problem, long lastTick) {}
 
   private final Deployment deployment;
   private final Observation observation;
@@ -41,46 +39,65 @@ final class DefectDetector {
   }
 
   List<Defect> findDefects() {
-    Map<Symptom, List<StepStatistics.Problem>> reportsBySymptom = new LinkedHashMap<>();
+    Map<Symptom, List<Report>> reportsBySymptom = new LinkedHashMap<>();
+    Consumer<Report> addReport =
+        report -> {
+          if (isRelevant(report.worker(), report.problem())) {
+            reportsBySymptom
+                .computeIfAbsent(
+                    new Symptom(report.problem().streamId(), report.problem().kind()),
+                    _ -> new ArrayList<>())
+                .add(report);
+          }
+        };
     observation
         .workers()
         .forEach(
             (worker, status) -> {
+              for (StepStatistics.Problem problem : status.steps().endedProblems()) {
+                addReport.accept(new Report(worker, problem, problem.lastTick()));
+              }
               for (StepStatistics.Problem problem : status.steps().problems()) {
-                if (isRelevant(worker, problem)) {
-                  reportsBySymptom
-                      .computeIfAbsent(
-                          new Symptom(problem.streamId(), problem.kind()), _ -> new ArrayList<>())
-                      .add(problem);
-                }
+                addReport.accept(new Report(worker, problem, Long.MAX_VALUE));
               }
             });
     List<Defect> defects = findResolvedFailures();
     reportsBySymptom.forEach(
-        (symptom, reports) -> {
-          DeployedComponent component = deployment.getComponent(symptom.streamId());
-          int replicaCount = component.hosting().targets().size();
-          boolean isFailing = symptom.kind() == StepStatistics.ProblemKind.FAILING;
-          // A failure is deterministic, but one slow replica may be a slow machine.
-          if (2 * reports.size() > replicaCount && (isFailing || reports.size() > 1)) {
-            StepStatistics.Problem first =
-                Collections.min(
-                    reports, Comparator.comparingLong(StepStatistics.Problem::firstTick));
-            defects.add(
-                new Defect(
-                    component.spec(),
-                    first.firstTick(),
-                    "%s %s on %d of %d replicas from tick %d: %s"
-                        .formatted(
-                            component.spec().name(),
-                            isFailing ? "fails" : "overruns",
-                            reports.size(),
-                            replicaCount,
-                            first.firstTick(),
-                            first.detail().lines().findFirst().orElse(""))));
-          }
-        });
+        (symptom, reports) -> findDefect(symptom, reports).ifPresent(defects::add));
     return defects;
+  }
+
+  /** Returns the earliest problem that most replicas had at one tick. */
+  private Optional<Defect> findDefect(Symptom symptom, List<Report> reports) {
+    DeployedComponent component = deployment.getComponent(symptom.streamId());
+    int replicaCount = component.hosting().targets().size();
+    boolean isFailing = symptom.kind() == StepStatistics.ProblemKind.FAILING;
+    List<Report> concurrent = new ArrayList<>();
+    for (Report report :
+        reports.stream()
+            .sorted(Comparator.comparingLong(each -> each.problem().firstTick()))
+            .toList()) {
+      concurrent.removeIf(
+          earlier ->
+              earlier.lastTick() < report.problem().firstTick()
+                  || earlier.worker().equals(report.worker()));
+      concurrent.add(report);
+      // A failure is deterministic, but one slow replica may be a slow machine.
+      if (2 * concurrent.size() > replicaCount && (isFailing || concurrent.size() > 1)) {
+        StepStatistics.Problem first = concurrent.getFirst().problem();
+        String description =
+            "%s %s on %d of %d replicas from tick %d: %s"
+                .formatted(
+                    component.spec().name(),
+                    isFailing ? "fails" : "overruns",
+                    reports.stream().map(Report::worker).distinct().count(),
+                    replicaCount,
+                    first.firstTick(),
+                    first.detail().lines().findFirst().orElse(""));
+        return Optional.of(new Defect(component.spec(), first.firstTick(), description));
+      }
+    }
+    return Optional.empty();
   }
 
   /**
@@ -120,9 +137,7 @@ final class DefectDetector {
         boolean isSustained =
             problem.stepTimeNs() > tickNs
                 || (problem.lastTick() - problem.firstTick() + 1) * tickNs >= MIN_OVERRUN_PERIOD_NS;
-        yield isSustained
-            && problem.stepTimeNs() - 1000 * component.spec().definition().wcetUs()
-                >= MIN_OVERRUN_NS;
+        yield isSustained && problem.isSignificant(1000 * component.spec().definition().wcetUs());
       }
     };
   }

@@ -1,21 +1,17 @@
 package io.bumpless.manager.change;
 
 import io.bumpless.manager.LeaderContext;
-import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
-import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Rollout;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.Safeguard;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +24,10 @@ public final class RolloutDriver {
   private static final long DETECTION_TIME_MS = 2000;
 
   private final LeaderContext context;
+  private final RunTimeTracker runTimes;
 
-  public RolloutDriver(LeaderContext context) {
+  public RolloutDriver(LeaderContext context, RunTimeTracker runTimes) {
+    this.runTimes = runTimes;
     this.context = context;
   }
 
@@ -94,43 +92,11 @@ public final class RolloutDriver {
                     .map(text -> "after change " + wave.getId() + ", " + text));
   }
 
-  /**
-   * Counts the ticks that the wave's groups have sealed, so no wrong clock shortens the wait. If
-   * none of them is left, any group counts.
-   */
   private boolean hasWaitElapsed(Change wave, long waitMs) {
-    if (wave.state() != ChangeState.APPLIED) {
-      return false;
-    }
-    DesiredState desired = context.getState().getDesired();
-    long endTick =
-        wave.result().epoch().activationTick()
-            + desired.getTiming().countTicks(1000 * (waitMs + DETECTION_TIME_MS));
-    Observation observation = context.monitor().observe();
-    Predicate<GroupPlan> hasSealedEnd =
-        group ->
-            observation.getMembers(group).values().stream()
-                .anyMatch(member -> member.sealedTick() >= endTick);
-    List<GroupPlan> runningGroups =
-        desired.deployment().groups().values().stream()
-            .filter(group -> !group.revisions().getLast().substations().isEmpty())
-            .toList();
-    List<GroupPlan> waveGroups = selectWaveGroups(wave, runningGroups);
-    return waveGroups.isEmpty()
-        ? runningGroups.isEmpty() || runningGroups.stream().anyMatch(hasSealedEnd)
-        : waveGroups.stream().allMatch(hasSealedEnd);
-  }
-
-  private static List<GroupPlan> selectWaveGroups(Change wave, List<GroupPlan> groups) {
-    Set<String> regionNames = Set.copyOf(wave.regionNames());
-    Change.Details details = wave.result().details();
-    Set<String> substations = details == null ? Set.of() : Set.copyOf(details.substations());
-    return groups.stream()
-        .filter(
-            group ->
-                regionNames.contains(group.name())
-                    || group.revisions().getLast().substations().stream()
-                        .anyMatch(substation -> substations.contains(substation.name())))
-        .toList();
+    Network network = context.getState().getDesired().deployment().network();
+    return wave.state() == ChangeState.APPLIED
+        && (network.substations().isEmpty()
+            || runTimes.countRunTicks(wave)
+                >= network.timing().countTicks(1000 * (waitMs + DETECTION_TIME_MS)));
   }
 }

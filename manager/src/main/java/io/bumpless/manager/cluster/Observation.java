@@ -9,9 +9,11 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerReport;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -133,17 +135,17 @@ public record Observation(
 
   /** Returns the size that a replica reports, or else the size of the initial state. */
   public long getStateBytes(DeployedComponent component) {
-    long stateBytes = component.profile().stateBytes();
-    for (String host : component.hosting().hosts()) {
-      WorkerReport.Status status = workers.get(host);
-      for (WorkerReport.StateSize size :
-          status == null ? List.<WorkerReport.StateSize>of() : status.stateSizes()) {
-        if (size.streamId() == component.streamId()) {
-          stateBytes = Math.max(stateBytes, size.sizeBytes());
-        }
-      }
-    }
-    return stateBytes;
+    return Math.max(
+        component.profile().stateBytes(),
+        findStateSize(component).map(WorkerReport.StateSize::sizeBytes).orElse(0L));
+  }
+
+  /** Returns the largest state size that a replica of {@code component} reports. */
+  public Optional<WorkerReport.StateSize> findStateSize(DeployedComponent component) {
+    return component.hosting().hosts().stream()
+        .flatMap(host -> Stream.ofNullable(workers.get(host)))
+        .flatMap(status -> Stream.ofNullable(status.findStateSize(component.streamId())))
+        .max(Comparator.comparingLong(WorkerReport.StateSize::sizeBytes));
   }
 
   /** Returns the format of the state, which is not the declared one after a failed migration. */

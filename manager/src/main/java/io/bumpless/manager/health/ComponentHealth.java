@@ -111,7 +111,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
 
   private void collectStepProblems(String host, StepStatistics steps, ProblemList problems) {
     String name = getName();
-    for (StepStatistics.Problem problem : steps.problems()) {
+    for (StepStatistics.Problem problem : steps.findProblems(component.streamId())) {
       if (problem.streamId() == component.streamId()) {
         switch (problem.kind()) {
           case FAILING ->

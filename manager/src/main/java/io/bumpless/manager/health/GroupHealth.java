@@ -69,6 +69,10 @@ public final class GroupHealth {
     return group.gateways().stream().anyMatch(gateway -> findDeficit(gateway).isPresent());
   }
 
+  public static boolean isUnavailable(GatewayAssignment.GroupPlan group, Observation observation) {
+    return new GroupHealth(group, observation).isUnavailable();
+  }
+
   boolean isUnavailable() {
     return !hasMajority() || haveCommandsStopped();
   }

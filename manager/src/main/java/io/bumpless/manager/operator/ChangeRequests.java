@@ -5,6 +5,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.RequestDigest;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangePreview;
@@ -57,11 +58,15 @@ final class ChangeRequests {
                 enqueueChange(
                     context, request.id(), new LogEntry.Submit(edits, context.createOrigin(user))));
     // The caller's thread hashes a large network while the managers store it.
-    String contentSha256 = Change.computeContentSha256(edits);
+    String contentSha256 = edits.computeContentSha256();
     return result.thenApply(
         stored ->
             stored.requireSameContent(
-                known -> known.submission().contentSha256().equals(contentSha256)));
+                known ->
+                    RequestDigest.isRepetition(
+                        known.submission().digest(),
+                        RequestDigest.of(request),
+                        known.submission().contentSha256().equals(contentSha256))));
   }
 
   CompletableFuture<ChangeStatus> revertChange(String user, RevertRequest request) {

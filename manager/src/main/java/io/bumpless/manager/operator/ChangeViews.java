@@ -30,6 +30,8 @@ final class ChangeViews {
   }
 
   ChangeStatus describeChange(Change change) {
+    String revertedBy =
+        state.getChanges().findEffectiveRevert(change.getId()).map(Change::getId).orElse("");
     Transition transition = state.getDesired().findTransition(change.getId());
     if (transition == null || change.isCommitted()) {
       Change blocker =
@@ -37,14 +39,16 @@ final class ChangeViews {
       return change.createStatus(
           blocker == null ? "" : "change " + blocker.getId() + " must finish first",
           List.of(),
-          List.of());
+          List.of(),
+          revertedBy);
     }
     boolean isHeld = change.state() == ChangeState.HELD;
     List<ChangeStatus.Rehearsal> rehearsals =
         isHeld ? state.getHeldRehearsals(transition) : List.of();
     Layout layout = context.monitor().getLayout();
     if (layout == null || layout.getDesired().lastEpoch() < transition.epoch()) {
-      return change.createStatus("the plan has not been sent yet", List.of(), rehearsals);
+      return change.createStatus(
+          "the plan has not been sent yet", List.of(), rehearsals, revertedBy);
     }
     Preparation preparation = new Preparation(layout, transition, context.monitor().observe());
     Optional<String> waitReason =
@@ -52,7 +56,7 @@ final class ChangeViews {
             ? preparation.findUnmetPrecondition()
             : preparation.findUnmetPrecondition().or(preparation::findStraggler);
     return change
-        .createStatus(waitReason.orElse(""), preparation.getTransfers(), rehearsals)
+        .createStatus(waitReason.orElse(""), preparation.getTransfers(), rehearsals, revertedBy)
         .withShadowRuns(context.shadows().listRuns(change.getId()));
   }
 

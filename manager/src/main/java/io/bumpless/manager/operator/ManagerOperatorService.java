@@ -63,11 +63,17 @@ public final class ManagerOperatorService implements OperatorService {
     return requests.runRequest(
         context -> {
           if (!context.getState().getArtifacts().isComplete(sha256)
-              && context.getState().getArtifacts().getTotalBytes() + jar.length
+              && context
+                          .getState()
+                          .getArtifacts()
+                          .countBytes(context.getState().collectUsedSha256s())
+                      + jar.length
                   > Artifacts.MAX_TOTAL_BYTES) {
             throw new ApiException(
                 ApiException.Code.TOO_LARGE,
-                "the stored JARs would exceed " + Artifacts.MAX_TOTAL_BYTES + " bytes");
+                "the JARs of running, unfinished and revertible changes would exceed "
+                    + Artifacts.MAX_TOTAL_BYTES
+                    + " bytes");
           }
           // Storing the first chunk again keeps a known JAR from being deleted before its change is
           // submitted.

@@ -122,9 +122,7 @@ final class ManagerStateService implements StateService {
 
   @Override
   public CompletableFuture<List<StateImport>> listImports() {
-    return requests.runQuery(
-        context ->
-            getSavedStates(context).imports().stream().map(SavedStates.Import::request).toList());
+    return requests.runQuery(context -> context.getState().listImports());
   }
 
   @Override
@@ -132,7 +130,9 @@ final class ManagerStateService implements StateService {
     return requests.runRequest(
         context -> {
           context.propose(new LogEntry.DeleteImport(id, context.createOrigin(user)));
-          return requests.waitForProposal(() -> getSavedStates(context).findImport(id).isEmpty());
+          return requests.waitForProposal(
+              () ->
+                  context.getState().listImports().stream().noneMatch(stored -> stored.id() == id));
         });
   }
 

@@ -3,9 +3,9 @@ package io.bumpless.manager.operator;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.planning.EditConflicts;
 import io.bumpless.manager.planning.WavePlanner;
-import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.RequestDigest;
 import io.bumpless.manager.state.Rollout;
 import io.bumpless.manager.state.Rollouts;
 import io.bumpless.model.Network;
@@ -32,7 +32,7 @@ final class RolloutRequests {
     RequestChecks.checkId(id);
     RequestChecks.checkUniqueNames(request.change());
     RequestChecks.checkUniqueNames("network", request.change().network());
-    String contentSha256 = Change.computeContentSha256(request.change());
+    String contentSha256 = request.change().computeContentSha256();
     return requests.runRequest(
         context -> {
           Rollouts rollouts = context.getState().getRollouts();
@@ -49,7 +49,11 @@ final class RolloutRequests {
               .waitForProposal(() -> rollouts.find(id) != null)
               .thenApply(
                   _ -> {
-                    if (!getRollout(context, id).contentSha256().equals(contentSha256)) {
+                    Rollout known = getRollout(context, id);
+                    if (!RequestDigest.isRepetition(
+                        known.digest(),
+                        RequestDigest.of(request),
+                        known.contentSha256().equals(contentSha256))) {
                       throw new ApiException(
                           ApiException.Code.CONFLICT,
                           "rollout " + id + " has other content, so this request needs another id");
@@ -122,7 +126,8 @@ final class RolloutRequests {
         WavePlanner.planWaves(request, deployment, network, diff),
         0,
         RolloutState.RUNNING,
-        "");
+        "",
+        RequestDigest.of(request));
   }
 
   private static Rollout getRollout(LeaderContext context, String id) {

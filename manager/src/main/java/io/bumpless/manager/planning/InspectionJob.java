@@ -6,6 +6,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -80,31 +81,42 @@ final class InspectionJob {
 
   private Validation validate() {
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
-    Map<String, String> runningFormats = new HashMap<>();
+    Map<String, DeployedComponent> runningByName = new HashMap<>();
     for (DeployedComponent component : desired.deployment().listRunningComponents()) {
-      runningFormats.put(component.spec().name(), observation.getStateFormat(component));
+      runningByName.put(component.spec().name(), component);
     }
     List<Candidate> candidates = new ArrayList<>();
     for (NetworkDiff.ComponentEdit edit : diff.components()) {
       if (edit.after() != null
           && edit.changesDefinition()
           && !replacedStateBytes.containsKey(edit.name())) {
-        candidates.add(
-            new Candidate(
-                edit.after().definition(),
-                edit.before() == null ? null : edit.before().definition(),
-                runningFormats.getOrDefault(edit.name(), "")));
+        candidates.add(createCandidate(edit.after().definition(), runningByName.get(edit.name())));
       }
     }
     for (ComponentSpec component : network.components()) {
       if (replacedStateBytes.containsKey(component.name())) {
-        candidates.add(new Candidate(component.definition(), null, ""));
+        candidates.add(createCandidate(component.definition(), null));
       }
     }
     return new Validation(
         ChangeValidator.validate(context.topology(), desired.deployment(), network),
         diff,
         candidates);
+  }
+
+  private Candidate createCandidate(
+      ComponentDefinition definition, @Nullable DeployedComponent previous) {
+    if (previous == null) {
+      return new Candidate(definition, null, "", List.of());
+    }
+    return new Candidate(
+        definition,
+        previous.spec().definition(),
+        observation.getStateFormat(previous),
+        observation
+            .findStateSize(previous)
+            .map(WorkerReport.StateSize::recordCounts)
+            .orElse(List.of()));
   }
 
   private void startInspection(Validation result) {

@@ -3,6 +3,8 @@ package io.bumpless.manager.planning;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.SavedStates;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.validation.NetworkValidator;
@@ -13,7 +15,9 @@ import io.bumpless.runtime.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +124,7 @@ public final class PlanningService {
     }
     inspectNetwork(
         network,
-        Map.of(),
+        findImportedBytes(request, network),
         inspection -> {
           if (!context
               .getState()
@@ -144,6 +148,21 @@ public final class PlanningService {
                   onPreview.accept(
                       new ChangePreview(plan.report(), inspection.diff(), undoneEdits)));
         });
+  }
+
+  /** An unknown import or component is refused once the change is submitted. */
+  private Map<String, Long> findImportedBytes(ChangeRequest request, Network network) {
+    Map<String, Long> sizesByName = new TreeMap<>();
+    for (SavedStates.Import stored : context.getState().getDesired().savedStates().imports()) {
+      Map<String, SavedStates.Image> parts = stored.splitParts();
+      for (ComponentSpec component : network.components()) {
+        if (Objects.equals(request.importedStates().get(component.name()), stored.request().id())) {
+          sizesByName.put(
+              component.name(), parts.getOrDefault(component.name(), stored.image()).sizeBytes());
+        }
+      }
+    }
+    return sizesByName;
   }
 
   public void handleInspection(WorkerReport.Inspection inspection) {

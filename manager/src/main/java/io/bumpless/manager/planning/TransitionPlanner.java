@@ -172,7 +172,14 @@ final class TransitionPlanner {
     for (DeployedComponent old : removed) {
       WorkerAssignment.Revision removal =
           new WorkerAssignment.Revision(request.desired().lastEpoch() + 1, null, List.of());
-      edits.add(new Transition.Edit(old.streamId(), old.spec(), old.profile(), List.of(), removal));
+      edits.add(
+          new Transition.Edit(
+              old.streamId(),
+              old.spec(),
+              old.profile(),
+              List.of(),
+              removal,
+              /* isRewiredOnly= */ false));
     }
     return edits;
   }
@@ -206,7 +213,8 @@ final class TransitionPlanner {
             spec,
             requireNonNull(profiles.get(spec.name())),
             isPlaced ? hosts : List.of(),
-            revision));
+            revision,
+            isRevised && old != null && !request.profiles().containsKey(spec.name())));
   }
 
   private String findUpstreamSubstation(String component) {

@@ -5,8 +5,10 @@ import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +19,7 @@ import java.util.TreeSet;
 
 /** The safeguards in force, and the audit record of administrators' actions. */
 public final class AdministrationLog {
+  private static final long SAFEGUARD_AUTO_REVERT_MS = Duration.ofMinutes(10).toMillis();
   private static final int MAX_ACTION_COUNT = 10_000;
   private static final int MAX_AUDITED_NAME_COUNT = 50;
 
@@ -34,6 +37,10 @@ public final class AdministrationLog {
 
   public boolean isEnabled(Safeguard safeguard) {
     return safeguards.contains(safeguard);
+  }
+
+  long getMinAutoRevertMs() {
+    return isEnabled(Safeguard.AUTO_REVERT) ? SAFEGUARD_AUTO_REVERT_MS : 0;
   }
 
   /** A revert passes a freeze, because it is how an operator ends an incident. */
@@ -62,7 +69,7 @@ public final class AdministrationLog {
   }
 
   /** Records which state an applied change put in place of the running or initial one. */
-  void addStateReplacement(Change change, long unixUs) {
+  void addStateReplacement(Change change, Transition transition, long unixUs) {
     Change.Submission submission = change.submission();
     Origin origin = new Origin(submission.origin().user(), unixUs);
     String comment = "change " + change.getId();
@@ -74,17 +81,29 @@ public final class AdministrationLog {
           .forEach(
               (name, id) -> namesByImport.computeIfAbsent(id, _ -> new ArrayList<>()).add(name));
       namesByImport.forEach(
-          (id, names) -> {
-            String subject =
-                names.size() > MAX_AUDITED_NAME_COUNT
-                    ? names.size() + " components"
-                    : String.join(", ", names);
-            addAction(origin, "started " + subject + " from imported state " + id, comment);
-          });
+          (id, names) ->
+              addAction(
+                  origin, "started " + formatNames(names) + " from imported state " + id, comment));
     } else if (submission.stateMode() == Change.StateMode.RESTORE) {
       addAction(
           origin, "restored the state from before change " + submission.revertedId(), comment);
+    } else if (!change.isFormatTwoRevert()) {
+      List<String> names =
+          transition.edits().stream()
+              .filter(edit -> edit.isRemoval() && edit.profile().isStateful())
+              .map(edit -> edit.spec().name())
+              .toList();
+      if (!names.isEmpty()) {
+        addAction(origin, "deleted the state of " + formatNames(names), comment);
+      }
     }
+  }
+
+  /** Lists component {@code names} for the audit record, or counts them if there are many. */
+  public static String formatNames(Collection<String> names) {
+    return names.size() > MAX_AUDITED_NAME_COUNT
+        ? names.size() + " components"
+        : String.join(", ", names);
   }
 
   void restoreSafeguards(RestoreRequest restore, Change change, long unixUs) {

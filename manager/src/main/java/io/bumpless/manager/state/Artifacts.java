@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
 import io.bumpless.protocol.api.ApiException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,8 +31,8 @@ public final class Artifacts {
    */
   private static final int GRACE_SUBMISSIONS = 16;
 
-  /** A chunk, and the count of changes submitted before it. */
-  record Stored(ArtifactChunk chunk, long sequence) {}
+  /** A chunk, the count of changes submitted before it, and the index of its log entry. */
+  record Stored(ArtifactChunk chunk, long sequence, @Since(3) long logIndex) {}
 
   private final Map<String, NavigableMap<Integer, Stored>> chunksBySha256 = new TreeMap<>();
 
@@ -108,8 +111,33 @@ public final class Artifacts {
     return jar.array();
   }
 
-  public long getTotalBytes() {
-    return getAll().stream().mapToLong(stored -> stored.chunk().bytes().length).sum();
+  /** Returns the size of the JARs {@code sha256s} once they are complete. */
+  public long countBytes(Collection<String> sha256s) {
+    return sha256s.stream()
+        .distinct()
+        .flatMap(sha256 -> Stream.ofNullable(chunksBySha256.get(sha256)))
+        .mapToLong(chunks -> chunks.firstEntry().getValue().chunk().totalBytes())
+        .sum();
+  }
+
+  /** Deletes unused JARs, the least recently uploaded first, until {@code addedSha256} fits. */
+  void evictUnused(Supplier<List<String>> usedSha256s, String addedSha256) {
+    if (countBytes(chunksBySha256.keySet()) <= MAX_TOTAL_BYTES) {
+      return;
+    }
+    List<String> used = usedSha256s.get();
+    List<String> candidates =
+        chunksBySha256.values().stream()
+            .map(chunks -> chunks.firstEntry().getValue())
+            .sorted(Comparator.comparingLong(Stored::logIndex))
+            .map(stored -> stored.chunk().sha256())
+            .filter(sha256 -> !sha256.equals(addedSha256) && !used.contains(sha256))
+            .toList();
+    for (String sha256 : candidates) {
+      if (countBytes(chunksBySha256.keySet()) > MAX_TOTAL_BYTES) {
+        chunksBySha256.remove(sha256);
+      }
+    }
   }
 
   List<Stored> getAll() {

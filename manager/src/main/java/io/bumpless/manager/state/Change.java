@@ -2,10 +2,9 @@ package io.bumpless.manager.state;
 
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.Sha256;
+import io.bumpless.model.Network;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param request null for a revert, and once the change has finished
  * @param decision who committed or aborted the change
  * @param regionNames the regions of its scope, once it is planned
+ * @param warnings those of its plan
  */
 public record Change(
     Submission submission,
@@ -27,11 +27,8 @@ public record Change(
     ChangeState state,
     Origin decision,
     Result result,
-    @Since(2) List<String> regionNames) {
-
-  // Fixed versions keep stored hashes valid. Version 1 has every hashed field but the base.
-  private static final Codec<ChangeRequest> NETWORK_CODEC = Codec.of(ChangeRequest.class, 1);
-  private static final Codec<ChangeRequest> EDITS_CODEC = Codec.of(ChangeRequest.class, 2);
+    @Since(2) List<String> regionNames,
+    @Since(3) List<String> warnings) {
 
   /** What a revert does with the state of the reverted components. */
   public enum StateMode {
@@ -43,6 +40,9 @@ public record Change(
   /**
    * What never changes. {@code revertedId} is empty unless the change is a revert, and {@code
    * contentSha256} is empty if it is. {@code rolloutId} is empty unless it is a wave.
+   *
+   * @param logVersion that of a revert's {@link LogEntry.Revert}
+   * @param restoredNames the components whose state a revert restores
    */
   public record Submission(
       String id,
@@ -54,10 +54,41 @@ public record Change(
       List<String> artifactSha256s,
       String contentSha256,
       @Since(2) String rolloutId,
-      @Since(2) long autoRevertMs) {}
+      @Since(2) long autoRevertMs,
+      @Since(3) int logVersion,
+      @Since(3) List<String> restoredNames,
+      @Since(3) @Nullable RequestDigest digest) {}
 
-  /** How the change ended. {@code details} are kept for the latest applied changes only. */
-  public record Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {}
+  /**
+   * How the change ended. {@code details} are kept for the latest applied changes only.
+   *
+   * @param outageTickCount the ticks before {@code outageEndTick} that do not count towards its
+   *     automatic revert period
+   */
+  public record Result(
+      long finishedUs,
+      Epoch epoch,
+      String reason,
+      @Nullable Details details,
+      @Since(3) long outageTickCount,
+      @Since(3) long outageEndTick) {
+    public Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {
+      this(finishedUs, epoch, reason, details, 0, 0);
+    }
+
+    /** Returns the ticks from the activation to {@code tick}, without outages. */
+    public long countRunTicks(long tick) {
+      return tick - epoch.activationTick() - outageTickCount;
+    }
+
+    Result withOutage(LogEntry.RecordOutage outage) {
+      long addedCount = outage.endTick() - Math.max(outage.firstTick(), outageEndTick);
+      return addedCount <= 0
+          ? this
+          : new Result(
+              finishedUs, epoch, reason, details, outageTickCount + addedCount, outage.endTick());
+    }
+  }
 
   /** The edits of an applied change, and the substations whose epoch it advanced. */
   public record Details(NetworkDiff diff, List<String> substations) {}
@@ -76,25 +107,33 @@ public record Change(
             "",
             StateMode.KEEP,
             sha256s,
-            computeContentSha256(request),
+            request.computeContentSha256(),
             rolloutId,
-            autoRevertMs),
+            autoRevertMs,
+            0,
+            List.of(),
+            RequestDigest.of(request)),
         request);
   }
 
-  static Change createQueued(RevertRequest request, long sequence, Origin origin) {
+  static Change createQueued(
+      LogEntry.Revert entry, long sequence, long autoRevertMs, List<String> restoredNames) {
+    RevertRequest request = entry.request();
     return createQueued(
         new Submission(
             request.id(),
             sequence,
-            origin,
+            entry.origin(),
             request.comment(),
             request.revertedId(),
             getStateMode(request),
             List.of(),
             "",
             "",
-            0),
+            autoRevertMs,
+            entry.logVersion(),
+            restoredNames,
+            null),
         null);
   }
 
@@ -105,6 +144,7 @@ public record Change(
         ChangeState.QUEUED,
         new Origin(Origin.MANAGER, 0),
         new Result(0, new Epoch(0, 0), "", null),
+        List.of(),
         List.of());
   }
 
@@ -120,6 +160,11 @@ public record Change(
     return isRevert() && submission.origin().user().equals(Origin.MANAGER);
   }
 
+  /** Such a revert keeps the rules of its format, so that its log replays to the same state. */
+  boolean isFormatTwoRevert() {
+    return isRevert() && submission.logVersion() < 3;
+  }
+
   public boolean hasSameContent(RevertRequest other) {
     return submission.revertedId().equals(other.revertedId())
         && submission.stateMode() == getStateMode(other);
@@ -133,7 +178,8 @@ public record Change(
   public ChangeStatus createStatus(
       String waitReason,
       List<ChangeStatus.Transfer> transfers,
-      List<ChangeStatus.Rehearsal> rehearsals) {
+      List<ChangeStatus.Rehearsal> rehearsals,
+      String revertedBy) {
     return new ChangeStatus(
         getId(),
         submission.sequence(),
@@ -154,7 +200,10 @@ public record Change(
         regionNames,
         submission.revertedId(),
         submission.rolloutId(),
-        submission.autoRevertMs());
+        submission.autoRevertMs(),
+        List.of(),
+        warnings,
+        revertedBy);
   }
 
   public Change withoutDetails() {
@@ -164,28 +213,42 @@ public record Change(
   }
 
   Change withState(ChangeState newState, Origin newDecision) {
-    return new Change(submission, request, newState, newDecision, result, regionNames);
+    return new Change(submission, request, newState, newDecision, result, regionNames, warnings);
   }
 
-  Change withTransition(Transition transition) {
+  Change withPreparation(LogEntry.Prepare prepare) {
     return new Change(
-        submission, request, ChangeState.PREPARING, decision, result, transition.regionNames());
+        submission,
+        request,
+        ChangeState.PREPARING,
+        decision,
+        result,
+        prepare.transition().regionNames(),
+        prepare.warnings());
+  }
+
+  /** A revert names its JARs only once it is resolved. */
+  Change withArtifactsOf(Network entries) {
+    Submission completed =
+        new Submission(
+            submission.id(),
+            submission.sequence(),
+            submission.origin(),
+            submission.comment(),
+            submission.revertedId(),
+            submission.stateMode(),
+            Artifacts.collectSha256s(entries.components().stream().map(ComponentSpec::definition)),
+            submission.contentSha256(),
+            submission.rolloutId(),
+            submission.autoRevertMs(),
+            submission.logVersion(),
+            submission.restoredNames(),
+            submission.digest());
+    return new Change(completed, request, state, decision, result, regionNames, warnings);
   }
 
   Change withResult(Result newResult) {
-    return new Change(submission, null, state, decision, newResult, regionNames);
-  }
-
-  /**
-   * Hashes the network, the imported states and the base, which alone names removed entries. It
-   * omits the base epoch, which differs when {@code apply} is repeated after its change.
-   */
-  public static String computeContentSha256(ChangeRequest request) {
-    ChangeRequest content =
-        new ChangeRequest("", request.network(), null, false, "", request.importedStates(), false)
-            .withBase(request.base());
-    Codec<ChangeRequest> codec = request.base() == null ? NETWORK_CODEC : EDITS_CODEC;
-    return Sha256.computeHex(codec.encode(content));
+    return new Change(submission, null, state, decision, newResult, regionNames, warnings);
   }
 
   private static StateMode getStateMode(RevertRequest request) {

@@ -61,14 +61,7 @@ public final class ChangeOrder {
   private ChangeScope computeScope(Change change) {
     ChangeRequest request = change.request();
     if (request == null) {
-      NetworkDiff reverted = changes.findDiff(change.submission().revertedId());
-      return reverted == null
-          ? ChangeScope.GLOBAL
-          : computeScope(
-              reverted,
-              change.submission().stateMode() == Change.StateMode.KEEP
-                  ? Set.of()
-                  : reverted.collectNames());
+      return computeRevertScope(change);
     }
     return request.base() == null || request.baseEpoch() != null
         ? ChangeScope.GLOBAL
@@ -118,6 +111,25 @@ public final class ChangeOrder {
         names.stream().map(this::getRegionKey).collect(Collectors.toSet()),
         replacedNames,
         delayedProducerNames);
+  }
+
+  private ChangeScope computeRevertScope(Change revert) {
+    Change.Submission submission = revert.submission();
+    NetworkDiff edits = changes.findDiff(submission.revertedId());
+    if (edits != null) {
+      Set<String> resetNames = new HashSet<>(submission.restoredNames());
+      if (submission.stateMode() != Change.StateMode.KEEP) {
+        resetNames.addAll(edits.collectNames());
+      }
+      return computeScope(edits, resetNames);
+    }
+    if (revert.isFormatTwoRevert()) {
+      return ChangeScope.GLOBAL;
+    }
+    Change reverted = changes.find(submission.revertedId());
+    return reverted != null && reverted.state() == ChangeState.COMMITTED
+        ? computeScope(reverted)
+        : ChangeScope.EMPTY;
   }
 
   private String getRegionKey(String name) {

@@ -3,6 +3,7 @@ package io.bumpless.manager.state;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.api.ChangeState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,24 @@ public final class ChangeQueue {
         : change.result().details().diff();
   }
 
+  /**
+   * Like {@link #findDiff}, without what later changes have edited again, unless those are
+   * reverted.
+   */
+  public @Nullable NetworkDiff findRemainingDiff(String id) {
+    NetworkDiff diff = null;
+    for (Change change : getRevertible()) {
+      if (change.getId().equals(id)) {
+        diff = findDiff(id);
+      } else if (diff != null
+          && !change.isRevert()
+          && findEffectiveRevert(change.getId()).isEmpty()) {
+        diff = diff.removeOverwritten(requireNonNull(findDiff(change.getId())));
+      }
+    }
+    return diff;
+  }
+
   /** Returns the applied changes whose edits are kept, oldest first. */
   public List<Change> getRevertible() {
     return revertibleIds.stream().map(id -> requireNonNull(finished.get(id))).toList();
@@ -96,16 +117,34 @@ public final class ChangeQueue {
         .toList();
   }
 
+  /** Returns an applied revert of the change {@code id} that has not been reverted itself. */
+  public Optional<Change> findEffectiveRevert(String id) {
+    Optional<Change> first = findLastAppliedRevert(id);
+    boolean isEffective = false;
+    for (Optional<Change> revert = first;
+        revert.isPresent();
+        revert = findLastAppliedRevert(revert.get().getId())) {
+      isEffective = !isEffective;
+    }
+    return isEffective ? first : Optional.empty();
+  }
+
+  private Optional<Change> findLastAppliedRevert(String id) {
+    return findReverts(id).reversed().stream()
+        .filter(revert -> revert.state() == ChangeState.APPLIED)
+        .findFirst();
+  }
+
   long getLastSequence() {
     return lastSequence;
   }
 
-  /** Queues {@code change}: last, or, if it is a revert, behind only other reverts. */
-  void add(Change change) {
+  /** Queues {@code change} behind the last one that {@code isOvertaken} does not accept. */
+  void add(Change change, Predicate<Change> isOvertaken) {
     lastSequence = change.submission().sequence();
     indexRevert(change);
     int index = unfinished.size();
-    while (change.isRevert() && index > 0 && !unfinished.get(index - 1).isRevert()) {
+    while (index > 0 && isOvertaken.test(unfinished.get(index - 1))) {
       index--;
     }
     unfinished.add(index, change);
@@ -121,6 +160,11 @@ public final class ChangeQueue {
     } else {
       unfinished.set(index, change);
     }
+  }
+
+  void addOutage(LogEntry.RecordOutage outage) {
+    finished.computeIfPresent(
+        outage.changeId(), (_, change) -> change.withResult(change.result().withOutage(outage)));
   }
 
   private void indexRevert(Change change) {
@@ -144,6 +188,15 @@ public final class ChangeQueue {
         revertibleIds.stream()
             .limit(Math.max(0, revertibleIds.size() - MAX_REVERTIBLE_COUNT))
             .toList()) {
+      // The result of a revert also depends on the edits of all later changes.
+      if (unfinished.stream()
+          .anyMatch(
+              change ->
+                  !change.isFormatTwoRevert()
+                      && change.isRevert()
+                      && change.submission().revertedId().equals(id))) {
+        break;
+      }
       Change applied = requireNonNull(finished.get(id));
       long periodUs = 1000 * applied.submission().autoRevertMs();
       if ((periodUs == 0 || unixUs > applied.result().finishedUs() + periodUs)

@@ -19,7 +19,13 @@ record ChangeScope(
     Set<String> delayedProducerNames) {
   static final ChangeScope GLOBAL = new ChangeScope(true, Set.of(), Set.of(), Set.of());
 
+  /** The scope of a change that planning will refuse. */
+  static final ChangeScope EMPTY = new ChangeScope(false, Set.of(), Set.of(), Set.of());
+
   boolean overlaps(ChangeScope other) {
+    if (equals(EMPTY) || other.equals(EMPTY)) {
+      return false;
+    }
     return isGlobal
         || other.isGlobal
         || !Collections.disjoint(regionKeys, other.regionKeys)

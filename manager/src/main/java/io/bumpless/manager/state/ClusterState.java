@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.Network;
 import io.bumpless.model.Since;
+import io.bumpless.model.plan.FormatTwoReversal;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.SavedStateId;
@@ -16,25 +17,26 @@ import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
-import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateImport;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that managers replicate, and the deterministic effect of each log entry on it. */
 public final class ClusterState {
 
-  private static final long SAFEGUARD_AUTO_REVERT_MS = Duration.ofMinutes(10).toMillis();
-
-  /** The whole state, immutable. */
+  /**
+   * The whole state, immutable.
+   *
+   * @param deletedImportIds the imports that are stored only because an unfinished change names
+   *     them
+   */
   public record Snapshot(
       DesiredState desired,
       List<Change> changes,
@@ -42,7 +44,9 @@ public final class ClusterState {
       List<ChangeStatus.Rehearsal> heldRehearsals,
       Administration administration,
       NetworkHistory history,
-      @Since(2) List<Rollout> rollouts) {
+      @Since(2) List<Rollout> rollouts,
+      @Since(3) List<LogEntry.Part> entryParts,
+      @Since(3) List<Long> deletedImportIds) {
     public static final Snapshot EMPTY =
         new Snapshot(
             DesiredState.EMPTY,
@@ -51,6 +55,8 @@ public final class ClusterState {
             List.of(),
             Administration.EMPTY,
             NetworkHistory.EMPTY,
+            List.of(),
+            List.of(),
             List.of());
   }
 
@@ -58,6 +64,8 @@ public final class ClusterState {
   private final Artifacts artifacts;
   private final AdministrationLog administration;
   private final Rollouts rollouts;
+  private final EntryParts entryParts;
+  private final Set<Long> deletedImportIds;
   private DesiredState desired;
   private NetworkHistory history;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
@@ -67,6 +75,8 @@ public final class ClusterState {
     desired = snapshot.desired();
     history = snapshot.history();
     rollouts = new Rollouts(snapshot.rollouts());
+    entryParts = new EntryParts(snapshot.entryParts());
+    deletedImportIds = new TreeSet<>(snapshot.deletedImportIds());
     changes = new ChangeQueue(snapshot.changes());
     artifacts = new Artifacts(snapshot.artifacts());
     heldRehearsals = snapshot.heldRehearsals();
@@ -81,7 +91,9 @@ public final class ClusterState {
         heldRehearsals,
         administration.createSnapshot(),
         history,
-        rollouts.getAll());
+        rollouts.getAll(),
+        entryParts.getAll(),
+        List.copyOf(deletedImportIds));
   }
 
   public DesiredState getDesired() {
@@ -104,8 +116,21 @@ public final class ClusterState {
     return artifacts;
   }
 
+  /** Returns the hashes of the JARs that must stay stored. */
+  public List<String> collectUsedSha256s() {
+    return Artifacts.collectUsedSha256s(desired.deployment(), changes, rollouts);
+  }
+
   public AdministrationLog getAdministration() {
     return administration;
+  }
+
+  /** Returns the imports that no operator has deleted. */
+  public List<StateImport> listImports() {
+    return desired.savedStates().imports().stream()
+        .map(SavedStates.Import::request)
+        .filter(request -> !deletedImportIds.contains(request.id()))
+        .toList();
   }
 
   public ChangeOrder getOrder() {
@@ -146,7 +171,13 @@ public final class ClusterState {
       return change.request().applyTo(running);
     }
     NetworkDiff diff = changes.findDiff(change.submission().revertedId());
-    return diff == null ? null : diff.revertIn(running);
+    if (diff == null) {
+      return null;
+    }
+    return change.isFormatTwoRevert()
+        ? FormatTwoReversal.revertIn(diff, running)
+        : requireNonNull(changes.findRemainingDiff(change.submission().revertedId()))
+            .revertIn(running);
   }
 
   public void applyEntry(long index, LogEntry entry) {
@@ -156,8 +187,15 @@ public final class ClusterState {
       case LogEntry.StartRollout(Rollout rollout) -> rollouts.add(rollout);
       case LogEntry.StartWave wave -> startWave(index, wave);
       case LogEntry.SetRolloutState update -> setRolloutState(index, update);
-      case LogEntry.Revert(RevertRequest request, Origin origin) ->
-          enqueue(index, Change.createQueued(request, changes.getLastSequence() + 1, origin));
+      case LogEntry.Revert revert -> submitRevert(index, revert);
+      case LogEntry.RecordOutage outage -> changes.addOutage(outage);
+      case LogEntry.Part part ->
+          entryParts.addPart(part).ifPresent(whole -> applyEntry(index, whole));
+      case LogEntry.Requeue(long epoch) ->
+          desired.transitions().stream()
+              .filter(transition -> transition.epoch() == epoch && desired.isSuperseded(transition))
+              .findFirst()
+              .ifPresent(transition -> requeue(index, transition));
       case LogEntry.Prepare prepare -> prepare(index, prepare);
       case LogEntry.Hold hold ->
           findRunning(hold.epoch(), ChangeState.PREPARING)
@@ -203,14 +241,16 @@ public final class ClusterState {
       case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) ->
           administration.setSafeguard(request, origin);
       case LogEntry.AddImport addition -> addImport(index, addition);
-      case LogEntry.DeleteImport(long id, Origin origin) -> deleteImport(index, id, origin);
+      case LogEntry.DeleteImport deletion -> deleteImport(index, deletion);
       case LogEntry.Audit(String description, Origin origin) ->
           administration.addAction(origin, description, "");
       case LogEntry.RestoreAudit(AuditRecord restored, Origin origin) ->
           restoreAudit(restored, origin);
       case LogEntry.StartRestore(RestoreRequest request) -> startRestore(index, request);
-      case LogEntry.StoreArtifact(var chunk) ->
-          artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence()));
+      case LogEntry.StoreArtifact(var chunk) -> {
+        artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence(), index));
+        artifacts.evictUnused(this::collectUsedSha256s, chunk.sha256());
+      }
     }
     order = null;
   }
@@ -259,10 +299,25 @@ public final class ClusterState {
     }
   }
 
-  private void deleteImport(long index, long id, Origin origin) {
-    if (desired.savedStates().findImport(id).isPresent()) {
-      desired = desired.withSavedStates(index, desired.savedStates().withoutImport(id));
-      administration.addAction(origin, "deleted imported state " + id, "");
+  private void deleteImport(long index, LogEntry.DeleteImport entry) {
+    if (desired.savedStates().findImport(entry.id()).isPresent()
+        && deletedImportIds.add(entry.id())) {
+      releaseImports(index, entry.waitsForChanges() ? changes.getUnfinished() : List.of());
+      administration.addAction(entry.origin(), "deleted imported state " + entry.id(), "");
+    }
+  }
+
+  /**
+   * Drops each deleted import that none of {@code users} names. An overtaken change reads it again.
+   */
+  private void releaseImports(long index, List<Change> users) {
+    for (long id : List.copyOf(deletedImportIds)) {
+      if (users.stream()
+          .flatMap(change -> Stream.ofNullable(change.request()))
+          .noneMatch(request -> request.importedStates().containsValue(id))) {
+        deletedImportIds.remove(id);
+        desired = desired.withSavedStates(index, desired.savedStates().withoutImport(id));
+      }
     }
   }
 
@@ -274,10 +329,7 @@ public final class ClusterState {
   }
 
   private void submit(long index, ChangeRequest request, Origin origin, String rolloutId) {
-    long autoRevertMs =
-        Math.max(
-            request.autoRevertMs(),
-            administration.isEnabled(Safeguard.AUTO_REVERT) ? SAFEGUARD_AUTO_REVERT_MS : 0);
+    long autoRevertMs = Math.max(request.autoRevertMs(), administration.getMinAutoRevertMs());
     // Reverting the first network would leave no network.
     boolean isFirst = desired.deployment().getEpoch().number() == 0;
     enqueue(
@@ -288,6 +340,28 @@ public final class ClusterState {
             origin,
             rolloutId,
             isFirst ? 0 : autoRevertMs));
+  }
+
+  private void submitRevert(long index, LogEntry.Revert entry) {
+    RevertRequest request = entry.request();
+    boolean isFormatTwo = entry.logVersion() < 3;
+    // Watching an automatic revert could alternate between two defective versions forever.
+    boolean isWatched = !isFormatTwo && !entry.origin().user().equals(Origin.MANAGER);
+    SavedStates saved = desired.savedStates();
+    List<String> restoredNames =
+        isFormatTwo || !request.restoreState()
+            ? List.of()
+            : Stream.concat(saved.restorePoints().stream(), saved.pendingRestorePoints().stream())
+                .filter(point -> point.changeId().equals(request.revertedId()))
+                .flatMap(point -> point.imagesByComponent().keySet().stream())
+                .toList();
+    enqueue(
+        index,
+        Change.createQueued(
+            entry,
+            changes.getLastSequence() + 1,
+            isWatched ? administration.getMinAutoRevertMs() : 0,
+            restoredNames));
   }
 
   private void startWave(long index, LogEntry.StartWave wave) {
@@ -329,17 +403,42 @@ public final class ClusterState {
     if (changes.find(change.getId()) != null || !changes.hasCapacity(change.isRevert())) {
       return;
     }
-    changes.add(change);
+    changes.add(change, other -> canOvertake(change, other));
     for (Transition transition : desired.transitions()) {
       Change running = requireNonNull(changes.find(transition.changeId()));
-      if (change.isRevert()
-          && !running.isCommitted()
-          && !running.isRevert()
+      if (!running.isCommitted()
+          && canOvertake(change, running)
           && getOrder().haveOverlap(change, running)) {
-        changes.update(Change.createQueued(running.submission(), running.request()));
-        desired = desired.withRollback(index, transition);
+        requeue(index, transition);
       }
     }
+  }
+
+  /**
+   * An automatic revert waits only for another one, or for an operator's revert that has the same
+   * effect without an approver.
+   */
+  private boolean canOvertake(Change change, Change other) {
+    if (!other.isRevert()) {
+      return change.isRevert();
+    }
+    boolean isEquivalent =
+        other.submission().revertedId().equals(change.submission().revertedId())
+            && other.state() != ChangeState.HELD
+            && administration.isApprovedBy(other, Origin.MANAGER);
+    return change.isAutomaticRevert()
+        && !change.isFormatTwoRevert()
+        && !other.isAutomaticRevert()
+        && !isEquivalent;
+  }
+
+  /** A change that was committed keeps that decision. */
+  private void requeue(long index, Transition transition) {
+    Change change = requireNonNull(changes.find(transition.changeId()));
+    changes.update(
+        Change.createQueued(change.submission(), change.request())
+            .withState(ChangeState.QUEUED, change.decision()));
+    desired = desired.withRollback(index, transition);
   }
 
   private void prepare(long index, LogEntry.Prepare prepare) {
@@ -349,7 +448,7 @@ public final class ClusterState {
         && change.state() == ChangeState.QUEUED
         && transition.epoch() == desired.lastEpoch() + 1
         && getOrder().findBlocker(change) == null) {
-      changes.update(change.withTransition(transition));
+      changes.update(change.withPreparation(prepare));
       desired =
           desired
               .withTransition(index, transition)
@@ -367,6 +466,7 @@ public final class ClusterState {
       desired = desired.withRollback(index, requireNonNull(desired.findTransition(change.getId())));
     }
     finish(
+        index,
         change.withState(
             isUntouched ? ChangeState.REFUSED : ChangeState.ROLLED_BACK, abort.origin()),
         new Change.Result(abort.origin().unixUs(), new Epoch(0, 0), abort.reason(), null));
@@ -376,7 +476,7 @@ public final class ClusterState {
     Transition transition = requireNonNull(desired.findTransition(change.getId()));
     Network network = requireNonNull(resolveNetwork(change, desired.deployment().network()));
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
-    administration.addStateReplacement(change, apply.unixUs());
+    administration.addStateReplacement(change, transition, apply.unixUs());
     desired
         .findRestore(change.getId())
         .ifPresent(restore -> administration.restoreSafeguards(restore, change, apply.unixUs()));
@@ -388,15 +488,19 @@ public final class ClusterState {
             streamId ->
                 !desired.deployment().components().containsKey(streamId)
                     && !desired.savedStates().originsByStream().containsKey(streamId));
-    long previousEpoch = desired.deployment().getEpoch().number();
+
     DesiredState activated =
         desired.withActivation(index, transition, apply.epoch().activationTick(), network);
     if (change.isRevert()) {
-      revertInQueuedChanges(change, previousEpoch, activated.deployment().getEpoch().number());
+      revertInQueuedChanges(change, network);
     }
     desired = activated;
     finish(
-        change.withState(ChangeState.APPLIED, change.decision()),
+        index,
+        (change.isRevert() && !change.isFormatTwoRevert()
+                ? change.withArtifactsOf(diff.createNewEntries())
+                : change)
+            .withState(ChangeState.APPLIED, change.decision()),
         new Change.Result(
             apply.unixUs(),
             apply.epoch(),
@@ -407,7 +511,9 @@ public final class ClusterState {
   /**
    * The files of overtaken changes still contain the reverted edits, and must not bring them back.
    */
-  private void revertInQueuedChanges(Change revert, long previousEpoch, long revertEpoch) {
+  private void revertInQueuedChanges(Change revert, Network revertedNetwork) {
+    OvertakenRequests overtaken =
+        new OvertakenRequests(desired.deployment().network(), revertedNetwork);
     NetworkDiff reverted = requireNonNull(changes.findDiff(revert.submission().revertedId()));
     for (Change queued : changes.getUnfinished()) {
       ChangeRequest request = queued.request();
@@ -416,24 +522,22 @@ public final class ClusterState {
           && queued.state() == ChangeState.QUEUED
           && getOrder().haveOverlap(revert, queued)) {
         ChangeRequest updated =
-            request.withNetworks(
-                request.base() == null ? null : reverted.revertIn(request.base()),
-                reverted.revertIn(request.network()));
-        changes.update(
-            Change.createQueued(
-                queued.submission(),
-                Objects.equals(request.baseEpoch(), previousEpoch)
-                    ? updated.withBaseEpoch(revertEpoch)
-                    : updated));
+            revert.isFormatTwoRevert()
+                ? request.withNetworks(
+                    request.base() == null
+                        ? null
+                        : FormatTwoReversal.revertIn(reverted, request.base()),
+                    FormatTwoReversal.revertIn(reverted, request.network()))
+                : overtaken.removeRevertedEdits(request);
+        changes.update(Change.createQueued(queued.submission(), updated));
       }
     }
   }
 
-  private void finish(Change change, Change.Result result) {
+  private void finish(long index, Change change, Change.Result result) {
     changes.update(change.withResult(result));
-    artifacts.deleteUnused(
-        () -> Artifacts.collectUsedSha256s(desired.deployment(), changes, rollouts),
-        changes.getLastSequence());
+    releaseImports(index, changes.getUnfinished());
+    artifacts.deleteUnused(this::collectUsedSha256s, changes.getLastSequence());
   }
 
   /** Returns the change whose transition has {@code epoch}, if it is in one of {@code states}. */

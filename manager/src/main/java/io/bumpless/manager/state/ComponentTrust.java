@@ -88,4 +88,24 @@ public record ComponentTrust(
         dispute,
         Stream.concat(failures.stream(), Stream.of(failure)).toList());
   }
+
+  /**
+   * Makes the failures of the revision of {@code lastEpoch} cover that of {@code nextEpoch} too.
+   */
+  ComponentTrust extendFailures(long lastEpoch, long nextEpoch) {
+    return new ComponentTrust(
+        cutDigest,
+        cutStateBytes,
+        wasPipelined,
+        isStateLost,
+        generation,
+        dispute,
+        failures.stream()
+            .map(
+                failure ->
+                    failure.lastEpoch() == lastEpoch
+                        ? new WorkerAssignment.ForcedFailure(failure.firstTick(), nextEpoch)
+                        : failure)
+            .toList());
+  }
 }

@@ -172,7 +172,9 @@ public record Deployment(
               old.creationEpoch(),
               revisions,
               old.cutTick(),
-              old.trust()));
+              edit.isRewiredOnly()
+                  ? old.trust().extendFailures(old.revisions().getLast().epoch(), epoch.number())
+                  : old.trust()));
     }
     SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
     for (GroupPlan edit : transition.groups()) {

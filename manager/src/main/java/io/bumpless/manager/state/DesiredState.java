@@ -61,6 +61,16 @@ public record DesiredState(
             restore -> restore.changeId().equals(changeId) && deployment.getEpoch().number() == 0);
   }
 
+  /**
+   * Returns true if a group of {@code transition} runs a later epoch, so that it never activates.
+   * Only a revert of log format 2 can have caused that.
+   */
+  public boolean isSuperseded(Transition transition) {
+    return transition.groups().stream()
+        .flatMap(group -> Stream.ofNullable(deployment.groups().get(group.groupId())))
+        .anyMatch(group -> group.revisions().getLast().epoch().number() > transition.epoch());
+  }
+
   public Timing getTiming() {
     return deployment.getEpoch().number() == 0 && !transitions.isEmpty()
         ? transitions.getFirst().timing()

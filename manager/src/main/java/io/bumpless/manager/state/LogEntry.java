@@ -2,6 +2,7 @@ package io.bumpless.manager.state;
 
 import io.bumpless.model.Since;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -49,8 +50,18 @@ public sealed interface LogEntry {
   /** Queues a change. */
   record Submit(ChangeRequest request, Origin origin) implements LogEntry {}
 
-  /** Queues the undoing of an applied change, ahead of the uncommitted ones of its regions. */
-  record Revert(RevertRequest request, Origin origin) implements LogEntry {}
+  /**
+   * Queues the undoing of an applied change, ahead of the uncommitted ones of its regions.
+   *
+   * @param logVersion the log format whose rules the revert follows, also in a replay; 0 before
+   *     format 3
+   */
+  record Revert(RevertRequest request, Origin origin, @Since(3) int logVersion)
+      implements LogEntry {
+    public Revert(RevertRequest request, Origin origin) {
+      this(request, origin, FormatVersions.MANAGER_LOG);
+    }
+  }
 
   /**
    * Starts to prepare a queued change that waits for no other.
@@ -60,7 +71,8 @@ public sealed interface LogEntry {
   record Prepare(
       Transition transition,
       SortedMap<Integer, SavedStates.Image> originsByStream,
-      SavedStates.@Nullable RestorePoint restorePoint)
+      SavedStates.@Nullable RestorePoint restorePoint,
+      @Since(3) List<String> warnings)
       implements LogEntry {}
 
   /** Leaves the prepared change of {@code epoch} to an operator's decision. */
@@ -111,8 +123,18 @@ public sealed interface LogEntry {
   /** Registers a state image that is uploaded to the first of {@code holders}. */
   record AddImport(StateImport request, List<String> holders, Origin origin) implements LogEntry {}
 
-  /** Deletes an uploaded state image. */
-  record DeleteImport(long id, Origin origin) implements LogEntry {}
+  /**
+   * Deletes an uploaded state image.
+   *
+   * @param waitsForChanges keeps it stored while an unfinished change names it; false before format
+   *     3
+   */
+  record DeleteImport(long id, Origin origin, @Since(3) boolean waitsForChanges)
+      implements LogEntry {
+    public DeleteImport(long id, Origin origin) {
+      this(id, origin, true);
+    }
+  }
 
   /** Adds an action that changes nothing else to the audit record. */
   record Audit(String description, Origin origin) implements LogEntry {}
@@ -140,4 +162,18 @@ public sealed interface LogEntry {
 
   /** Stores part of a JAR. */
   record StoreArtifact(WorkerCommand.ArtifactChunk chunk) implements LogEntry {}
+
+  /** Queues the change of {@code epoch} again, if its transition can no longer activate. */
+  @Since(3)
+  record Requeue(long epoch) implements LogEntry {}
+
+  /**
+   * One of {@code count} parts of the stored form of a large entry. The last to arrive applies it.
+   */
+  @Since(3)
+  record Part(String entrySha256, int index, int count, byte[] bytes) implements LogEntry {}
+
+  /** The regions of an applied change did not run from {@code firstTick} to {@code endTick}. */
+  @Since(3)
+  record RecordOutage(String changeId, long firstTick, long endTick) implements LogEntry {}
 }

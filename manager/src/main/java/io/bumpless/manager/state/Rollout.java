@@ -2,6 +2,7 @@ package io.bumpless.manager.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -28,8 +29,8 @@ public record Rollout(
     List<Wave> waves,
     int startedWaveCount,
     RolloutState state,
-    String reason) {
-
+    String reason,
+    @Since(3) @Nullable RequestDigest digest) {
   /** The regions of one wave, and the components and substations that it edits. */
   public record Wave(List<String> regionNames, List<String> entryNames) {}
 
@@ -83,7 +84,8 @@ public record Rollout(
         waves,
         startedWaveCount + 1,
         state,
-        reason);
+        reason,
+        digest);
   }
 
   Rollout withState(RolloutState newState, String newReason) {
@@ -99,6 +101,7 @@ public record Rollout(
             : waves,
         startedWaveCount,
         newState,
-        newReason);
+        newReason,
+        digest);
   }
 }

@@ -38,13 +38,16 @@ public record Transition(
   /**
    * A component that is added, changed, moved or removed. A move alone has no {@code revision}, and
    * {@code targets} is empty unless the placement changes.
+   *
+   * @param isRewiredOnly true if the revision exists only because a producer has a new stream
    */
   public record Edit(
       int streamId,
       ComponentSpec spec,
       ComponentProfile profile,
       List<String> targets,
-      WorkerAssignment.@Nullable Revision revision) {
+      WorkerAssignment.@Nullable Revision revision,
+      @Since(3) boolean isRewiredOnly) {
     public boolean isRemoval() {
       return revision != null && revision.definition() == null;
     }

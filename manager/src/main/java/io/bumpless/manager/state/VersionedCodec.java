@@ -32,15 +32,24 @@ public final class VersionedCodec<T> {
   }
 
   public byte[] encode(T value) {
+    return encode(value, Deflater.BEST_SPEED);
+  }
+
+  private byte[] encode(T value, int compressionLevel) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     bytes.write(FormatVersions.MANAGER_LOG);
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+    try (Deflater deflater = new Deflater(compressionLevel);
         DeflaterOutputStream compressed = new DeflaterOutputStream(bytes, deflater)) {
       compressed.write(codec.encode(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  /** Like {@link #encode(Object)}, for a value that is compressed already. */
+  byte[] encodeUncompressed(T value) {
+    return encode(value, Deflater.NO_COMPRESSION);
   }
 
   public T decode(byte[] stored) {

@@ -14,6 +14,7 @@ import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
 import org.snakeyaml.engine.v2.schema.FailsafeSchema;
 
 /** Converts YAML text to {@link Syntax}, with aliases and merge keys expanded. */
@@ -61,6 +62,10 @@ final class YamlSyntax {
               .formatted(MAX_VALUE_COUNT, Document.MAX_DEPTH));
     }
     int line = getLine(node.getStartMark());
+    String tag = node.getTag().getValue();
+    if (!tag.startsWith(Tag.PREFIX) && !tag.equals("!") && !node.getTag().equals(Tag.ENV_TAG)) {
+      throw new SyntaxException(line, "the YAML tag " + tag + " is not supported");
+    }
     return switch (node) {
       case MappingNode mapping -> new Syntax.Mapping(line, convertFields(mapping, depth + 1));
       case SequenceNode sequence ->
@@ -76,16 +81,18 @@ final class YamlSyntax {
 
   private Map<String, Syntax> convertFields(MappingNode mapping, int depth) {
     Map<String, Syntax> fields = new LinkedHashMap<>();
+    boolean hasMergeKey = false;
     for (NodeTuple field : mapping.getValue()) {
       if (!(field.getKeyNode() instanceof ScalarNode key)) {
         throw new SyntaxException(
             getLine(field.getKeyNode().getStartMark()), "the key is not text");
       }
+      hasMergeKey |= key.isPlain() && key.getValue().equals("<<");
       if (fields.put(key.getValue(), convertNode(field.getValueNode(), depth)) != null) {
         throw new SyntaxException(getLine(key.getStartMark()), "duplicate key " + key.getValue());
       }
     }
-    Syntax merged = fields.remove("<<");
+    Syntax merged = hasMergeKey ? fields.remove("<<") : null;
     if (merged != null) {
       mergeFields(merged, fields);
     }

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -125,12 +124,28 @@ public record NetworkDiff(
     for (SubstationEdit edit : substations) {
       revertedSubstations.compute(
           edit.name(),
-          (_, current) -> Objects.equals(current, edit.after()) ? edit.before() : current);
+          (_, current) ->
+              revertEntry(edit.before(), edit.after(), current, Reversal::revertSubstation));
     }
     return new Network(
-        network.timing().equals(newTiming) ? oldTiming : network.timing(),
+        Reversal.revertTiming(new Reversal<>(oldTiming, newTiming, network.timing())),
         List.copyOf(revertedSubstations.values()),
         List.copyOf(revertedComponents.values()));
+  }
+
+  /** Returns the edits of which {@code later} replaces neither the field nor the whole entry. */
+  public NetworkDiff removeOverwritten(NetworkDiff later) {
+    Set<String> names = collectNames();
+    later.components.stream()
+        .filter(edit -> edit.before() == null || edit.after() == null)
+        .forEach(edit -> names.remove(edit.name()));
+    later.substations.stream()
+        .filter(edit -> edit.before() == null || edit.after() == null)
+        .forEach(edit -> names.remove(edit.name()));
+    NetworkDiff retained = selectEntries(names);
+    Network edited =
+        NetworkMerge.applyEdits(later.selectEntries(names), retained.createNewEntries());
+    return compute(retained.revertIn(edited), edited);
   }
 
   /**
@@ -150,12 +165,18 @@ public record NetworkDiff(
 
   private static @Nullable ComponentSpec revertComponent(
       ComponentEdit edit, @Nullable ComponentSpec current) {
-    ComponentSpec before = edit.before();
-    ComponentSpec after = edit.after();
+    return revertEntry(edit.before(), edit.after(), current, Reversal::revertComponent);
+  }
+
+  private static <T> @Nullable T revertEntry(
+      @Nullable T before,
+      @Nullable T after,
+      @Nullable T current,
+      Function<Reversal<T>, T> reverter) {
     if (current == null || after == null) {
       return current == null && after == null ? before : current;
     }
-    return before == null ? null : Reversal.revertComponent(new Reversal<>(before, after, current));
+    return before == null ? null : reverter.apply(new Reversal<>(before, after, current));
   }
 
   private static <T, E> List<E> findEdits(

@@ -2,13 +2,14 @@ package io.bumpless.model.plan;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +41,22 @@ record Reversal<T>(T before, T after, T current) {
         placement.nodes());
   }
 
+  static SubstationSpec revertSubstation(Reversal<SubstationSpec> spec) {
+    return new SubstationSpec(
+        spec.current.name(),
+        spec.chooseSource(SubstationSpec::commandFrom).commandFrom(),
+        spec.chooseSource(SubstationSpec::group).group());
+  }
+
+  static Timing revertTiming(Reversal<Timing> timing) {
+    return new Timing(
+        timing.chooseSource(Timing::rateHz).rateHz(),
+        timing.chooseSource(Timing::deadlineUs).deadlineUs(),
+        timing.chooseSource(Timing::inputWaitUs).inputWaitUs());
+  }
+
   private static List<String> revertInputs(Reversal<List<String>> inputs) {
-    if (inputs.before.equals(inputs.after)) {
-      return inputs.current;
-    }
-    Stream<String> retained =
-        inputs.before.stream()
-            .filter(name -> inputs.current.contains(name) || !inputs.after.contains(name));
-    Stream<String> addedLater =
-        inputs.current.stream()
-            .filter(name -> !inputs.after.contains(name) && !inputs.before.contains(name));
-    return Stream.concat(retained, addedLater).toList();
+    return InputReversal.revertInputs(inputs.before, inputs.after, inputs.current);
   }
 
   private static SortedMap<String, String> revertParams(
@@ -63,7 +69,7 @@ record Reversal<T>(T before, T after, T current) {
     return reverted;
   }
 
-  private <F> Reversal<F> selectField(Function<T, F> field) {
+  <F> Reversal<F> selectField(Function<T, F> field) {
     return new Reversal<>(field.apply(before), field.apply(after), field.apply(current));
   }
 

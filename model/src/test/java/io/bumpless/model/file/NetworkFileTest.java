@@ -170,6 +170,19 @@ class NetworkFileTest {
             "south.yaml:3: components: the value is missing");
   }
 
+  @Test
+  void refusesATagThatItWouldIgnore() throws IOException {
+    assertRefused("n.yaml", YAML.replace("n: 8", "n: !include model.m"), "!include");
+  }
+
+  @Test
+  void quotedMergeKeyIsAnOrdinaryKey() throws IOException {
+    Network network =
+        NetworkFile.read(writeFile("n.yaml", YAML.replace("n: 8", "'<<': 8"))).network();
+
+    assertThat(network.components().getFirst().definition().params()).containsEntry("<<", "8");
+  }
+
   private void assertRefused(String name, String text, String cause) throws IOException {
     Path file = writeFile(name, text);
     assertThatThrownBy(() -> NetworkFile.read(file))

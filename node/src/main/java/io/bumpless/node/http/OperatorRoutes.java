@@ -133,7 +133,8 @@ final class OperatorRoutes {
         request ->
             service.submitChange(
                 request.user(),
-                repackedArtifacts.replaceHashes(request.readJson(ChangeRequest.class))));
+                repackedArtifacts.replaceHashes(
+                    request.readJson(ChangeRequest.class).withDefaultSource())));
     addRoute(
         "POST",
         "/reverts",
@@ -177,7 +178,7 @@ final class OperatorRoutes {
     return service.startRollout(
         request.user(),
         new RolloutRequest(
-            repackedArtifacts.replaceHashes(rollout.change()),
+            repackedArtifacts.replaceHashes(rollout.change().withDefaultSource()),
             rollout.waitMs(),
             rollout.waveSizes(),
             rollout.firstRegions()));

@@ -39,7 +39,13 @@ async function updateView() {
     updateChildren(view, content);
     updateChildren(viewFailure);
   } catch (error) {
-    if (route === location.hash) updateChildren(viewFailure, createBadge(`This view is not current: ${error.message}`, "critical"));
+    if (route !== location.hash) return;
+    if (error.code === "not_found") {
+      updateChildren(view, createNote(`Not found: ${error.message}`));
+      updateChildren(viewFailure);
+    } else {
+      updateChildren(viewFailure, createBadge(`This view is not current: ${error.message}`, "critical"));
+    }
   } finally {
     if (pendingRoute === route) pendingRoute = null;
   }

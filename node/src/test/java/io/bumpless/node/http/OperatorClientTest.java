@@ -117,7 +117,7 @@ class OperatorClientTest {
 
     assertThat(client.submitChange(REQUEST).id()).isEqualTo("swap");
     assertThat(apis.get(2).manager.calls)
-        .containsOnly(List.of("submitChange", "administrator", REQUEST));
+        .containsOnly(List.of("submitChange", "administrator", REQUEST.withDefaultSource()));
   }
 
   @Test
@@ -159,7 +159,8 @@ class OperatorClientTest {
 
     client.submitChange(request);
 
-    List<Object> expectedCall = List.of("submitChange", "administrator", request);
+    List<Object> expectedCall =
+        List.of("submitChange", "administrator", request.withDefaultSource());
     assertThat(apis.stream().anyMatch(api -> api.manager.calls.contains(expectedCall))).isTrue();
   }
 

@@ -1,9 +1,11 @@
 package io.bumpless.protocol.api;
 
 import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkMerge;
+import io.bumpless.protocol.Codec;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Objects;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowsUnproven admits the change even if the analysis cannot prove its deadlines
  * @param autoRevertMs for how long after its activation a defect in a changed component reverts the
  *     change; 0 for no such period
+ * @param sourceSha256 identifies what the client derived the request from. A repeated id with the
+ *     same value counts as the same edits
  */
 public record ChangeRequest(
     String id,
@@ -36,7 +40,8 @@ public record ChangeRequest(
     boolean saveState,
     @Since(2) @Nullable Network base,
     @Since(2) boolean allowsUnproven,
-    @Since(2) long autoRevertMs) {
+    @Since(2) long autoRevertMs,
+    @Since(3) @Nullable String sourceSha256) {
   public static final long MAX_AUTO_REVERT_MS = Duration.ofDays(7).toMillis();
 
   public ChangeRequest {
@@ -44,10 +49,39 @@ public record ChangeRequest(
     if (importedStates.containsValue(null)) {
       throw new IllegalArgumentException("imported_states has a null id");
     }
+    if (sourceSha256 != null && !sourceSha256.matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("source_sha256 must be 64 lowercase hexadecimal digits");
+    }
     if (autoRevertMs < 0 || autoRevertMs > MAX_AUTO_REVERT_MS) {
       throw new IllegalArgumentException(
           "auto_revert_ms=" + autoRevertMs + " is outside 0 to " + MAX_AUTO_REVERT_MS);
     }
+  }
+
+  /** Creates a request without a source hash. */
+  public ChangeRequest(
+      String id,
+      Network network,
+      @Nullable Long baseEpoch,
+      boolean hold,
+      String comment,
+      SortedMap<String, Long> importedStates,
+      boolean saveState,
+      @Nullable Network base,
+      boolean allowsUnproven,
+      long autoRevertMs) {
+    this(
+        id,
+        network,
+        baseEpoch,
+        hold,
+        comment,
+        importedStates,
+        saveState,
+        base,
+        allowsUnproven,
+        autoRevertMs,
+        null);
   }
 
   /** Creates a request with the default handling of state. */
@@ -90,7 +124,8 @@ public record ChangeRequest(
         saveState,
         newBase,
         allowsUnproven,
-        autoRevertMs);
+        autoRevertMs,
+        sourceSha256);
   }
 
   public ChangeRequest withBaseEpoch(@Nullable Long newBaseEpoch) {
@@ -104,7 +139,8 @@ public record ChangeRequest(
         saveState,
         base,
         allowsUnproven,
-        autoRevertMs);
+        autoRevertMs,
+        sourceSha256);
   }
 
   public ChangeRequest withAutoRevertMs(long newAutoRevertMs) {
@@ -118,7 +154,41 @@ public record ChangeRequest(
         saveState,
         base,
         allowsUnproven,
-        newAutoRevertMs);
+        newAutoRevertMs,
+        sourceSha256);
+  }
+
+  public ChangeRequest withSourceSha256(String newSourceSha256) {
+    return new ChangeRequest(
+        id,
+        network,
+        baseEpoch,
+        hold,
+        comment,
+        importedStates,
+        saveState,
+        base,
+        allowsUnproven,
+        autoRevertMs,
+        newSourceSha256);
+  }
+
+  /** Makes the present content the source, unless there is one. Call it before any rewriting. */
+  public ChangeRequest withDefaultSource() {
+    return sourceSha256 != null
+        ? this
+        : withSourceSha256(withoutUneditedEntries().computeContentSha256());
+  }
+
+  /**
+   * Hashes the network, the imported states and the base, which alone names removed entries. It
+   * omits the base epoch, which differs when {@code apply} is repeated after its change.
+   */
+  public String computeContentSha256() {
+    ChangeRequest content =
+        new ChangeRequest("", network, null, false, "", importedStates, false).withBase(base);
+    // Fixed versions keep stored hashes valid. Version 1 has every hashed field but the base.
+    return Sha256.computeHex(Codec.of(ChangeRequest.class, base == null ? 1 : 2).encode(content));
   }
 
   /** Returns an equivalent request without the entries that equal those of the base. */

@@ -15,6 +15,8 @@ import java.util.List;
  * @param revertedId the change that this one reverts
  * @param rolloutId the rollout of which this change is a wave
  * @param autoRevertMs for how long after its activation a defect reverts the change
+ * @param warnings those of its plan, with the state that it deletes or replaces
+ * @param revertedBy the applied revert that undoes this change
  */
 public record ChangeStatus(
     String id,
@@ -37,9 +39,10 @@ public record ChangeStatus(
     String revertedId,
     String rolloutId,
     long autoRevertMs,
-    List<ShadowRun> shadowRuns) {
-
-  /** Creates the status of a change without shadow runs. */
+    List<ShadowRun> shadowRuns,
+    List<String> warnings,
+    String revertedBy) {
+  /** Creates the status of a change without shadow runs, warnings or a revert. */
   public ChangeStatus(
       String id,
       long sequence,
@@ -82,7 +85,9 @@ public record ChangeStatus(
         revertedId,
         rolloutId,
         autoRevertMs,
-        List.of());
+        List.of(),
+        List.of(),
+        "");
   }
 
   public ChangeStatus withShadowRuns(List<ShadowRun> runs) {
@@ -107,7 +112,9 @@ public record ChangeStatus(
         revertedId,
         rolloutId,
         autoRevertMs,
-        runs);
+        runs,
+        warnings,
+        revertedBy);
   }
 
   /** The shadow run of a held change in one region; {@code worker} is empty if it has none. */

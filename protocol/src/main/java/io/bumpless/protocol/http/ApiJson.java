@@ -38,7 +38,8 @@ public final class ApiJson {
           "resetState",
           "restoreState",
           "importedStates",
-          "saveState");
+          "saveState",
+          "sourceSha256");
 
   private static final JsonMapper RESPONSE_MAPPER =
       createBuilder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();

@@ -71,8 +71,13 @@ public final class Inspector {
       if (candidate.previous() != null) {
         instance.checkSuccessorOf(candidate.previous());
       }
+      long migratedBytes =
+          instance.computeMigratedBytes(
+              candidate.previousStateFormat(), candidate.previousRecordCounts());
       return new WorkerReport.InspectionResult(
-          instance.getProfile(), instance.findDroppedTables(candidate.previousStateFormat()), null);
+          instance.getProfile().withMinStateBytes(migratedBytes),
+          instance.findDroppedTables(candidate.previousStateFormat()),
+          null);
     } catch (ComponentException e) {
       return WorkerReport.InspectionResult.createRefusal(e.getMessage());
     }

@@ -47,6 +47,7 @@ public final class StatusBuilder {
 
   public WorkerReport.Status build(long sequence, long incarnation, long assignmentVersion) {
     rehearsals.sort(WorkerReport.Rehearsal.STREAM_ORDER);
+    stateSizes.sort(WorkerReport.StateSize.STREAM_ORDER);
     return new WorkerReport.Status(
         sequence,
         incarnation,
@@ -94,8 +95,10 @@ public final class StatusBuilder {
       if (state != null && instance != null && !instance.canRunOn(state)) {
         unmigratedFormats.put(replica.getStreamId(), state.getFormat());
       }
-      if (state != null && state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES) {
-        stateSizes.add(new WorkerReport.StateSize(replica.getStreamId(), state.getSizeBytes()));
+      if (state != null && (state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES || state.hasGrown())) {
+        stateSizes.add(
+            new WorkerReport.StateSize(
+                replica.getStreamId(), state.getSizeBytes(), state.getRecordCounts()));
       }
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));

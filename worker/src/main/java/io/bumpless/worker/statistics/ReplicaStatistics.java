@@ -37,12 +37,14 @@ public final class ReplicaStatistics {
   private long lastFailedTick;
   private long lastFailureNs;
   private String failureDetail = "";
+  private @Nullable Problem firstEndedFailure;
   private long overrunCount;
   private int overrunScore;
   private boolean isOverrunning;
   private long firstOverrunTick;
   private long lastOverrunTick;
   private long lastOverrunDurationNs;
+  private @Nullable Problem longestEndedOverrun;
 
   ReplicaStatistics(WorkerStatistics worker, int streamId) {
     this.worker = worker;
@@ -60,38 +62,32 @@ public final class ReplicaStatistics {
     intervalMaxNs = Math.max(intervalMaxNs, durationNs);
     if (durationNs > wcetNs + OVERRUN_TOLERANCE_NS) {
       recordOverrun(tick, durationNs);
-    } else if (overrunScore > 0 && --overrunScore == 0) {
-      isOverrunning = false;
+    } else if (overrunScore > 0 && --overrunScore == 0 && isOverrunning) {
+      endOverrun();
     }
     if (kind == ValueKind.FAILED && !instance.hasFailedInput()) {
       recordFailure(instance, tick);
     }
   }
 
-  void collectProblems(long nowNs, List<Problem> failures, List<Problem> overruns) {
+  long getWcetNs() {
+    return wcetNs;
+  }
+
+  void collectProblems(long nowNs, List<Problem> current, List<Problem> ended) {
     if (isFailing(nowNs)) {
-      failures.add(
-          new Problem(
-              streamId,
-              revisionEpoch,
-              ProblemKind.FAILING,
-              firstFailedTick,
-              lastFailedTick,
-              failureDetail,
-              0));
+      current.add(describeFailure());
+    } else {
+      endFailure();
     }
     if (isOverrunning) {
-      String detail =
-          "a step took " + lastOverrunDurationNs / 1000 + " us, but wcet_us is " + wcetNs / 1000;
-      overruns.add(
-          new Problem(
-              streamId,
-              revisionEpoch,
-              ProblemKind.OVERRUNNING,
-              firstOverrunTick,
-              lastOverrunTick,
-              detail,
-              lastOverrunDurationNs));
+      current.add(describeOverrun());
+    }
+    if (firstEndedFailure != null) {
+      ended.add(firstEndedFailure);
+    }
+    if (longestEndedOverrun != null) {
+      ended.add(longestEndedOverrun);
     }
   }
 
@@ -127,6 +123,8 @@ public final class ReplicaStatistics {
       revisionEpoch = successorEpoch;
       firstFailedTick = NO_TICK;
       overrunScore = 0;
+      firstEndedFailure = null;
+      longestEndedOverrun = null;
       isOverrunning = false;
     }
   }
@@ -146,6 +144,7 @@ public final class ReplicaStatistics {
   private void recordFailure(Instance failed, long tick) {
     long nowNs = worker.getMonotonicNs();
     if (!isFailing(nowNs)) {
+      endFailure();
       String trace =
           requireNonNullElse(
               failed.getLastFailure(), "an earlier step exhausted its execution budget");
@@ -161,5 +160,44 @@ public final class ReplicaStatistics {
 
   private boolean isFailing(long nowNs) {
     return firstFailedTick != NO_TICK && nowNs - lastFailureNs < FAILURE_EXPIRY_NS;
+  }
+
+  private void endFailure() {
+    if (firstEndedFailure == null && firstFailedTick != NO_TICK) {
+      firstEndedFailure = describeFailure();
+    }
+  }
+
+  private void endOverrun() {
+    isOverrunning = false;
+    if (longestEndedOverrun == null
+        || lastOverrunTick - firstOverrunTick
+            > longestEndedOverrun.lastTick() - longestEndedOverrun.firstTick()) {
+      longestEndedOverrun = describeOverrun();
+    }
+  }
+
+  private Problem describeFailure() {
+    return new Problem(
+        streamId,
+        revisionEpoch,
+        ProblemKind.FAILING,
+        firstFailedTick,
+        lastFailedTick,
+        failureDetail,
+        0);
+  }
+
+  private Problem describeOverrun() {
+    String detail =
+        "a step took " + lastOverrunDurationNs / 1000 + " us, but wcet_us is " + wcetNs / 1000;
+    return new Problem(
+        streamId,
+        revisionEpoch,
+        ProblemKind.OVERRUNNING,
+        firstOverrunTick,
+        lastOverrunTick,
+        detail,
+        lastOverrunDurationNs);
   }
 }

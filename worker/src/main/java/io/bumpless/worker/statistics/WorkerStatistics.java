@@ -1,15 +1,17 @@
 package io.bumpless.worker.statistics;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StepStatistics.Problem;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,10 @@ public final class WorkerStatistics {
   static final int MAX_PROBLEM_COUNT = 64;
   static final int MAX_SAMPLE_COUNT = 256;
   static final long SAMPLE_INTERVAL_NS = 5_000_000_000L;
+
+  /** Prefers the newest revisions, which an automatic revert may be watching. */
+  private static final Comparator<Problem> PRIORITY =
+      Comparator.comparingLong(Problem::revisionEpoch).reversed().thenComparing(Problem::kind);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerStatistics.class);
   private static final long LOG_WINDOW_NS = 10_000_000_000L;
@@ -48,16 +54,32 @@ public final class WorkerStatistics {
     replicas.remove(streamId);
   }
 
-  /** Returns the current problems, failures first, and the samples that are due. */
+  /** Returns the problems, and the samples that are due. */
   public StepStatistics createReport() {
     long nowNs = getMonotonicNs();
-    List<Problem> failures = new ArrayList<>();
-    List<Problem> overruns = new ArrayList<>();
-    replicas.values().forEach(replica -> replica.collectProblems(nowNs, failures, overruns));
+    List<Problem> current = new ArrayList<>();
+    List<Problem> ended = new ArrayList<>();
+    replicas.values().forEach(replica -> replica.collectProblems(nowNs, current, ended));
     return new StepStatistics(
         failedStepCount,
-        Stream.concat(failures.stream(), overruns.stream()).limit(MAX_PROBLEM_COUNT).toList(),
-        takeSamples(nowNs));
+        selectCurrent(current),
+        takeSamples(nowNs),
+        ended.stream().sorted(PRIORITY).limit(MAX_PROBLEM_COUNT).toList());
+  }
+
+  /** Beyond the limit, it keeps those that can cause an automatic revert, without their detail. */
+  private List<Problem> selectCurrent(List<Problem> problems) {
+    List<Problem> selected = new ArrayList<>();
+    for (Problem problem : problems.stream().sorted(PRIORITY).toList()) {
+      if (selected.size() < MAX_PROBLEM_COUNT) {
+        selected.add(problem);
+      } else if (problem.isSignificant(
+          requireNonNull(replicas.get(problem.streamId())).getWcetNs())) {
+        selected.add(problem.withoutDetail());
+      }
+    }
+    selected.sort(Problem.STREAM_ORDER);
+    return selected;
   }
 
   long getMonotonicNs() {

@@ -36,8 +36,10 @@ class WorkerStatisticsTest {
     assertThat(statistics.createReport().problems().getFirst().detail())
         .contains("singular matrix");
 
+    List<StepStatistics.Problem> failures = statistics.createReport().problems();
     nowNs += Duration.ofSeconds(3).toNanos();
-    assertThat(statistics.createReport()).isEqualTo(new StepStatistics(1, List.of(), List.of()));
+    assertThat(statistics.createReport())
+        .isEqualTo(new StepStatistics(1, List.of(), List.of(), failures));
   }
 
   @Test
@@ -80,6 +82,16 @@ class WorkerStatisticsTest {
 
     assertThat(samples.stream().map(StepStatistics.Sample::streamId).toList())
         .isEqualTo(IntStream.rangeClosed(1, 8000).boxed().toList());
+  }
+
+  @Test
+  void reportsEveryFailingReplica() {
+    runStep(ValueKind.PRESENT);
+    for (int streamId = 2; streamId <= 100; streamId++) {
+      statistics.addReplica(streamId).recordStep(instance, 1, tick, 1, ValueKind.FAILED);
+    }
+
+    assertThat(statistics.createReport().problems()).hasSize(100);
   }
 
   private void recordSteps(int stepCount, long durationNs) {

@@ -1,0 +1,145 @@
+package io.bumpless.manager.change;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.health.GroupHealth;
+import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.api.ChangeState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the ticks for which the regions of watched changes have run, and logs their outages. It
+ * counts sealed ticks, so no wrong clock shortens a period.
+ */
+public final class RunTimeTracker {
+  /** A longer time between two observations of a running region is an outage. */
+  private static final long MAX_GAP_US = 3_000_000;
+
+  private final LeaderContext context;
+  private final Deployment initialDeployment;
+  private Map<String, Long> observedTicksByChange = new HashMap<>();
+
+  public RunTimeTracker(LeaderContext context) {
+    this.context = context;
+    initialDeployment = context.getState().getDesired().deployment();
+  }
+
+  /**
+   * Observes the changes within their automatic revert period, and the last wave of each rollout.
+   */
+  public void observeChanges() {
+    ClusterState state = context.getState();
+    Timing timing = state.getDesired().getTiming();
+    Stream<Change> waves =
+        state.getRollouts().getUnfinished().stream()
+            .flatMap(
+                rollout ->
+                    Stream.ofNullable(
+                        state
+                            .getChanges()
+                            .find(rollout.getChangeId(rollout.startedWaveCount() - 1))))
+            .filter(wave -> wave.state() == ChangeState.APPLIED);
+    Observation observation = context.monitor().observe();
+    Map<String, Long> ticksByChange = new HashMap<>();
+    waves.forEach(
+        wave -> ticksByChange.compute(wave.getId(), (_, _) -> observeChange(wave, observation)));
+    for (Change change : state.getChanges().getRevertible()) {
+      long periodTicks = timing.countTicks(1000 * change.submission().autoRevertMs());
+      boolean isWatched = periodTicks > 0 && countRunTicks(change) < periodTicks;
+      ticksByChange.computeIfAbsent(
+          change.getId(),
+          id -> isWatched ? observeChange(change, observation) : observedTicksByChange.get(id));
+    }
+    observedTicksByChange = ticksByChange;
+  }
+
+  long countRunTicks(Change applied) {
+    return applied.result().countRunTicks(getKnownTick(applied));
+  }
+
+  /**
+   * Returns the tick up to which this leader has seen the regions of {@code change} run, if any.
+   */
+  private @Nullable Long observeChange(Change change, Observation observation) {
+    Long observedTick = observedTicksByChange.get(change.getId());
+    OptionalLong sealedTick = findSealedTick(change, observation);
+    long knownTick = getKnownTick(change);
+    if (sealedTick.isEmpty()) {
+      return observedTick;
+    }
+    // The last cut, from which a new leader starts, is older also without an outage.
+    long maxGapUs =
+        MAX_GAP_US
+            + (observedTick == null
+                ? 2000 * context.settings().checkpointInterval().toMillis()
+                : 0);
+    if (sealedTick.getAsLong() - knownTick
+        <= context.getState().getDesired().getTiming().countTicks(maxGapUs)) {
+      return Math.max(knownTick, sealedTick.getAsLong());
+    }
+    context.propose(new LogEntry.RecordOutage(change.getId(), knownTick, sealedTick.getAsLong()));
+    return knownTick;
+  }
+
+  private long getKnownTick(Change change) {
+    Long observedTick = observedTicksByChange.get(change.getId());
+    long tick =
+        observedTick != null
+            ? observedTick
+            : selectGroups(change, initialDeployment).stream()
+                .mapToLong(GroupPlan::cutTick)
+                .min()
+                .orElse(0);
+    return Math.max(
+        tick, Math.max(change.result().epoch().activationTick(), change.result().outageEndTick()));
+  }
+
+  /**
+   * Returns nothing while a group of {@code change} is unavailable. If none is left, any group
+   * counts.
+   */
+  private OptionalLong findSealedTick(Change change, Observation observation) {
+    Deployment deployment = context.getState().getDesired().deployment();
+    ToLongFunction<GroupPlan> sealedTick =
+        group ->
+            observation.getMembers(group).values().stream()
+                .mapToLong(GatewayReport.GroupStatus::sealedTick)
+                .max()
+                .orElse(0);
+    List<GroupPlan> groups = selectGroups(change, deployment);
+    if (groups.isEmpty()) {
+      return deployment.groups().values().stream().mapToLong(sealedTick).max();
+    }
+    return groups.stream().anyMatch(group -> GroupHealth.isUnavailable(group, observation))
+        ? OptionalLong.empty()
+        : groups.stream().mapToLong(sealedTick).min();
+  }
+
+  private static List<GroupPlan> selectGroups(Change change, Deployment deployment) {
+    Set<String> regionNames = Set.copyOf(change.regionNames());
+    Change.Details details = change.result().details();
+    Set<String> substations = details == null ? Set.of() : Set.copyOf(details.substations());
+    return deployment.groups().values().stream()
+        .filter(
+            group ->
+                group.revisions().getLast().substations().stream()
+                    .anyMatch(
+                        substation ->
+                            regionNames.contains(group.name())
+                                || substations.contains(substation.name())))
+        .toList();
+  }
+}
