@@ -6,7 +6,7 @@ Found by two models, which tested the workers and client histories. The cut was 
 the change is applied.
 
 **Fix.** The assignment names the only applied host as the source of the archives. A cut also no longer prefers a drained archive to its
-successor.
+successor. `status` lists a cut that is five intervals old as `checkpoint_overdue`.
 
 **Cost.** None.
 

@@ -23,6 +23,7 @@ final class FakeGateway implements Role {
   boolean isVoter = true;
   long missingHistoryTickCount;
   long lateCount;
+  StreamReport streams = StreamReport.EMPTY;
   GatewayReport.RecentCycles recent = GatewayReport.RecentCycles.NONE;
   long clusterRevision;
   long maxResultTick = Long.MAX_VALUE;
@@ -76,7 +77,7 @@ final class FakeGateway implements Role {
                     0,
                     1,
                     0,
-                    StreamReport.EMPTY,
+                    streams,
                     clusterRevision,
                     HistoryStatus.EMPTY,
                     missingHistoryTickCount));

@@ -10,6 +10,7 @@ import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StopVerdict;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,25 @@ class RecoveryAfterChangeTest {
     ChangeStatus status =
         fixture.testbed.callLeader(service -> service.submitChange("operator", move));
     assertThat(status.state()).isEqualTo(ChangeState.HELD);
+  }
+
+  @Test
+  void reportsAnOverdueCut() {
+    FaultFixture fixture = new FaultFixture(1, 2);
+    fixture.applyNetwork(
+        createNetwork(
+            new ComponentSpec(
+                createProbe("a-relay", 1, "a").definition(), 1, List.of("worker-0"))));
+
+    fixture.simulation.getNode("worker-1").crash();
+    fixture.runSeconds(15);
+
+    assertThat(fixture.testbed.fetchStatus().problems())
+        .extracting(Problem::kind)
+        .contains(Problem.Kind.CHECKPOINT_OVERDUE);
+    fixture.simulation.getNode("worker-1").start();
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+    assertThat(fixture.testbed.fetchStatus().problems()).isEmpty();
   }
 
   @Test

@@ -29,7 +29,16 @@ class RestorePointDurabilityTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void savesARemovedComponentWhoseWorkersWereDownAtTheActivation(int replicaCount) {
-    Network network = startNetwork(replicaCount);
+    // Nothing reads the component, so no consumer asks for a replay.
+    Network network =
+        new Network(
+            SUCCESSOR.timing(),
+            SUCCESSOR.substations(),
+            List.of(
+                SUCCESSOR.components().getFirst(),
+                createNetwork(COMPONENT, 1, 0, 8192, replicaCount).components().getFirst()));
+    fixture.applyNetwork(network);
+    fixture.waitForNextCut();
     List<SimulatedNode> workers = fixture.getNodes(NodeRole.WORKER);
 
     ChangeStatus removal =

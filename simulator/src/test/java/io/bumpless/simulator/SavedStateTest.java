@@ -271,6 +271,22 @@ class SavedStateTest {
   }
 
   @Test
+  void takesTheSecondDiskFromADrainedWorkerIfThereIsNoOther() {
+    for (String worker : List.of("worker-1", "worker-2")) {
+      fixture.callLeader(service -> service.setDrained("operator", worker, true));
+    }
+    Network network = createNetwork(COMPONENT, 1, 0, 64, 1);
+    byte[] image = startAndExport(network);
+
+    ChangeStatus change =
+        fixture.applyNetwork(network, Map.of(COMPONENT, fixture.importImage(image)), false);
+
+    fixture.expectState(change, COMPONENT, () -> image);
+    fixture.waitForNextCut();
+    fixture.checkHistory();
+  }
+
+  @Test
   void freesTheDiskSpaceOfExpiredImages() {
     long importId = fixture.importImage(startAndExport(NETWORK));
     fixture.applyNetwork(NETWORK, Map.of(COMPONENT, importId), false);

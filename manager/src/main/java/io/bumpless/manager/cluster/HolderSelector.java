@@ -7,8 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * Chooses the workers that store a saved state: two that are up, in different zones if possible.
@@ -41,9 +42,16 @@ public record HolderSelector(
               node -> chosen.stream().anyMatch(other -> other.zone().equals(node.zone()))));
       chosen.add(candidates.removeFirst());
     }
-    return Stream.concat(holders.stream(), chosen.stream().map(Topology.Node::name))
-        .distinct()
-        .toList();
+    Set<String> extended = new LinkedHashSet<>(holders);
+    chosen.forEach(node -> extended.add(node.name()));
+    // A copy on a drained worker is better than no second copy.
+    for (String worker : observation.workers().keySet()) {
+      if (!extended.isEmpty()
+          && extended.stream().filter(observation::isUp).count() < Layout.COPY_COUNT) {
+        extended.add(worker);
+      }
+    }
+    return List.copyOf(extended);
   }
 
   private boolean isUsable(String worker) {

@@ -1,13 +1,14 @@
 package io.bumpless.manager.health;
 
 import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.cluster.SavedStateLayout;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Region;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StopVerdict;
@@ -32,14 +33,14 @@ import java.util.stream.Stream;
 public record ClusterHealth(
     Topology topology,
     Deployment deployment,
-    List<Region> regions,
-    SavedStateLayout savedStates,
+    Layout layout,
     Observation observation,
     List<String> activeManagers,
     Map<String, String> versionMismatches,
     List<String> repairRefusals,
     Optional<String> utilizationWarning) {
   private static final int MAX_REASON_COUNT = 20;
+  private static final int MAX_CUT_AGE_INTERVALS = 5;
 
   /** Returns nothing while a new leader cannot tell yet which nodes are down. */
   public static Optional<ClusterHealth> capture(LeaderContext context) {
@@ -50,8 +51,7 @@ public record ClusterHealth(
                 new ClusterHealth(
                     context.topology(),
                     context.getState().getDesired().deployment(),
-                    layout.getRegions(),
-                    layout.getSavedStates(),
+                    layout,
                     context.monitor().observe(),
                     context.log().getActiveVoters(),
                     findVersionMismatches(context),
@@ -76,7 +76,7 @@ public record ClusterHealth(
   }
 
   public List<RegionHealth> listRegions() {
-    return regions.stream()
+    return layout.getRegions().stream()
         .map(this::assessRegion)
         .filter(region -> !region.groups().isEmpty())
         .toList();
@@ -132,7 +132,8 @@ public record ClusterHealth(
   }
 
   private Stream<SavedStateHealth> assessSavedStates() {
-    return savedStates.getEntries().stream().map(entry -> new SavedStateHealth(entry, observation));
+    return layout.getSavedStates().getEntries().stream()
+        .map(entry -> new SavedStateHealth(entry, observation));
   }
 
   private Collection<Problem> listSavedStateProblems() {
@@ -155,6 +156,7 @@ public record ClusterHealth(
     return new RegionHealth(
         region.getName(),
         region.getCutTick(),
+        isCutOverdue(region),
         region.isPipelined(),
         region.groups().stream()
             .map(group -> deployment.groups().get(group.groupId()))
@@ -166,6 +168,19 @@ public record ClusterHealth(
             .filter(component -> component != null && !component.isRemoved())
             .map(component -> new ComponentHealth(component, observation))
             .toList());
+  }
+
+  private boolean isCutOverdue(Region region) {
+    long maxAgeTicks = MAX_CUT_AGE_INTERVALS * layout.getCheckpointSchedule(region).intervalTicks();
+    for (GatewayAssignment.GroupPlan group : region.groups()) {
+      long startTick =
+          Math.max(group.cutTick(), group.revisions().getFirst().epoch().activationTick());
+      if (observation.getMembers(group).values().stream()
+          .anyMatch(member -> member.sealedTick() - maxAgeTicks > startTick)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Optional<Problem> findProblem(Topology.Node node) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 public record RegionHealth(
     String name,
     long cutTick,
+    boolean isCutOverdue,
     boolean isPipelined,
     List<GroupHealth> groups,
     List<ComponentHealth> components) {
@@ -17,6 +18,12 @@ public record RegionHealth(
     ProblemList problems = new ProblemList(name);
     groups.forEach(group -> group.collectProblems(problems));
     components.forEach(component -> component.collectProblems(problems));
+    if (isCutOverdue) {
+      problems.addProblem(
+          Problem.Kind.CHECKPOINT_OVERDUE,
+          name,
+          "no checkpoint has completed after tick " + cutTick);
+    }
     return problems.toList();
   }
 

@@ -196,16 +196,31 @@ final class RepairPlanner {
   }
 
   private boolean needsArchive(Hosting hosting) {
-    return hosting.hosts().size() == 1
-        && eligibleWorkers.size() > 1
-        && hosting.archives().stream().noneMatch(eligibleWorkers::contains);
+    if (hosting.hosts().size() != 1
+        || hosting.archives().stream().anyMatch(eligibleWorkers::contains)) {
+      return false;
+    }
+    List<String> candidates = listArchiveCandidates(hosting.hosts().getFirst());
+    return !candidates.isEmpty() && Collections.disjoint(hosting.archives(), candidates);
+  }
+
+  /**
+   * Returns the workers after {@code host}. No cut completes without an archive, so drained workers
+   * count if there are no others.
+   */
+  private List<String> listArchiveCandidates(String host) {
+    boolean hasEligiblePeer = eligibleWorkers.stream().anyMatch(worker -> !worker.equals(host));
+    List<String> candidates =
+        new ArrayList<>(hasEligiblePeer ? eligibleWorkers : observation.workers().keySet());
+    Collections.rotate(candidates, -candidates.indexOf(host) - 1);
+    candidates.remove(host);
+    return candidates;
   }
 
   /** Takes the next worker after the host, in another zone if there is one. */
   private Hosting addArchive(Hosting hosting) {
     String host = hosting.hosts().getFirst();
-    List<String> candidates = new ArrayList<>(eligibleWorkers);
-    Collections.rotate(candidates, -candidates.indexOf(host) - 1);
+    List<String> candidates = listArchiveCandidates(host);
     List<String> archives = new ArrayList<>(hosting.archives());
     archives.add(
         candidates.stream()
