@@ -13,7 +13,9 @@ import io.bumpless.model.file.DurableFiles;
 import io.bumpless.protocol.api.StateExport;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,7 +45,7 @@ final class StateExportCommand extends OperatorCommand {
             new StateFile(export.tick(), export.sizeBytes(), export.crc32c()).encodeHeader());
         states.downloadExport(export, target, new CopyProgress(output, export.sizeBytes()));
       }
-      DurableFiles.renameTree(partialFile, file);
+      publishFile(partialFile, file, isForced);
       states.deleteExport(export);
       output.printResult(
           export,
@@ -58,8 +60,7 @@ final class StateExportCommand extends OperatorCommand {
 
   private Path createPartialFile() throws IOException {
     if (Files.exists(file) && !(isForced && Files.isRegularFile(file))) {
-      throw new CommandException(
-          ExitCode.INVALID_INPUT, file + " exists; --force replaces a regular file");
+      throw createExistsError(file);
     }
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
     if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
@@ -69,5 +70,26 @@ final class StateExportCommand extends OperatorCommand {
     Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
     partialFile.toFile().deleteOnExit();
     return partialFile;
+  }
+
+  /** Renames {@code partialFile}. Another command may have created {@code target} meanwhile. */
+  static void publishFile(Path partialFile, Path target, boolean mayReplace) throws IOException {
+    if (!mayReplace) {
+      DurableFiles.syncPath(partialFile);
+      try {
+        Files.createLink(target, partialFile);
+      } catch (FileSystemException _) {
+        // Some file systems have no hard links, and so no atomic way to refuse an existing name.
+        if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+          throw createExistsError(target);
+        }
+      }
+    }
+    DurableFiles.renameTree(partialFile, target);
+  }
+
+  private static CommandException createExistsError(Path target) {
+    return new CommandException(
+        ExitCode.INVALID_INPUT, target + " exists; --force replaces a regular file");
   }
 }
