@@ -1,6 +1,10 @@
 # shellcheck shell=bash
 # Sourced by the launchers, with JAVA_HOME and library_directory set. Replaces the shell with the JVM.
 
+# The JVM decodes arguments in the locale's encoding, which is ASCII under cron or systemd.
+case "${LC_ALL:-${LC_CTYPE:-${LANG:-C}}}" in
+  C | POSIX) export LC_ALL=C.UTF-8 ;;
+esac
 options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-UsePerfData)
 # Components must see the same exception messages as on a worker, also once they are compiled.
 options+=(-XX:-OmitStackTraceInFastThrow)

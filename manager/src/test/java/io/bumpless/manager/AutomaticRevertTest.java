@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AutomaticRevertTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -147,6 +148,32 @@ class AutomaticRevertTest {
 
     assertThat(getRunningVersion()).isEqualTo("2");
     assertThat(cluster.getChange("undo-revert-1").autoRevertMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 21: a majority of overloaded machines reverts a good change")
+  void ignoresMachinesOnWhichEveryComponentOverruns() {
+    cluster.network.getComponent("control-0").nodes = List.of("worker-0", "worker-1");
+    applyUpgrade(30_000);
+    long tick = cluster.getTick();
+    List<StepStatistics.Problem> overruns =
+        cluster.getDeployment().listRunningComponents().stream()
+            .map(
+                component ->
+                    new StepStatistics.Problem(
+                        component.streamId(),
+                        component.revisions().getLast().epoch(),
+                        ProblemKind.OVERRUNNING,
+                        tick,
+                        tick + 20,
+                        "",
+                        2_000_000))
+            .toList();
+    cluster.workers.forEach(worker -> worker.steps = new StepStatistics(0, overruns, List.of()));
+
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
   }
 
   private void applyUpgrade(long autoRevertMs) {

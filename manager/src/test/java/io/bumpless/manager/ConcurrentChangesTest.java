@@ -3,11 +3,15 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -229,6 +233,45 @@ class ConcurrentChangesTest {
 
     assertThat(cluster.awaitState("second", ChangeState.REFUSED).reason())
         .contains("group-sub-1-2", "change first");
+  }
+
+  @Test
+  void changeSeparatesTwoGroupsThatAnEarlierReleaseNamedAlike() {
+    holdGroupWithSuffixedName();
+    cluster.log.isLost =
+        entry -> {
+          if (!(entry instanceof LogEntry.Prepare prepare)
+              || !prepare.transition().groups().getFirst().name().equals("group-sub-1-3")) {
+            return false;
+          }
+          String encoded =
+              new String(Codec.of(LogEntry.class).encode(entry), StandardCharsets.ISO_8859_1);
+          byte[] renamed =
+              encoded
+                  .replace("group-sub-1-3", "group-sub-1-2")
+                  .getBytes(StandardCharsets.ISO_8859_1);
+          cluster.log.propose(
+              VersionedCodec.ENTRY.encode(Codec.of(LogEntry.class).decode(renamed)));
+          return true;
+        };
+    cluster.submitNextEdit("second", false, network -> addRegion(network, "sub-1-3", null));
+    cluster.awaitState("second", ChangeState.APPLIED);
+    cluster.runSeconds(1);
+    commitChange("first");
+    cluster.awaitState("first", ChangeState.APPLIED);
+
+    cluster.submitNextEdit(
+        "older", false, network -> network.getComponent("filter-1").version = "2");
+    cluster.awaitState("older", ChangeState.APPLIED);
+    cluster.submitNextEdit(
+        "newer", false, network -> network.getComponent("relay-sub-1-3").version = "2");
+    cluster.awaitState("newer", ChangeState.APPLIED);
+
+    assertThat(cluster.getDeployment().groups().values())
+        .extracting(
+            group ->
+                group.name() + ": " + group.revisions().getLast().substations().getFirst().name())
+        .endsWith("group-sub-1-2: sub-1", "group-sub-1-2-2: sub-1-3");
   }
 
   /**

@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -11,6 +12,7 @@ import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.RolloutStatus;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,23 @@ class RolloutTest {
     cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2);
     cluster.runSeconds(3);
     assertThat(countUpgradedRegions()).isZero();
+  }
+
+  @Test
+  void requestedRestorePointsOfAllWavesAreKept() {
+    ChangeRequest change =
+        new ChangeRequest(
+            "upgrade", cluster.network.build(), null, false, "", new TreeMap<>(), true);
+    cluster.awaitResult(
+        cluster.service.startRollout(
+            ManagerFixture.USER, new RolloutRequest(change, 1, List.of(), List.of())));
+
+    cluster.runSeconds(30);
+
+    assertThat(getRollout().state()).isEqualTo(RolloutState.COMPLETED);
+    assertThat(cluster.log.readState().desired().savedStates().restorePoints())
+        .extracting(SavedStates.RestorePoint::changeId)
+        .contains("upgrade-wave-1", "upgrade-wave-5");
   }
 
   private void assertSecondWaveWaits() {

@@ -30,6 +30,12 @@ class HealthReportTest {
     fixture.runSeconds(8);
 
     assertUnhealthy(Problem.Kind.STEPS_FAILING, "a-relay", "injected defect");
+    assertThat(
+            testbed
+                .callLeader(service -> service.listSubstations("a-group"))
+                .getFirst()
+                .recentMissedCount())
+        .isGreaterThan(100);
   }
 
   @Test

@@ -243,6 +243,8 @@ final class PendingWindow implements CommandFeeds.Receiver {
       activity.recordLateCommand(pending.revision.substations().get(index).name());
     } else if (pending.hasInput(index) && isExecutable) {
       activity.recordOnTimeCommand();
+    } else if (pending.hasInput(index) && kind == ValueKind.FAILED) {
+      activity.recordFailedCycle(pending.revision.substations().get(index).name());
     }
     if (pending.missingCommandCount == 0) {
       activity.recordLatency(latencyUs);

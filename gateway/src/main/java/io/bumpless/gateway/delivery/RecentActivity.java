@@ -62,6 +62,13 @@ final class RecentActivity {
     failed.increment();
   }
 
+  /**
+   * Records a failed command for an accepted input. The group counts it as failed, not as missed.
+   */
+  void recordFailedCycle(String substation) {
+    getMisses(substation).observed().increment();
+  }
+
   void recordLateCommand(String substation) {
     misses.observed().increment();
     getMisses(substation).observed().increment();

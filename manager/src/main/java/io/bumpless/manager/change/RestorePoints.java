@@ -50,7 +50,9 @@ final class RestorePoints {
                   observation.getStateBytes(component),
                   component.hosting().getHolders())));
     }
-    return new SavedStates.RestorePoint(change.getId(), images, isRequired(change, deletesState));
+    boolean isRequired = isRequired(change, deletesState);
+    return new SavedStates.RestorePoint(
+        change.getId(), images, isRequired, isRequired ? change.submission().rolloutId() : "");
   }
 
   static String describeRetention() {

@@ -36,7 +36,7 @@ final class GroupPlanner {
 
   private final PlanRequest request;
   private final StreamIds streamIds;
-  private final Map<String, GroupPlan> runningGroups = new LinkedHashMap<>();
+  private final Map<String, GroupPlan> runningGroups;
   private final Map<String, String> groupNamesBySubstation;
   private final Map<String, Map<String, DelayedLink>> linksByGroupAndProducer = new HashMap<>();
   private final Map<String, Integer> groupCountsByGateway = new HashMap<>();
@@ -44,11 +44,9 @@ final class GroupPlanner {
   GroupPlanner(PlanRequest request, StreamIds streamIds) {
     this.request = request;
     this.streamIds = streamIds;
-    for (GroupPlan group : request.desired().deployment().groups().values()) {
-      if (!group.revisions().getLast().substations().isEmpty()) {
-        runningGroups.put(group.name(), group);
-        group.gateways().forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
-      }
+    runningGroups = indexRunningGroups(request.desired().deployment());
+    for (GroupPlan group : runningGroups.values()) {
+      group.gateways().forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
     }
     groupNamesBySubstation = getGroupNames(request.desired().deployment());
     assignNewSubstations();
@@ -57,14 +55,41 @@ final class GroupPlanner {
   /** Returns the group of each running substation. */
   static Map<String, String> getGroupNames(Deployment deployment) {
     Map<String, String> groupNames = new HashMap<>();
-    for (GroupPlan group : deployment.groups().values()) {
-      group
-          .revisions()
-          .getLast()
-          .substations()
-          .forEach(substation -> groupNames.put(substation.name(), group.name()));
-    }
+    indexRunningGroups(deployment)
+        .forEach(
+            (name, group) ->
+                group
+                    .revisions()
+                    .getLast()
+                    .substations()
+                    .forEach(substation -> groupNames.put(substation.name(), name)));
     return groupNames;
+  }
+
+  /** Log format 2 can have two automatic groups with one name. The newer one is renamed. */
+  private static Map<String, GroupPlan> indexRunningGroups(Deployment deployment) {
+    List<GroupPlan> groups =
+        deployment.groups().values().stream()
+            .filter(group -> !group.revisions().getLast().substations().isEmpty())
+            .toList();
+    Set<String> usedNames =
+        groups.stream().map(GroupPlan::name).collect(Collectors.toCollection(HashSet::new));
+    Map<String, GroupPlan> groupsByName = new LinkedHashMap<>();
+    for (GroupPlan group : groups) {
+      groupsByName.put(
+          groupsByName.containsKey(group.name())
+              ? allocateName(group.name(), usedNames)
+              : group.name(),
+          group);
+    }
+    return groupsByName;
+  }
+
+  private static String allocateName(String preferredName, Set<String> usedNames) {
+    return Stream.iterate(preferredName, name -> name + "-2")
+        .filter(usedNames::add)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the group of a substation of the running or the new network. */
@@ -177,11 +202,7 @@ final class GroupPlanner {
       for (List<String> window :
           members.stream().gather(Gatherers.windowFixed(MAX_AUTOMATIC_GROUP_SIZE)).toList()) {
         String groupName =
-            Stream.iterate(
-                    Deployment.AUTOMATIC_GROUP_PREFIX + window.getFirst(), name -> name + "-2")
-                .filter(usedNames::add)
-                .findFirst()
-                .orElseThrow();
+            allocateName(Deployment.AUTOMATIC_GROUP_PREFIX + window.getFirst(), usedNames);
         window.forEach(substation -> groupNamesBySubstation.put(substation, groupName));
       }
     }

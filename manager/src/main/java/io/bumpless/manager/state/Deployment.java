@@ -183,7 +183,14 @@ public record Deployment(
       GroupRevision revision =
           new GroupRevision(epoch, planned.timing(), planned.substations(), planned.delayedLinks());
       newGroups.put(
-          edit.groupId(), copyGroup(old, old.cutTick(), append(old.revisions(), revision)));
+          edit.groupId(),
+          new GroupPlan(
+              old.groupId(),
+              edit.name(),
+              old.gateways(),
+              old.firstTick(),
+              old.cutTick(),
+              append(old.revisions(), revision)));
     }
     return new Deployment(
         newNetwork,

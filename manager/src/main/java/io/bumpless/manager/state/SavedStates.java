@@ -102,9 +102,18 @@ public record SavedStates(
    * The state, just before a change, of each component that it redefines, resets or removes.
    *
    * @param isRequired whether an operator asked for it, or it has state that a revert deleted
+   * @param rolloutId the rollout that asked for it, or empty
    */
   public record RestorePoint(
-      String changeId, SortedMap<String, Image> imagesByComponent, @Since(2) boolean isRequired) {}
+      String changeId,
+      SortedMap<String, Image> imagesByComponent,
+      @Since(2) boolean isRequired,
+      @Since(3) String rolloutId) {
+    /** Restore points with one key count as one towards the limit. */
+    private List<String> getRetentionKey() {
+      return List.of(rolloutId, rolloutId.isEmpty() ? changeId : "");
+    }
+  }
 
   public Optional<Import> findImport(long id) {
     return imports.stream().filter(stored -> stored.request().id() == id).findFirst();
@@ -147,7 +156,8 @@ public record SavedStates(
                     new RestorePoint(
                         point.changeId(),
                         mapImages(point.imagesByComponent(), update),
-                        point.isRequired()))
+                        point.isRequired(),
+                        point.rolloutId()))
             .toList(),
         pendingRestorePoints,
         mapImages(originsByStream, update),
@@ -194,8 +204,12 @@ public record SavedStates(
                 Collectors.groupingBy(
                     point -> List.of(point.isRequired(), point.imagesByComponent().isEmpty())))
             .values()) {
-      if (sameKind.size() > MAX_RESTORE_POINT_COUNT) {
-        points.remove(sameKind.getFirst());
+      List<List<String>> keys =
+          sameKind.reversed().stream().map(RestorePoint::getRetentionKey).distinct().toList();
+      if (keys.size() > MAX_RESTORE_POINT_COUNT) {
+        sameKind.stream()
+            .filter(point -> point.getRetentionKey().equals(keys.getLast()))
+            .forEach(points::remove);
       }
     }
     return new SavedStates(

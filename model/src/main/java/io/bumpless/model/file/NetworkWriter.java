@@ -14,6 +14,10 @@ import java.util.Locale;
 import java.util.Map;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.common.ScalarStyle;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.Tag;
+import org.snakeyaml.engine.v2.representer.StandardRepresenter;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /**
@@ -47,7 +51,8 @@ public final class NetworkWriter {
     Path file =
         Files.writeString(
             directory.resolve(FILE_NAME),
-            new Dump(settings).dumpToString(convertNetwork(content.network())),
+            new Dump(settings, new QuotingRepresenter(settings))
+                .dumpToString(convertNetwork(content.network())),
             StandardOpenOption.CREATE_NEW);
     DurableFiles.syncPath(file);
     DurableFiles.syncPath(directory);
@@ -110,5 +115,22 @@ public final class NetworkWriter {
 
   private static String getJarName(String sha256) {
     return sha256 + ".jar";
+  }
+
+  /** Quotes the texts that would read back as a merge key, or with other line breaks. */
+  private static final class QuotingRepresenter extends StandardRepresenter {
+    QuotingRepresenter(DumpSettings settings) {
+      super(settings);
+    }
+
+    @Override
+    protected Node representScalar(Tag tag, String value, ScalarStyle style) {
+      boolean needsQuotes =
+          value.equals("<<")
+              || value
+                  .chars()
+                  .anyMatch(character -> "\u0085\u2028\u2029\r".indexOf(character) >= 0);
+      return super.representScalar(tag, value, needsQuotes ? ScalarStyle.DOUBLE_QUOTED : style);
+    }
   }
 }

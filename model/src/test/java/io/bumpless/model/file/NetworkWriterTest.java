@@ -23,6 +23,8 @@ class NetworkWriterTest {
       strings = {
         "1.10",
         "007",
+        "a\n\u0085b",
+        "<<",
         "~",
         "Null",
         "",
@@ -43,7 +45,7 @@ class NetworkWriterTest {
             List.of("s"),
             List.of("a"),
             5,
-            new TreeMap<>(Map.of("value", text)),
+            new TreeMap<>(Map.of("value", text, "<<", text)),
             ComponentDefinition.FailedInputPolicy.ABSENT,
             true);
     Network network =
