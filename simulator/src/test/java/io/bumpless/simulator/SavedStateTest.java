@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.StateImages;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.StateExport;
@@ -19,9 +21,11 @@ import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -284,6 +288,32 @@ class SavedStateTest {
     fixture.expectState(change, COMPONENT, () -> image);
     fixture.waitForNextCut();
     fixture.checkHistory();
+  }
+
+  @Test
+  void restoresALargeAuditRecordInParts() {
+    byte[] noise = new byte[1 << 20];
+    for (int index = 0; index < 5; index++) {
+      new SplittableRandom(index).nextBytes(noise);
+      ChangeRequest request =
+          new ChangeRequest(
+              "change-" + index, NETWORK, null, false, Base64.getEncoder().encodeToString(noise));
+      fixture.callLeader(service -> service.submitChange("operator", request));
+      runSeconds(5);
+    }
+    byte[] encoded =
+        fixture.<Supplier<byte[]>>callStateService(StateService::readAuditRecord).get();
+    List<byte[]> parts = VersionedCodec.AUDIT_RECORD.decode(encoded).encodeParts();
+    SavedStateFixture restored = new SavedStateFixture(2);
+
+    parts.forEach(
+        part ->
+            restored.callStateService(
+                service -> service.restoreAuditRecord("administrator", part)));
+
+    assertThat(parts).allMatch(part -> part.length < 3 << 20);
+    List<ChangeStatus> history = restored.callLeader(service -> service.listChanges(0, 10));
+    assertThat(history).extracting(ChangeStatus::sequence).containsExactly(1L, 2L, 3L, 4L, 5L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.cli.state.CopyProgress;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.operator.StateClient;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -81,7 +82,7 @@ public final class RestoreCommand extends OperatorCommand {
       throw new CommandException(
           ExitCode.FAILURE, "this cluster already has a network; restore onto a new cluster");
     }
-    states.restoreAuditRecord(manifest.auditRecord());
+    uploadAuditRecord(states, manifest);
     for (String sha256 : BackupDirectory.listJarSha256s(manifest.network())) {
       client.uploadArtifact(sha256, Files.readAllBytes(directory.getJarFile(sha256)));
     }
@@ -91,6 +92,21 @@ public final class RestoreCommand extends OperatorCommand {
             getChangeId(importId), manifest.safeguards(), manifest.failedComponents()));
     client.submitChange(createRequest(manifest, importId));
     return importId;
+  }
+
+  private static void uploadAuditRecord(StateClient states, BackupManifest manifest)
+      throws IOException {
+    List<byte[]> parts = VersionedCodec.AUDIT_RECORD.decode(manifest.auditRecord()).encodeParts();
+    for (int index = 0; index < parts.size(); index++) {
+      try {
+        states.restoreAuditRecord(parts.get(index));
+      } catch (ApiException e) {
+        // An earlier command may have stored later parts. The last one needs all the others.
+        if (e.getCode() != ApiException.Code.CONFLICT || index == parts.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** A command deletes its import last, so each of these belongs to an interrupted one. */

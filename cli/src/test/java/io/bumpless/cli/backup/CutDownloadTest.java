@@ -41,6 +41,7 @@ class CutDownloadTest {
 
   private final Set<String> deadWorkers = new HashSet<>();
   @TempDir private Path root;
+  private int auditRecordBytes;
 
   private final SnapshotSource source =
       new SnapshotSource() {
@@ -117,6 +118,13 @@ class CutDownloadTest {
         .hasMessageContaining("components without a state: 1 (b)");
   }
 
+  @Test
+  void readsAManifestWithALargeAuditRecord() throws IOException {
+    auditRecordBytes = 17 << 20;
+
+    assertThat(writeBackup("a", "b", "c").verifyFiles().auditRecord()).hasSize(auditRecordBytes);
+  }
+
   private BackupDirectory writeBackup(String... names) throws IOException {
     BackupDirectory directory = new BackupDirectory(root);
     Files.write(directory.getStatesFile(), new byte[names.length]);
@@ -129,7 +137,7 @@ class CutDownloadTest {
             Stream.of(names).map(name -> new StateImport.Part(name, 1)).toList(),
             directory.computeStatesCrc32c(),
             List.of(),
-            new byte[0],
+            new byte[auditRecordBytes],
             List.of()));
     return directory;
   }

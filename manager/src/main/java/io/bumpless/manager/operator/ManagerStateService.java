@@ -189,7 +189,7 @@ final class ManagerStateService implements StateService {
     return requests.runRequest(
         context -> {
           ChangeQueue changes = context.getState().getChanges();
-          if (changes.isEmpty()) {
+          if (context.getState().canStartRestore() && restored.canExtend(changes)) {
             context.propose(new LogEntry.RestoreAudit(restored, context.createOrigin(user)));
           } else if (!restored.isRestoredIn(changes)) {
             throw new ApiException(

@@ -3,13 +3,15 @@ package io.bumpless.manager.state;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a backup keeps of the managers' state: the finished changes, which can no longer be
  * reverted, and the administrators' actions.
  */
 public record AuditRecord(List<Change> changes, List<Administration.Action> actions) {
+  private static final int MAX_PART_BYTES = 2 << 20;
+
   public AuditRecord {
     if (!changes.stream()
         .allMatch(change -> change.state().isFinal() && change.result().details() == null)) {
@@ -28,15 +30,39 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
 
   /** Returns false also if {@code queue} has the applied changes of a later backup. */
   public boolean isRestoredIn(ChangeQueue queue) {
-    return changes.isEmpty()
-        || (findLastApplied(changes).equals(findLastApplied(queue.getAll()))
-            && queue.find(changes.getLast().getId()) != null);
+    if (changes.isEmpty()) {
+      return true;
+    }
+    List<Change> tail =
+        queue.getAll().stream()
+            .dropWhile(known -> !known.submission().equals(changes.getLast().submission()))
+            .toList();
+    return !tail.isEmpty()
+        && tail.stream().skip(1).noneMatch(later -> later.state() == ChangeState.APPLIED);
   }
 
-  private static Optional<Change.Submission> findLastApplied(List<Change> finished) {
-    return finished.reversed().stream()
-        .filter(change -> change.state() == ChangeState.APPLIED)
-        .map(Change::submission)
-        .findFirst();
+  /** Returns true if {@code queue} is empty, or ends with the part before this one. */
+  public boolean canExtend(ChangeQueue queue) {
+    return queue.isEmpty()
+        || (actions.isEmpty()
+            && changes.size() > 1
+            && queue.getAll().getLast().submission().equals(changes.getFirst().submission()));
+  }
+
+  /**
+   * Encodes this record in parts that each fit a request and a log entry. A later part has no
+   * actions, and starts with the last change of the one before it.
+   */
+  public List<byte[]> encodeParts() {
+    byte[] encoded = VersionedCodec.AUDIT_RECORD.encode(this);
+    if (encoded.length <= MAX_PART_BYTES || changes.size() <= 2) {
+      return List.of(encoded);
+    }
+    int middleIndex = changes.size() / 2;
+    return Stream.of(
+            new AuditRecord(changes.subList(0, middleIndex + 1), actions),
+            new AuditRecord(changes.subList(middleIndex, changes.size()), List.of()))
+        .flatMap(half -> half.encodeParts().stream())
+        .toList();
   }
 }

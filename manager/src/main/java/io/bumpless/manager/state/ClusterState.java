@@ -268,6 +268,8 @@ public final class ClusterState {
       changes.addAll(restored.changes());
       administration.prependActions(restored.actions());
       administration.addAction(origin, "restored the audit record of a backup", "");
+    } else if (canStartRestore() && restored.canExtend(changes)) {
+      changes.addAll(restored.changes().subList(1, restored.changes().size()));
     }
   }
 

@@ -3,6 +3,7 @@ package io.bumpless.protocol.http;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -52,6 +53,14 @@ public final class ApiJson {
               new SimpleModule().addDeserializer(String.class, new DeduplicatingDeserializer()))
           .annotationIntrospector(new RequiredComponents())
           .build();
+
+  static {
+    // The manifest of a backup holds the whole audit record in one string.
+    RESPONSE_MAPPER
+        .getFactory()
+        .setStreamReadConstraints(
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
+  }
 
   private ApiJson() {}
 
