@@ -10,16 +10,19 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,8 +53,10 @@ class GatewayHistoryTest {
             .createNetwork(definition -> new ComponentSpec(definition, 3, List.of())));
   }
 
-  @Test
-  void keepsResultsAndInputsWhenEachDiskIsReplacedAfterTheLastHasRecovered() {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gateway-1", "gateway-2"})
+  void keepsResultsAndInputsWhenEachDiskIsReplacedAfterTheLastHasRecovered(String corruptGateway)
+      throws IOException {
     simulation.runFor(Duration.ofSeconds(1));
     long firstTick = feed.getLastTick();
     simulation.runFor(Duration.ofSeconds(60));
@@ -59,6 +64,9 @@ class GatewayHistoryTest {
     assertThat(expected.records())
         .hasSize(SubstationRequest.MAX_TICKS_PER_READ)
         .anyMatch(stored -> stored.payloads().length > 0);
+    if (gateways.contains(corruptGateway)) {
+      corruptInputHistory(simulation.getNode(corruptGateway).getStorage());
+    }
 
     for (String gateway : gateways) {
       simulation.getNode(gateway).crash();
@@ -115,6 +123,15 @@ class GatewayHistoryTest {
 
   private static List<byte[]> listResults(SubstationReply.StoredHistory page) {
     return page.results().stream().flatMap(block -> block.ticks().stream()).toList();
+  }
+
+  private static void corruptInputHistory(Storage storage) throws IOException {
+    assertThat(storage.list("inputs-")).isNotEmpty();
+    for (String name : storage.list("inputs-")) {
+      try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
+        file.write(100, ByteBuffer.allocate(Long.BYTES).putLong(0, -1));
+      }
+    }
   }
 
   private boolean isRecovered(String gateway) {

@@ -47,7 +47,7 @@ public final class Delivery {
   public Delivery(
       Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
     SessionTable sessions = new SessionTable(environment.transport());
-    ResultLog log = new ResultLog(environment, retention);
+    ResultLog log = new ResultLog(environment, retention, sealer.getInputHistory()::runWhenDurable);
     this.context =
         new DeliveryContext(
             environment,

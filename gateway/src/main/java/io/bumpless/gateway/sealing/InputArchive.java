@@ -170,6 +170,12 @@ public final class InputArchive implements InputHistory {
   }
 
   @Override
+  public void runWhenDurable(Runnable action) {
+    log.runWhenDurable(action);
+    log.flush();
+  }
+
+  @Override
   public void storeRecords(Map<Integer, List<SealRecord>> recordsByGroupId, Runnable onDurable) {
     if (recordsByGroupId.values().stream().allMatch(List::isEmpty)) {
       onDurable.run();

@@ -255,6 +255,20 @@ class DeliveryTest {
   }
 
   @Test
+  void syncsNoResultBeforeItsInputs() {
+    fixture.runForSeconds(2);
+    fixture.sealer.isDurable = false;
+    long durableEndTick = fixture.sealer.endTick;
+    fixture.runForSeconds(3);
+
+    assertThat(getDelivery("gateway-0").getResultTick(GROUP_ID))
+        .isBetween(FIRST_TICK, durableEndTick - 1);
+    long endTick = fixture.sealer.endTick;
+    assertThat(fixture.readAbsentLinkTicks(FIRST_TICK, endTick))
+        .isEqualTo(getAbsentLinkTicks(endTick));
+  }
+
+  @Test
   void answersForTicksBeforeAndAfterTheLifeOfGroup() {
     fixture.runForSeconds(1);
     long removalTick = fixture.addRevision(TIMING, Map.of());

@@ -24,6 +24,7 @@ final class ScriptedSealer implements Sealer, InputHistory {
   final List<GroupRevision> revisions = new ArrayList<>();
   private final Map<String, byte[]> payloadsByCycle = new HashMap<>();
   long endTick;
+  boolean isDurable = true;
 
   @Override
   public void submitInput(int groupId, String substation, long tick, Value payload) {
@@ -83,6 +84,13 @@ final class ScriptedSealer implements Sealer, InputHistory {
   public void readPage(
       List<ResultPeerMessage.FetchResults> ranges, int maxBytes, Consumer<Page> onRead) {
     onRead.accept(new Page(Long.MAX_VALUE, Map.of()));
+  }
+
+  @Override
+  public void runWhenDurable(Runnable action) {
+    if (isDurable) {
+      action.run();
+    }
   }
 
   @Override

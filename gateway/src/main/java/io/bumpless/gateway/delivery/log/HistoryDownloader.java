@@ -6,6 +6,7 @@ import io.bumpless.protocol.ResultPeerMessage.FetchedHistory;
 import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.protocol.ResultPeerMessage.GroupHistory;
 import io.bumpless.protocol.SealRecord;
+import io.bumpless.protocol.substation.TickRanges;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
@@ -107,8 +108,14 @@ final class HistoryDownloader {
     for (GroupHistory group : page.groups()) {
       ResultRepair repair = repairsByGroupId.get(group.results().groupId());
       if (repair != null && !hasBetterSource(peer, repair, group.results())) {
-        records.put(group.results().groupId(), group.records());
-        additions.add(() -> repair.addHistory(peer, group.results()));
+        TickRanges missing = InputCoverage.findTicksWithoutInputs(group);
+        records.put(
+            group.results().groupId(),
+            group.records().stream()
+                .filter(each -> missing.findPresentTick(each.tick()) >= each.getEndTick())
+                .toList());
+        missing.removeRange(Long.MIN_VALUE, page.firstInputTick());
+        additions.add(() -> repair.addHistory(peer, group.results(), missing));
       }
     }
     inputs.storeRecords(

@@ -23,6 +23,9 @@ public interface InputHistory {
    */
   void readPage(List<FetchResults> ranges, int maxBytes, Consumer<Page> onRead);
 
+  /** Runs {@code action} once the records of the ticks that are sealed so far are fsynced. */
+  void runWhenDurable(Runnable action);
+
   /** Stores records from a peer, and runs {@code onDurable} after the fsync. */
   void storeRecords(Map<Integer, List<SealRecord>> recordsByGroupId, Runnable onDurable);
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,15 +41,24 @@ public final class ResultLog {
   private final Scheduler scheduler;
   private final ResultRetention retention;
   private final ResultStore store;
+
+  /** Runs an action once the inputs that are sealed so far are fsynced. */
+  private final Executor afterInputSync;
+
   private final Int2ObjectHashMap<GroupLog> groupsById = new Int2ObjectHashMap<>();
   private List<ResultBlock> localBlocks = new ArrayList<>();
   private List<ResultBlock> peerBlocks = new ArrayList<>();
+
+  /** The blocks of the running sync, until the inputs of their ticks are fsynced. */
+  private List<ResultBlock> waitingBlocks = List.of();
+
   private long unsyncedBytes;
   private long firstRetainedTick;
   private Extent extent = new Extent(0, 0);
   private boolean isSyncing;
 
-  public ResultLog(Environment environment, ResultRetention retention) {
+  public ResultLog(Environment environment, ResultRetention retention, Executor afterInputSync) {
+    this.afterInputSync = afterInputSync;
     this.scheduler = environment.scheduler();
     this.retention = retention;
     this.store = new ResultStore(environment.storage(), retention.limitBytes());
@@ -139,7 +149,10 @@ public final class ResultLog {
     addMissingTicks(block, peerBlocks);
   }
 
-  /** Starts writing and syncing what was added, unless the previous sync is still running. */
+  /**
+   * Starts writing and syncing what was added, unless the previous sync is still running. The
+   * inputs are synced first, because no gateway fetches those of a tick whose results it has.
+   */
   public void startSync() {
     if (isSyncing) {
       return;
@@ -151,10 +164,17 @@ public final class ResultLog {
     List<ResultBlock> local = localBlocks;
     List<ResultBlock> fetched = peerBlocks;
     long writtenBytes = unsyncedBytes;
-    long firstTick = firstRetainedTick;
+
     localBlocks = new ArrayList<>();
     peerBlocks = new ArrayList<>();
     isSyncing = true;
+    waitingBlocks = Stream.concat(local.stream(), fetched.stream()).toList();
+    afterInputSync.execute(() -> writeBlocks(local, fetched, writtenBytes));
+  }
+
+  private void writeBlocks(List<ResultBlock> local, List<ResultBlock> fetched, long writtenBytes) {
+    long firstTick = firstRetainedTick;
+    waitingBlocks = List.of();
     scheduler.submit(
         Scheduler.Lane.DISK,
         () -> {
@@ -206,7 +226,8 @@ public final class ResultLog {
     GroupLog group = groupsById.get(groupId);
     Stream<ResultBlock> newest =
         Stream.ofNullable(group == null ? null : group.builder).map(BlockBuilder::buildBlock);
-    return Stream.concat(Stream.concat(localBlocks.stream(), peerBlocks.stream()), newest)
+    return Stream.concat(
+            Stream.of(waitingBlocks, localBlocks, peerBlocks).flatMap(List::stream), newest)
         .filter(block -> block.groupId() == groupId)
         .toList();
   }

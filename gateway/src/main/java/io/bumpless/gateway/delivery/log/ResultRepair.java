@@ -31,6 +31,9 @@ final class ResultRepair {
   /** The last range of which each peer had no tick. */
   private final Map<String, FetchedResults> emptyRepliesByPeer = new HashMap<>();
 
+  /** The ticks whose inputs each peer should retain, but has not sent. */
+  private final Map<String, TickRanges> ticksWithoutInputsByPeer = new HashMap<>();
+
   /** The first tick of each peer's last request for pending ticks. */
   private final Map<String, Long> servedTicksByPeer = new HashMap<>();
 
@@ -88,20 +91,29 @@ final class ResultRepair {
     while (unavailableTicks.findMissingTick(tick) > tick) {
       tick = log.findMissingTick(groupId, unavailableTicks.findMissingTick(tick));
     }
-    return tick < historyEndTick && peers.contains(peer) && findEmptyEndTick(peer, tick) == tick
+    return tick < historyEndTick
+            && peers.contains(peer)
+            && findEmptyEndTick(peer, tick) == tick
+            && findAcceptableEndTick(peer, tick) > tick
         ? new FetchResults(
             groupId, tick, Math.min(historyEndTick, log.findPresentTick(groupId, tick)))
         : null;
   }
 
-  /** Takes the answer of {@code peer} for a gap, whose inputs are already stored. */
-  void addHistory(String peer, FetchedResults reply) {
-    reply.blocks().forEach(log::addPeerBlock);
-    if (!reply.blocks().isEmpty()) {
-      copiedEndTick = Math.max(copiedEndTick, reply.blocks().getLast().endTick());
+  /**
+   * Takes the answer of {@code peer} for a gap, whose inputs are already stored. Each of {@code
+   * ticksWithoutInputs} stays a gap while another peer may have its inputs.
+   */
+  void addHistory(String peer, FetchedResults reply, TickRanges ticksWithoutInputs) {
+    getTicksWithoutInputs(peer).addRanges(ticksWithoutInputs);
+    reply.blocks().forEach(block -> addAcceptableTicks(peer, block));
+    long emptyEndTick =
+        reply.blocks().isEmpty() ? reply.endTick() : reply.blocks().getFirst().firstTick();
+    if (emptyEndTick == reply.firstTick()) {
       return;
     }
-    emptyRepliesByPeer.put(peer, reply);
+    emptyRepliesByPeer.put(
+        peer, new FetchedResults(groupId, reply.firstTick(), emptyEndTick, List.of()));
     long endTick =
         peers.stream()
             .mapToLong(each -> findEmptyEndTick(each, reply.firstTick()))
@@ -130,6 +142,38 @@ final class ResultRepair {
   private long findEmptyEndTick(String peer, long tick) {
     FetchedResults reply = emptyRepliesByPeer.get(peer);
     return reply != null && reply.firstTick() <= tick ? Math.max(tick, reply.endTick()) : tick;
+  }
+
+  private void addAcceptableTicks(String peer, ResultBlock block) {
+    for (long tick = block.firstTick(); tick < block.endTick(); ) {
+      long endTick = Math.min(block.endTick(), findAcceptableEndTick(peer, tick));
+      if (endTick > tick) {
+        log.addPeerBlock(block.clipTo(tick, endTick));
+        copiedEndTick = Math.max(copiedEndTick, endTick);
+      }
+      tick = endTick > tick ? endTick : getTicksWithoutInputs(peer).findMissingTick(tick);
+    }
+  }
+
+  /**
+   * Returns the end of the ticks from {@code tick} on whose inputs {@code peer} has, or no peer.
+   */
+  private long findAcceptableEndTick(String peer, long tick) {
+    long completeEndTick = getTicksWithoutInputs(peer).findPresentTick(tick);
+    return completeEndTick > tick
+        ? completeEndTick
+        : peers.stream()
+            .mapToLong(
+                each ->
+                    Math.max(
+                        getTicksWithoutInputs(each).findMissingTick(tick),
+                        findEmptyEndTick(each, tick)))
+            .min()
+            .orElseThrow();
+  }
+
+  private TickRanges getTicksWithoutInputs(String peer) {
+    return ticksWithoutInputsByPeer.computeIfAbsent(peer, _ -> new TickRanges());
   }
 
   private void sendRequest(String peer, long firstTick, long endTick) {

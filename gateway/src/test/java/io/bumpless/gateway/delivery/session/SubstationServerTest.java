@@ -51,7 +51,10 @@ class SubstationServerTest {
         .start();
     simulation.runFor(Duration.ofMillis(1));
     var log =
-        new ResultLog(environments.getFirst(), new ResultRetention(Duration.ofHours(1), 1 << 20));
+        new ResultLog(
+            environments.getFirst(),
+            new ResultRetention(Duration.ofHours(1), 1 << 20),
+            Runnable::run);
     server =
         new SubstationServer(transport, new SessionTable(transport), log, new RecordingGroups());
     for (String substation : List.of("a", "b")) {
