@@ -14,19 +14,26 @@ import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rolls out a version whose defect starts about 5 s after the first wave, in virtual time. */
 class DefectiveRolloutTest {
   private static final int REGION_COUNT = 20;
 
-  private final Testbed testbed =
-      new Testbed(new Simulation(1), SimulatedCluster.createTopology(3, 6, 3, 0));
+  static Stream<Arguments> listCases() {
+    return Stream.of(Defect.THROW, Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_STATE, Defect.CRASH)
+        .flatMap(defect -> LongStream.range(0, 10).mapToObj(seed -> Arguments.of(defect, seed)));
+  }
 
   @ParameterizedTest
-  @EnumSource(names = {"THROW", "DIVERGE_IN_OUTPUT", "DIVERGE_IN_STATE", "CRASH"})
-  void defectIsRevertedInTheFirstWave(Defect defect) {
+  @MethodSource("listCases")
+  void defectIsRevertedInTheFirstWave(Defect defect, long seed) {
+    Testbed testbed =
+        new Testbed(new Simulation(seed), SimulatedCluster.createTopology(3, 6, 3, 0));
     DefectiveArtifact.uploadJar(testbed);
     Network initial = createNetwork(1, Defect.NONE, 0);
     testbed.operator.applyNetwork(initial);

@@ -28,6 +28,7 @@ final class DiskReconciler {
   private final CheckpointStore store;
   private final SnapshotRepair repair;
 
+  private final DeferredReplacements deferredReplacements = new DeferredReplacements();
   private @Nullable WorkerAssignment assignment;
 
   DiskReconciler(ReplicaSet replicas) {
@@ -44,6 +45,8 @@ final class DiskReconciler {
 
   void applyAssignment(WorkerAssignment newAssignment) {
     assignment = newAssignment;
+    deferredReplacements.applyAssignment(
+        newAssignment, services.hub(), services.environment().nodeName());
     store.getArchive().setRateHz(newAssignment.timing().rateHz());
     IntHashSet streamIds = new IntHashSet();
     long newestGeneration = 0;
@@ -108,7 +111,9 @@ final class DiskReconciler {
     if (selector.digest() != null && store.revokeIfDifferent(streamId, tick, selector.digest())) {
       services.countPath(RecoveryPath.WRONG_SNAPSHOT_REVOKED);
       services.writer().discardPendingImages(streamId);
-      replicas.markDiverged(streamId, tick);
+      if (!deferredReplacements.isDeferred(streamId, tick)) {
+        replicas.markDiverged(streamId, tick);
+      }
     }
     return !store.getTicks(streamId).contains(tick) && !services.writer().isPending(streamId, tick);
   }
