@@ -12,6 +12,8 @@ import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.time.Duration;
@@ -71,6 +73,25 @@ class DefectiveVersionTest {
         new Activation(
             createRegions(1, Defect.THROW, defectTick), fixture.activations.getFirst().status()));
     new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  @Test
+  void heldChangeDoesNotSpreadADisputeToAnotherRegion() {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
+    fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
+    Network connected =
+        createNetwork(
+            Probes.createDefectiveRelay(1, Defect.DIVERGE_IN_OUTPUT, defectTick),
+            createProbe("b-relay", 1, "a-relay"));
+    ChangeRequest request = new ChangeRequest("connect", connected, null, true, "");
+
+    ChangeStatus status = testbed.awaitChange(service -> service.submitChange("operator", request));
+    fixture.runSeconds(3);
+    testbed.feed.drainCycles();
+
+    assertThat(status.reason()).contains("replicas disagree");
+    testbed.checkDeadlines(result -> result.substation().equals("b"));
   }
 
   /** The outputs agree, so commands are delivered until the differing snapshots cause a fence. */

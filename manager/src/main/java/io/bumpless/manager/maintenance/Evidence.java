@@ -28,6 +28,7 @@ final class Evidence {
   private final Map<Integer, Set<Long>> fencedEndTicks = new HashMap<>();
   private final Map<Integer, Map<String, Long>> crashTicks = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaReport.Checksum>> haltChecksums = new HashMap<>();
+  private final Map<String, Integer> silenceCounts = new HashMap<>();
   private final Set<String> suspects = new HashSet<>();
 
   Evidence(Layout layout, Observation observation) {
@@ -77,6 +78,20 @@ final class Evidence {
     return layout.getOverlap().getComponent(component.streamId()).hosting();
   }
 
+  /**
+   * Returns true if {@code host} lacks inputs that a peer has stepped, and does not answer its
+   * subscribers. One of those may itself be cut off, so it counts alone only with a single gateway.
+   */
+  boolean isCutOff(String host, DeployedComponent component) {
+    int silenceCount = silenceCounts.getOrDefault(host, 0);
+    return silenceCount > 0
+        && layout.getOverlap().groups().values().stream()
+            .allMatch(group -> silenceCount >= group.getMajorityCount())
+        && !observation.isCaughtUp(host, component.streamId())
+        && component.hosting().hosts().stream()
+            .anyMatch(peer -> observation.isCaughtUp(peer, component.streamId()));
+  }
+
   boolean isSuspect(String worker) {
     return suspects.contains(worker);
   }
@@ -120,6 +135,7 @@ final class Evidence {
 
   private void addStreams(String node, StreamReport report) {
     suspects.addAll(report.suspects());
+    report.silentPublishers().forEach(publisher -> silenceCounts.merge(publisher, 1, Integer::sum));
     if (observation.currentNodes().contains(node)) {
       report
           .disputes()

@@ -3,6 +3,7 @@ package io.bumpless.manager.maintenance;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +35,8 @@ public final class Maintainer {
   private static final long IDLE_INTERVAL_NS = 1_400_000_000;
 
   /** Both apply to one version of the desired state, so a round proposes only one of them. */
-  private record Round(Resolution resolution, LogEntry.Maintain maintenance) {}
+  private record Round(
+      Resolution resolution, LogEntry.Maintain maintenance, List<String> abortedChangeIds) {}
 
   private enum RarePath {
     RESTORE_POINT_DISCARDED
@@ -72,13 +75,23 @@ public final class Maintainer {
             .flatMap(transition -> transition.groups().stream())
             .map(GatewayAssignment.GroupPlan::groupId)
             .collect(Collectors.toSet());
+    Set<String> revertIds =
+        layout.getDesired().transitions().stream()
+            .flatMap(
+                transition ->
+                    Stream.ofNullable(context.getState().getChanges().find(transition.changeId())))
+            .filter(Change::isRevert)
+            .map(Change::getId)
+            .collect(Collectors.toSet());
     boolean allowsCuts = getMonotonicNs() >= nextCutNs;
     context
         .environment()
         .scheduler()
         .submit(
             Scheduler.Lane.BULK,
-            () -> planRound(new Evidence(layout, observation), committedGroupIds, allowsCuts),
+            () ->
+                planRound(
+                    new Evidence(layout, observation), committedGroupIds, revertIds, allowsCuts),
             this::finishRound);
   }
 
@@ -102,7 +115,11 @@ public final class Maintainer {
     return isIdle ? IDLE_INTERVAL_NS : BUSY_INTERVAL_NS;
   }
 
-  private Round planRound(Evidence evidence, Set<Integer> committedGroupIds, boolean allowsCuts) {
+  private Round planRound(
+      Evidence evidence,
+      Set<Integer> committedGroupIds,
+      Set<String> revertIds,
+      boolean allowsCuts) {
     DesiredState desired = evidence.layout.getDesired();
     Map<Integer, Hosting> hostings =
         new TreeMap<>(
@@ -111,6 +128,7 @@ public final class Maintainer {
     Resolution resolution = new Resolution();
     CutPlanner cutPlanner = new CutPlanner(evidence);
     List<LogEntry.Cut> cuts = new ArrayList<>();
+    List<String> abortedChangeIds = new ArrayList<>();
     for (Region region : evidence.layout.getRegions()) {
       List<DeployedComponent> components = evidence.listApplied(region);
       // A committed change may have started components whose activation tick is not in the log yet.
@@ -118,8 +136,16 @@ public final class Maintainer {
           region.groups().stream().noneMatch(group -> committedGroupIds.contains(group.groupId()))
               && components.stream()
                   .noneMatch(component -> hostings.containsKey(component.streamId()));
-      boolean isDisputed =
-          new DisputeResolver(evidence, region, components, resolution).resolve(isStable);
+      DisputeResolver disputes = new DisputeResolver(evidence, region, components, resolution);
+      boolean isDisputed = disputes.resolve(false);
+      if (isDisputed && isStable) {
+        List<String> connectingIds =
+            new ArrayList<>(RegionConnections.findConnectingChangeIds(desired, region));
+        // A revert may be the remedy for the dispute.
+        connectingIds.removeAll(revertIds);
+        abortedChangeIds.addAll(connectingIds);
+        disputes.resolve(connectingIds.isEmpty());
+      }
       QuorumResolver.resolve(evidence, components, isDisputed, resolution);
       components.forEach(component -> BaseImageResolver.resolve(evidence, component, resolution));
       if (allowsCuts && isStable && !isDisputed) {
@@ -141,11 +167,20 @@ public final class Maintainer {
     List<SavedStates.Image> savedImages =
         new SavedStatePlanner(context.topology(), evidence).planImages();
     return new Round(
-        resolution, new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages));
+        resolution,
+        new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages),
+        abortedChangeIds);
   }
 
   private void finishRound(Round round) {
     isRunning = false;
+    for (String changeId : round.abortedChangeIds()) {
+      context.propose(
+          new LogEntry.Abort(
+              changeId,
+              "it would connect a region whose replicas disagree to another; submit it again after the resolution",
+              context.createOrigin(LogEntry.Origin.MANAGER)));
+    }
     LogEntry.Maintain maintenance = round.maintenance();
     if (!round.resolution().isEmpty()) {
       LogEntry.Resolve entry =

@@ -30,6 +30,7 @@ final class QuorumResolver {
       Predicate<String> isAlive =
           host ->
               observation.isUp(host)
+                  && !evidence.isCutOff(host, component)
                   && (!evidence.isStateless(host, streamId) || evidence.hasBaseImage(component));
       boolean isAvailable = hosting.hasQuorum(isAlive);
       if (!hosting.voters().isEmpty()
