@@ -169,7 +169,10 @@ final class SavedStateFixture {
     StateExportRequest request = new StateExportRequest(nextId++, COMPONENT);
     String worker = callStateService(service -> service.startExport("operator", request)).worker();
     simulation.runFor(Duration.ofSeconds(1));
-    return callStateService(service -> service.describeExport(worker, request.id()));
+    Supplier<StateExport> describe =
+        () -> callStateService(service -> service.describeExport(worker, request.id()));
+    waitUntil(() -> describe.get().isReady(), "the export is ready");
+    return describe.get();
   }
 
   /** Reads an export, and runs {@code afterChunk} between its chunks. */
