@@ -98,6 +98,7 @@ final class FakeGateway implements Role {
         epoch,
         Math.min(maxResultTick, getTick() - 1),
         GatewayReport.Refusal.NONE,
+        List.of(),
         new GatewayReport.CycleStatistics(lateCount, 0, 0, recent));
   }
 

@@ -37,6 +37,8 @@ public sealed interface GatewayReport extends Message {
    * @param epoch the newest epoch for which the group has sealed a go; number 0 if none
    * @param resultTick the results of every tick up to this one are fsynced in this gateway's result
    *     log
+   * @param laggingMembers those whose votes have recently reached this gateway too late for a cycle
+   *     to depend on them
    */
   record GroupStatus(
       int groupId,
@@ -45,6 +47,7 @@ public sealed interface GatewayReport extends Message {
       Epoch epoch,
       long resultTick,
       Refusal refusal,
+      List<String> laggingMembers,
       CycleStatistics cycles) {}
 
   /** Why a group refuses inputs that arrive in time. */

@@ -37,6 +37,7 @@ final class GroupMember implements Proposer.Host {
   private final LogSpace logSpace;
   private final BacklogLimit backlogLimit;
   private final GroupClock groupClock;
+  private final VoteLagMonitor voteLags;
   private final StalledLinks stalledLinks = new StalledLinks();
   private final Consumer<GroupMember> pollQueue;
   private final Members members;
@@ -86,6 +87,7 @@ final class GroupMember implements Proposer.Host {
     }
     timeline = new GroupTimeline(plan, decided);
     backlogLimit = new BacklogLimit(members);
+    voteLags = new VoteLagMonitor(members.getCount());
     groupClock = new GroupClock(members.getCount());
     collector = new InputCollector(members, context.inputBudget(), stalledLinks, this::isComplete);
     delayedInputs = new DelayedInputs(context.hub(), collector, this::requestPoll);
@@ -137,7 +139,7 @@ final class GroupMember implements Proposer.Host {
     proposer.recordMessage(sender);
     switch (message) {
       case GroupMessage.Accept accept -> handleAccept(sender, accept);
-      case GroupMessage.Accepted vote -> acceptor.countVote(sender, vote);
+      case GroupMessage.Accepted vote -> countVote(sender, vote);
       case GroupMessage.Progress progress -> handleProgress(sender, progress);
       case GroupMessage.Prepare prepare -> handlePrepare(sender, prepare);
       case GroupMessage.Promise promise -> proposer.handlePromise(sender, promise);
@@ -206,6 +208,7 @@ final class GroupMember implements Proposer.Host {
     long expiringTick = Math.clamp(decided.getEndTick(), expiredEndTick, expiredEndTick + 1);
     nextPollNs = nowNs + 1000 * (timing.getStartUs(expiringTick) + timing.inputWaitUs() - expiryUs);
     clockTick = timing.getTickAt(unixUs);
+    voteLags.recordDecisions(decided.getEndTick(), nowNs);
     groupClock.addReading(members.getOwnIndex(), expiryUs, nowNs);
     collector.setDeadlineTicks(timing.countTicks(timing.deadlineUs()));
     collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
@@ -291,6 +294,15 @@ final class GroupMember implements Proposer.Host {
     return backlogLimit.isExceeded(clock.getMonotonicNs())
         ? GatewayReport.Refusal.BACKLOG
         : GatewayReport.Refusal.NONE;
+  }
+
+  List<String> listLaggingMembers() {
+    return timeline.getPlan().gateways().stream()
+        .filter(
+            gateway ->
+                voteLags.isLagging(
+                    members.getIndex(gateway), clock.getMonotonicNs(), timeline.getTiming()))
+        .toList();
   }
 
   int getGroupId() {
@@ -385,8 +397,13 @@ final class GroupMember implements Proposer.Host {
     }
   }
 
+  private void countVote(int memberIndex, GroupMessage.Accepted vote) {
+    acceptor.countVote(memberIndex, vote);
+    voteLags.recordVote(memberIndex, vote.endTick(), clock.getMonotonicNs(), timeline.getTiming());
+  }
+
   private void castVote(GroupMessage.Accepted vote) {
-    acceptor.countVote(members.getOwnIndex(), vote);
+    countVote(members.getOwnIndex(), vote);
     members.sendToPeers(vote);
     requestPoll();
   }

@@ -159,6 +159,7 @@ public final class GroupSealer implements Sealer {
         decided.getState().newest(),
         resultTick,
         group.getRefusal(),
+        group.listLaggingMembers(),
         cycles);
   }
 

@@ -87,6 +87,11 @@ public record ClusterHealth(
     List<Problem> problems = new ArrayList<>();
     topology.nodes().forEach(node -> findProblem(node).ifPresent(problems::add));
     problems.addAll(listSavedStateProblems());
+    assessEndedGroups()
+        .listCopyingGateways()
+        .forEach(
+            (gateway, deficit) ->
+                problems.add(createProblem(Problem.Kind.GATEWAY_MISSING, gateway, deficit)));
     repairRefusals.forEach(
         refusal -> problems.add(createProblem(Problem.Kind.REPAIR_REFUSED, refusal)));
     utilizationWarning.ifPresent(
@@ -123,6 +128,7 @@ public record ClusterHealth(
         .flatMap(state -> state.findStopRefusal(node).stream())
         .distinct()
         .forEach(reasons::add);
+    assessEndedGroups().findStopRefusal(node).ifPresent(reasons::add);
     int omittedCount = reasons.size() - MAX_REASON_COUNT;
     if (omittedCount > 0) {
       reasons.subList(MAX_REASON_COUNT, reasons.size()).clear();
@@ -150,6 +156,11 @@ public record ClusterHealth(
       }
     }
     return problemsByWorker.values();
+  }
+
+  private EndedGroupHealth assessEndedGroups() {
+    return new EndedGroupHealth(
+        layout.getDesired().endedGroups(), topology, deployment, observation);
   }
 
   private RegionHealth assessRegion(Region region) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The health of one input group, as a function of its members' reports. */
 public final class GroupHealth {
@@ -88,7 +89,7 @@ public final class GroupHealth {
     }
     return group.gateways().stream()
         .filter(gateway -> !gateway.equals(node))
-        .flatMap(gateway -> findDeficit(gateway).stream())
+        .flatMap(gateway -> findDeficit(gateway).or(() -> findVoteLag(gateway, node)).stream())
         .findFirst()
         .map(deficit -> prefix + " of recovered gateways: " + deficit);
   }
@@ -104,6 +105,7 @@ public final class GroupHealth {
     }
     for (String gateway : group.gateways()) {
       findDeficit(gateway)
+          .or(() -> findVoteLag(gateway, null))
           .ifPresent(
               deficit ->
                   problems.addProblem(
@@ -169,6 +171,28 @@ public final class GroupHealth {
     if (member == null || !member.isVoter()) {
       return Optional.of(gateway + " cannot vote yet");
     }
+    return findHistoryDeficit(gateway, status);
+  }
+
+  /**
+   * Names a member other than {@code stoppedNode} that cannot rely on the votes of {@code voter}.
+   */
+  private Optional<String> findVoteLag(String voter, @Nullable String stoppedNode) {
+    return members.entrySet().stream()
+        .filter(
+            member ->
+                !member.getKey().equals(stoppedNode)
+                    && member.getValue().isVoter()
+                    && member.getValue().laggingMembers().contains(voter))
+        .findFirst()
+        .map(
+            member ->
+                "the votes of %s do not reach %s in time; check its disk and links"
+                    .formatted(
+                        voter, member.getKey().equals(voter) ? "its seal log" : member.getKey()));
+  }
+
+  static Optional<String> findHistoryDeficit(String gateway, GatewayReport.Status status) {
     return status.missingHistoryTickCount() == 0
         ? Optional.empty()
         : Optional.of(
