@@ -121,6 +121,7 @@ final class FakeWorker implements Role {
             new int[0],
             List.of(),
             List.of(),
+            List.of(),
             StreamReport.EMPTY,
             Map.of(),
             true),

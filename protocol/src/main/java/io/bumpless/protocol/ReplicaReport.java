@@ -13,6 +13,7 @@ import java.util.Map;
  * @param crashes the steps at which this machine failed, and which it has not passed since
  * @param haltChecksums the outputs at the halt tick of each region that a resolution recomputes
  * @param unmigratedFormats by stream, the format of each state whose migration has failed
+ * @param recordedOutputs those that the assignment requests
  * @param isDiskVerified false until the worker has read back the snapshots that it found at its
  *     start
  */
@@ -23,6 +24,7 @@ public record ReplicaReport(
     int[] divergedStreamIds,
     List<StreamReport.Position> crashes,
     List<Checksum> haltChecksums,
+    List<RecordedOutputs> recordedOutputs,
     StreamReport streams,
     Map<Integer, String> unmigratedFormats,
     boolean isDiskVerified) {

@@ -55,6 +55,11 @@ public record StreamRoute(
     return index < 0 ? 0 : 1L << replicaIndexes.get(index);
   }
 
+  /** Returns true if several replicas publish, and the first copy counts. */
+  public boolean hasUnvotedReplicas() {
+    return quorum == 1 && replicaIndexes.stream().distinct().count() > 1;
+  }
+
   /** The trust rule: returns true if the replica indexes in {@code voteMask} are a quorum. */
   public boolean isQuorum(long voteMask) {
     return Long.bitCount(voteMask) >= quorum;

@@ -1,6 +1,7 @@
 package io.bumpless.protocol;
 
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,11 +31,13 @@ public record WorkerAssignment(
    * @param regionId the identifier of the region's first input group
    * @param haltTick while a resolution recomputes the region, the last tick to step; else {@link
    *     Long#MAX_VALUE}
+   * @param collectedStreamIds the components whose recorded outputs a resolution needs
    */
   public record RegionPlan(
       int regionId,
       CheckpointSchedule checkpoints,
       long haltTick,
+      List<Integer> collectedStreamIds,
       List<ComponentPlan> components,
       List<FragmentPlan> fragments,
       List<Preparation> preparations) {
@@ -102,8 +105,28 @@ public record WorkerAssignment(
   /**
    * A resolution: from {@code firstTick} on, every step of the revisions up to {@code lastEpoch}
    * fails.
+   *
+   * @param outputs those that gateways may have delivered or depended on. They stay the component's
+   *     outputs, whatever its steps compute in a replay
    */
-  public record ForcedFailure(long firstTick, long lastEpoch) {}
+  public record ForcedFailure(
+      long firstTick, long lastEpoch, @Since(3) @Nullable RecordedOutputs outputs) {
+    public ForcedFailure(long firstTick, long lastEpoch) {
+      this(firstTick, lastEpoch, null);
+    }
+
+    /** Returns the first tick from which consumers see only failed steps. */
+    public long getFirstVisibleTick() {
+      return outputs == null ? firstTick : Math.max(firstTick, outputs.getEndTick());
+    }
+
+    /** Drops the outputs once no replay from {@code cutTick} needs them. */
+    public ForcedFailure withCut(long cutTick) {
+      return outputs == null || outputs.getEndTick() > cutTick + 1
+          ? this
+          : new ForcedFailure(firstTick, lastEpoch, null);
+    }
+  }
 
   /**
    * Components with the same hosts that run as one job, in the order of {@code streamIds}.

@@ -30,6 +30,10 @@ final class DefectScenario {
   private static final long DEFECT_DELAY_TICKS = 60;
   private static final long AUTO_REVERT_MS = 60_000;
   private static final int MAX_REMEDY_DELAY_MS = 6000;
+
+  /** A remedy that starts within this time can activate before the dispute is resolved. */
+  private static final int DISPUTE_DURATION_MS = 200;
+
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
 
   /** Each step of these has a command downstream that shows whether it failed. */
@@ -101,7 +105,8 @@ final class DefectScenario {
 
   private void runWithDefect() {
     testbed.log.addEvent(defect + " of " + component + " starts");
-    int remedyDelayMs = random.nextInt(1, MAX_REMEDY_DELAY_MS);
+    int remedyDelayMs =
+        random.nextInt(1, random.nextBoolean() ? DISPUTE_DURATION_MS : MAX_REMEDY_DELAY_MS);
     if (random.nextBoolean()) {
       testbed.simulation.schedule(
           1_000_000L * random.nextInt(remedyDelayMs),

@@ -27,7 +27,9 @@ public final class DefectiveType implements ComponentType {
     DIVERGE_IN_OUTPUT,
     DIVERGE_IN_STATE,
     /** Throws an error of the machine, which is no failed step. */
-    CRASH
+    CRASH,
+    /** Keeps a clock reading in a field, which also changes earlier ticks if they are replayed. */
+    DIVERGE_IN_FIELD
   }
 
   /** The code outside a step that throws an error of the machine. */
@@ -60,6 +62,7 @@ public final class DefectiveType implements ComponentType {
       setup.setStateFormat("migrated");
       return new CrashingMigration();
     }
+    long[] outputOffset = {0};
     return step -> {
       long hash = words.getLong(HASH_INDEX, 0) + version;
       for (int index = 0; index < step.getInputCount(); index++) {
@@ -75,9 +78,13 @@ public final class DefectiveType implements ComponentType {
       if (active == Defect.DIVERGE_IN_STATE) {
         words.setLong(UNREAD_INDEX, 0, hashClockReadings());
       }
+      if (active == Defect.DIVERGE_IN_FIELD) {
+        outputOffset[0] = hashClockReadings();
+      }
       step.getOutput()
           .allocate(Long.BYTES)
-          .setLong(0, active == Defect.DIVERGE_IN_OUTPUT ? hashClockReadings() : hash);
+          .setLong(
+              0, active == Defect.DIVERGE_IN_OUTPUT ? hashClockReadings() : hash + outputOffset[0]);
     };
   }
 

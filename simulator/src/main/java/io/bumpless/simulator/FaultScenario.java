@@ -3,8 +3,10 @@ package io.bumpless.simulator;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayCommand;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
  */
 final class FaultScenario {
   private static final Duration ROUND = Duration.ofMillis(230);
+  private static final Duration ACTIVATION_TIME = Duration.ofMillis(250);
   private static final int ROUND_COUNT = 130;
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
   private static final Duration FINAL_LOAD = Duration.ofSeconds(1);
@@ -79,6 +82,7 @@ final class FaultScenario {
   void runMultipleFaults() {
     // Saved data is on two disks, so the promises cover one unannounced loss for each role.
     Set<NodeRole> rolesWithLostDisk = EnumSet.noneOf(NodeRole.class);
+    Runnable endInterruptions = interruptActivations();
     runRounds(
         () -> {
           if (hasNewRemoval() && random.nextBoolean()) {
@@ -96,7 +100,36 @@ final class FaultScenario {
             faults.crashAllNodes();
           }
         });
+    endInterruptions.run();
     checkRecovery(0);
+  }
+
+  /** Stops all gateways during one in three activations. Returns the action that ends this. */
+  private Runnable interruptActivations() {
+    Set<Long> epochs = new HashSet<>();
+    Runnable removeFilter =
+        testbed
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, _, message) -> {
+                  if (message instanceof GatewayCommand.Activate activate
+                      && epochs.add(activate.epoch())
+                      && random.nextInt(3) == 0) {
+                    Fault fault = faults.chooseFault(List.of(Fault.CRASH, Fault.PAUSE));
+                    testbed.simulation.schedule(
+                        random.nextLong(ACTIVATION_TIME.toNanos()),
+                        () ->
+                            testbed
+                                .getNames(NodeRole.GATEWAY)
+                                .forEach(name -> faults.injectFault(name, fault)));
+                  }
+                  return true;
+                });
+    return () -> {
+      removeFilter.run();
+      testbed.simulation.runFor(ACTIVATION_TIME);
+    };
   }
 
   /** Returns true if a change has removed a component since the previous call. */

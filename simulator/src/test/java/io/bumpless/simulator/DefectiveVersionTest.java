@@ -34,7 +34,7 @@ class DefectiveVersionTest {
   private final Testbed testbed = fixture.testbed;
 
   @ParameterizedTest
-  @EnumSource(names = {"DIVERGE_IN_OUTPUT", "CRASH"})
+  @EnumSource(names = {"DIVERGE_IN_OUTPUT", "DIVERGE_IN_FIELD", "CRASH"})
   void revertEndsTheDefectAndEveryInputGetsAResult(Defect defect) {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(createRegions(1, Defect.NONE, 0));

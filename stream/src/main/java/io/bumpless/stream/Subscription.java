@@ -32,6 +32,9 @@ public final class Subscription {
   /** Consumed ticks are kept for this long, to be compared with the slowest publisher's copies. */
   private static final int COMPARED_TICKS = 2;
 
+  /** A difference between unvoted replicas is reported for this long. Snapshots show it later. */
+  private static final long DIFFERENCE_REPORT_NS = 5_000_000_000L;
+
   private final StreamHub hub;
   private final int[] streamIds;
   private final long firstEpoch;
@@ -45,6 +48,8 @@ public final class Subscription {
   private int windowTicks = MIN_WINDOW_TICKS;
   private long windowEndTick = Long.MAX_VALUE;
   private long endTickAtLastCheck;
+  private long differingTick = Long.MAX_VALUE;
+  private long differenceExpiryNs;
   private boolean isStalled;
   private long stalledCheckCount;
   private boolean isClosed;
@@ -155,6 +160,7 @@ public final class Subscription {
       // A new identifier fences the frames of the old generation that are still in flight.
       unsubscribeAll();
       id = hub.addSubscription(this);
+      differingTick = Long.MAX_VALUE;
     }
     route = newRoute;
     pipeline = newPipeline;
@@ -248,7 +254,9 @@ public final class Subscription {
 
   /** Adds this subscription's facts to the mutable lists of {@code report}. */
   void addToReport(StreamReport report, long nowNs) {
-    long disputedTick = isStalled ? voter.findDisputedTick() : Long.MAX_VALUE;
+    differingTick = nowNs < differenceExpiryNs ? differingTick : Long.MAX_VALUE;
+    long disputedTick =
+        Math.min(differingTick, isStalled ? voter.findDisputedTick() : Long.MAX_VALUE);
     if (disputedTick != Long.MAX_VALUE) {
       report.disputes().add(new StreamReport.Position(streamIds[0], disputedTick));
     }
@@ -386,8 +394,12 @@ public final class Subscription {
 
   private void handleOutvoted(Publisher publisher, Frame wrong, Frame right) {
     hub.recordDivergence(publisher.peer.name, streamIds[0], right.tick);
-    // With a quorum of one, two copies cannot tell which is right. The next cut chooses.
+    // With a quorum of one, two copies cannot tell which is right. Both must recompute.
     if (route.quorum() == 1) {
+      if (differingTick == Long.MAX_VALUE && route.hasUnvotedReplicas()) {
+        differingTick = right.tick;
+        differenceExpiryNs = hub.getMonotonicNs() + DIFFERENCE_REPORT_NS;
+      }
       return;
     }
     publisher.isSuspect |= !publisher.isInOwnPipeline;

@@ -151,6 +151,10 @@ final class RegionLayout {
                 region.getId(),
                 source.checkpoints(),
                 haltTick,
+                region.components().stream()
+                    .filter(component -> component.trust().isCollectingOutputs())
+                    .map(DeployedComponent::streamId)
+                    .toList(),
                 components,
                 fragments,
                 preparations)),

@@ -90,7 +90,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
             Problem.Kind.COMPONENT_FAILED,
             name,
             "%s fails from tick %d until a change replaces, removes or resets it"
-                .formatted(name, failure.firstTick()));
+                .formatted(name, failure.getFirstVisibleTick()));
       }
     }
     ComponentTrust.Dispute dispute = component.trust().dispute();

@@ -1,8 +1,13 @@
 package io.bumpless.manager.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
@@ -10,6 +15,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Settles from which state a component replays, where the log and the disks do not tell. */
 final class BaseImageResolver {
@@ -25,15 +31,52 @@ final class BaseImageResolver {
         && evidence.hasBaseImage(component)) {
       recordDigest(evidence, component, resolution);
     } else if (isLost(evidence, component, image)) {
+      if (resolution.requestOutputs(component) || !areOutputsPreserved(evidence, component)) {
+        return;
+      }
+      RecordedOutputs outputs =
+          OutputVote.mergeRecordings(evidence, component, Long.MAX_VALUE, Long.MAX_VALUE);
       var failure =
           new WorkerAssignment.ForcedFailure(
-              component.cutTick() + 1, component.revisions().getLast().epoch());
+              component.cutTick() + 1,
+              component.revisions().getLast().epoch(),
+              resolution.reserveOutputs(outputs));
       resolution.updateTrust(component, trust -> trust.withFailure(failure, true));
       resolution.describe(
           Resolution.Kind.STATE_LOST,
           "no worker has the state of %s; every step fails until a change replaces, resets or removes the component",
           component.spec().name());
+    } else if (component.trust().isCollectingOutputs() && component.trust().dispute() == null) {
+      resolution.updateTrust(component, trust -> trust.withOutputCollection(false));
     }
+  }
+
+  /**
+   * Returns true once the workers that read {@code lost} have reported its outputs, and the
+   * gateways that deliver them have all fsynced the same results. It has no replica, so neither
+   * gains a tick meanwhile.
+   */
+  private static boolean areOutputsPreserved(Evidence evidence, DeployedComponent lost) {
+    Observation observation = evidence.observation;
+    Region region = requireNonNull(evidence.layout.findRegion(lost.streamId()));
+    Predicate<String> hasReported =
+        node -> observation.currentNodes().contains(node) || observation.lostNodes().contains(node);
+    return region.components().stream()
+            .filter(component -> DisputeResolver.readsAny(component, Set.of(lost.streamId())))
+            .allMatch(component -> component.hosting().hosts().stream().allMatch(hasReported))
+        && region.groups().stream()
+            .filter(
+                group ->
+                    group.revisions().getLast().substations().stream()
+                        .anyMatch(substation -> substation.commandStreamId() == lost.streamId()))
+            .allMatch(
+                group ->
+                    group.gateways().stream().allMatch(hasReported)
+                        && observation.getMembers(group).values().stream()
+                                .map(GatewayReport.GroupStatus::resultTick)
+                                .distinct()
+                                .count()
+                            <= 1);
   }
 
   /**

@@ -121,7 +121,7 @@ final class DisputeDetector {
       }
       if (evidence.layout.getOverlap().isFailedAt(component, tick)
           || component.trust().hasFailureBetween(component.cutTick(), Long.MAX_VALUE)
-          || SnapshotVote.findQuorumValue(hosting, digests).isPresent()) {
+          || SnapshotVote.isAgreed(hosting, digests)) {
         break;
       }
       if (hosting.hasQuorum(digests::containsKey)

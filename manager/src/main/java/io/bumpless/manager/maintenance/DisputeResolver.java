@@ -4,6 +4,7 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.Collections;
 import java.util.HashSet;
@@ -15,9 +16,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a dispute of one region in two log entries. The first fences the region at the gateways, and
- * makes its replicas recompute from the cut up to the disputed tick. The second lets them go on if
- * they now agree, and otherwise fails the components at which they first differ.
+ * Ends a dispute of one region in log entries. The first fences the region at the gateways, and
+ * makes its replicas recompute from the cut up to the disputed tick. The last lets them go on if
+ * they now agree, and otherwise fails the components at which they first differ. Their outputs at
+ * delivered ticks are collected before that, and stay as they were.
  */
 final class DisputeResolver {
   /** Two replicas that differ may have one transient fault, which a third would have outvoted. */
@@ -89,7 +91,11 @@ final class DisputeResolver {
     List<RecomputationVote> causes =
         candidates.stream().filter(vote -> vote.isComplete(isExcused)).toList();
     if (!causes.isEmpty()) {
-      if (areGatewaysFenced()) {
+      boolean isCollecting = false;
+      for (RecomputationVote cause : causes) {
+        isCollecting |= cause.isRecorded() && resolution.requestOutputs(cause.component);
+      }
+      if (!isCollecting && areGatewaysFenced()) {
         causes.forEach(cause -> failComponent(cause, dispute));
         restartFromCut(null);
       }
@@ -121,11 +127,22 @@ final class DisputeResolver {
   }
 
   private void failComponent(RecomputationVote cause, ComponentTrust.Dispute dispute) {
-    WorkerAssignment.ForcedFailure failure =
-        cause.chooseFailure(
-            LongStream.concat(
+    long[] acceptedEndTicks =
+        LongStream.concat(
                 listAcceptedEndTicks(cause.component),
-                dispute.isOverSnapshots() ? listUnreportedEndTicks() : LongStream.empty()));
+                dispute.isOverSnapshots() || cause.hasUnvotedReplicas()
+                    ? listUnreportedEndTicks()
+                    : LongStream.empty())
+            .toArray();
+    long acceptedEndTick = LongStream.of(acceptedEndTicks).max().orElse(0);
+    RecordedOutputs outputs =
+        OutputVote.mergeRecordings(
+            evidence,
+            cause.component,
+            Math.min(dispute.tick(), acceptedEndTick),
+            Math.max(dispute.tick(), acceptedEndTick));
+    WorkerAssignment.ForcedFailure failure =
+        cause.chooseFailure(LongStream.of(acceptedEndTicks), resolution.reserveOutputs(outputs));
     resolution.updateTrust(cause.component, trust -> trust.withFailure(failure, false));
     String reason =
         cause.hasCrashed()
@@ -135,7 +152,7 @@ final class DisputeResolver {
         Resolution.Kind.COMPONENT_FAILED,
         reason
             + "; every step from tick "
-            + failure.firstTick()
+            + failure.getFirstVisibleTick()
             + " fails until a change replaces, resets or removes the component",
         cause.component.spec().name());
   }
@@ -155,8 +172,8 @@ final class DisputeResolver {
   }
 
   /**
-   * Commands flow while only states differ, so a gateway that cannot report may have delivered any
-   * sealed tick.
+   * Commands flow while only states or unvoted replicas differ, so a gateway that cannot report may
+   * have delivered any sealed tick.
    */
   private LongStream listUnreportedEndTicks() {
     return region.groups().stream()
@@ -191,7 +208,7 @@ final class DisputeResolver {
             resolution.updateTrust(component, trust -> trust.withDispute(generation, dispute)));
   }
 
-  private static boolean readsAny(DeployedComponent component, Set<Integer> streamIds) {
+  static boolean readsAny(DeployedComponent component, Set<Integer> streamIds) {
     return component.revisions().stream()
         .anyMatch(revision -> !Collections.disjoint(streamIds, revision.inputStreamIds()));
   }

@@ -5,6 +5,7 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.TransferMessage;
@@ -29,6 +30,7 @@ final class Evidence {
   private final Map<Integer, Map<String, Long>> crashTicks = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaReport.Checksum>> haltChecksums = new HashMap<>();
   private final Map<String, Integer> silenceCounts = new HashMap<>();
+  private final Map<Integer, Map<String, RecordedOutputs>> recordedOutputs = new HashMap<>();
   private final Set<String> suspects = new HashSet<>();
 
   Evidence(Layout layout, Observation observation) {
@@ -55,6 +57,17 @@ final class Evidence {
   /** Returns the ticks before which gateways have accepted the values of a fenced component. */
   Set<Long> getFencedEndTicks(int streamId) {
     return fencedEndTicks.getOrDefault(streamId, Set.of());
+  }
+
+  /** Returns, by worker, the outputs of {@code component} that a resolution has requested. */
+  Map<String, RecordedOutputs> getRecordedOutputs(DeployedComponent component) {
+    return recordedOutputs.getOrDefault(component.streamId(), Map.of());
+  }
+
+  /** Returns true if {@code worker} is up, and no step fails on its machine. */
+  boolean canRecompute(String worker) {
+    WorkerReport.Status status = observation.workers().get(worker);
+    return status != null && status.replicas().crashes().isEmpty();
   }
 
   Map<String, Long> getCrashTicks(DeployedComponent component) {
@@ -116,6 +129,11 @@ final class Evidence {
   private void addReplicas(String worker, ReplicaReport report) {
     addStreams(worker, report.streams());
     if (observation.currentNodes().contains(worker)) {
+      for (RecordedOutputs outputs : report.recordedOutputs()) {
+        recordedOutputs
+            .computeIfAbsent(outputs.streamId(), _ -> new TreeMap<>())
+            .put(worker, outputs);
+      }
       report
           .crashes()
           .forEach(

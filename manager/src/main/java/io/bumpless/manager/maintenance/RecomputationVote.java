@@ -6,12 +6,14 @@ import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +54,20 @@ final class RecomputationVote {
   /** Returns true if a quorum agrees, or the component has no step to recompute. */
   boolean isConfirmed() {
     return findLastRevision(disputedTick) == null
-        || SnapshotVote.findQuorumValue(hosting, votes).isPresent();
+        || (SnapshotVote.isAgreed(hosting, votes)
+            && (!hasUnvotedReplicas() || isComplete(host -> !evidence.canRecompute(host))));
+  }
+
+  /** Returns true if the component's own workers record its outputs. */
+  boolean isRecorded() {
+    return hasUnvotedReplicas()
+        || component.revisions().stream()
+            .flatMap(revision -> Stream.ofNullable(revision.definition()))
+            .anyMatch(definition -> definition.artifactSha256() != null);
+  }
+
+  boolean hasUnvotedReplicas() {
+    return hosting.createRoute(false, 0).hasUnvotedReplicas();
   }
 
   boolean hasCrashed() {
@@ -71,10 +86,20 @@ final class RecomputationVote {
    * before an earlier one, it starts earlier, and at last at the cut. So every dispute ends.
    *
    * @param acceptedEndTicks the ticks before which gateways may have delivered results
+   * @param outputs what the component need not reproduce
    */
-  WorkerAssignment.ForcedFailure chooseFailure(LongStream acceptedEndTicks) {
+  WorkerAssignment.ForcedFailure chooseFailure(
+      LongStream acceptedEndTicks, @Nullable RecordedOutputs outputs) {
+    long replayTick =
+        Math.max(
+            component.cutTick() + 1,
+            deployment.getActivationTick(component.revisions().getFirst().epoch()));
+    long recordedEndTick =
+        outputs != null && outputs.firstTick() <= replayTick ? outputs.getEndTick() : 0;
     boolean isHistoryConfirmed =
-        hasCrashed() || SnapshotVote.findQuorumValue(hosting, histories).isPresent();
+        hasCrashed()
+            || SnapshotVote.isAgreed(hosting, histories)
+            || recordedEndTick >= disputedTick;
     long reproducibleTick = isHistoryConfirmed ? disputedTick : component.cutTick();
     long limitTick =
         component.trust().failures().stream()
@@ -84,15 +109,16 @@ final class RecomputationVote {
     WorkerAssignment.Revision revision = findLastRevision(Math.min(disputedTick, limitTick - 1));
     if (revision == null) {
       return new WorkerAssignment.ForcedFailure(
-          component.cutTick() + 1, requireNonNull(findLastRevision(disputedTick)).epoch());
+          component.cutTick() + 1, requireNonNull(findLastRevision(disputedTick)).epoch(), outputs);
     }
     long firstTick =
         LongStream.concat(
                 acceptedEndTicks,
-                LongStream.of(disputedTick, deployment.getActivationTick(revision.epoch())))
+                LongStream.of(
+                    disputedTick, recordedEndTick, deployment.getActivationTick(revision.epoch())))
             .filter(tick -> tick < limitTick)
             .reduce(component.cutTick() + 1, Math::max);
-    return new WorkerAssignment.ForcedFailure(firstTick, revision.epoch());
+    return new WorkerAssignment.ForcedFailure(firstTick, revision.epoch(), outputs);
   }
 
   /** Returns the last revision that steps after the cut and by {@code lastTick}, or null. */

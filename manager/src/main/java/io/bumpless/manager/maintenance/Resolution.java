@@ -4,12 +4,14 @@ import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.protocol.RecordedOutputs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits of one {@link LogEntry.Resolve} while it is being planned, and the lines that explain
@@ -17,6 +19,11 @@ import java.util.function.UnaryOperator;
  */
 public final class Resolution {
   private static final int MAX_LISTED_NAME_COUNT = 5;
+
+  /** Keeps the entry within the size limit of the log. */
+  private static final long MAX_OUTPUT_BYTES = 8 << 20;
+
+  private static final int OUTPUT_HEADER_BYTES = 16;
 
   /** What a resolution does. The simulator counts these. */
   public enum Kind {
@@ -26,6 +33,7 @@ public final class Resolution {
     RECOMPUTATION_AGREED,
     COMPONENT_FAILED,
     STATE_LOST,
+    OUTPUTS_REQUESTED,
     CUT_DIGEST_RECORDED
   }
 
@@ -34,6 +42,29 @@ public final class Resolution {
   private final Map<Integer, Hosting> hostings = new TreeMap<>();
   private final Map<Integer, ComponentTrust> trusts = new TreeMap<>();
   private final Map<Action, List<String>> namesByAction = new LinkedHashMap<>();
+
+  private long outputBytes;
+
+  /** Requests the recorded outputs of {@code component}. Returns false if that was done before. */
+  boolean requestOutputs(DeployedComponent component) {
+    if (component.trust().isCollectingOutputs()) {
+      return false;
+    }
+    updateTrust(component, trust -> trust.withOutputCollection(true));
+    describe(Kind.OUTPUTS_REQUESTED, "collecting the past outputs of %s", component.spec().name());
+    return true;
+  }
+
+  /** Returns {@code outputs}, or null if the entry has no capacity left for them. */
+  @Nullable RecordedOutputs reserveOutputs(@Nullable RecordedOutputs outputs) {
+    if (outputs != null) {
+      outputBytes +=
+          outputs.outputs().stream()
+              .mapToLong(output -> OUTPUT_HEADER_BYTES + output.payload().length)
+              .sum();
+    }
+    return outputBytes <= MAX_OUTPUT_BYTES ? outputs : null;
+  }
 
   void setHosting(DeployedComponent component, Hosting hosting) {
     hostings.put(component.streamId(), hosting);

@@ -57,6 +57,18 @@ final class SnapshotVote {
     return Optional.empty();
   }
 
+  /** Returns true if a quorum shares a value. Replicas that cannot outvote each other all must. */
+  static boolean isAgreed(Hosting hosting, Map<String, Integer> valuesByHost) {
+    StreamRoute route = hosting.createRoute(false, 0);
+    return findQuorumValue(hosting, valuesByHost)
+        .filter(
+            value ->
+                !route.hasUnvotedReplicas()
+                    || route.publishers().stream()
+                        .allMatch(host -> valuesByHost.getOrDefault(host, value).equals(value)))
+        .isPresent();
+  }
+
   private void addCheckpoint(String worker, WorkerReport.Checkpoint checkpoint) {
 
     for (int index = 0; index < checkpoint.streamIds().length; index++) {

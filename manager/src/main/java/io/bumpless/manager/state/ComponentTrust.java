@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the log index of the last resolution that made its replicas start again from
  *     the cut
  * @param dispute set while its region recomputes a disputed tick
+ * @param isCollectingOutputs true while workers report its recorded outputs, before it is failed
  */
 public record ComponentTrust(
     @Nullable Integer cutDigest,
@@ -27,9 +28,10 @@ public record ComponentTrust(
     boolean isStateLost,
     long generation,
     @Nullable Dispute dispute,
-    List<WorkerAssignment.ForcedFailure> failures) {
+    List<WorkerAssignment.ForcedFailure> failures,
+    @Since(3) boolean isCollectingOutputs) {
   public static final ComponentTrust INITIAL =
-      new ComponentTrust(null, 0, true, false, 0, null, List.of());
+      new ComponentTrust(null, 0, true, false, 0, null, List.of(), false);
 
   /**
    * A tick for whose outputs, or else snapshots, no quorum of replicas agrees.
@@ -61,7 +63,8 @@ public record ComponentTrust(
         isStateLost && digest == null,
         generation,
         dispute,
-        failures.stream().filter(failure -> failure.lastEpoch() >= firstEpoch).toList());
+        failures.stream().filter(failure -> failure.lastEpoch() >= firstEpoch).toList(),
+        isCollectingOutputs);
   }
 
   /**
@@ -75,7 +78,39 @@ public record ComponentTrust(
 
   public ComponentTrust withDispute(long newGeneration, @Nullable Dispute newDispute) {
     return new ComponentTrust(
-        cutDigest, cutStateBytes, wasPipelined, isStateLost, newGeneration, newDispute, failures);
+        cutDigest,
+        cutStateBytes,
+        wasPipelined,
+        isStateLost,
+        newGeneration,
+        newDispute,
+        failures,
+        false);
+  }
+
+  public ComponentTrust withOutputCollection(boolean isCollecting) {
+    return new ComponentTrust(
+        cutDigest,
+        cutStateBytes,
+        wasPipelined,
+        isStateLost,
+        generation,
+        dispute,
+        failures,
+        isCollecting);
+  }
+
+  /** Drops the logged outputs that no replay from {@code cutTick} needs. */
+  ComponentTrust withoutOutputsUpTo(long cutTick) {
+    return new ComponentTrust(
+        cutDigest,
+        cutStateBytes,
+        wasPipelined,
+        isStateLost,
+        generation,
+        dispute,
+        failures.stream().map(failure -> failure.withCut(cutTick)).toList(),
+        isCollectingOutputs);
   }
 
   public ComponentTrust withFailure(WorkerAssignment.ForcedFailure failure, boolean losesState) {
@@ -86,7 +121,8 @@ public record ComponentTrust(
         isStateLost || losesState,
         generation,
         dispute,
-        Stream.concat(failures.stream(), Stream.of(failure)).toList());
+        Stream.concat(failures.stream(), Stream.of(failure)).toList(),
+        false);
   }
 
   /**
@@ -104,8 +140,10 @@ public record ComponentTrust(
             .map(
                 failure ->
                     failure.lastEpoch() == lastEpoch
-                        ? new WorkerAssignment.ForcedFailure(failure.firstTick(), nextEpoch)
+                        ? new WorkerAssignment.ForcedFailure(
+                            failure.firstTick(), nextEpoch, failure.outputs())
                         : failure)
-            .toList());
+            .toList(),
+        isCollectingOutputs);
   }
 }

@@ -38,11 +38,13 @@ public record DeployedComponent(
 
   DeployedComponent withCut(LogEntry.Cut cut, List<Revision> retainedRevisions) {
     ComponentTrust newTrust =
-        trust.withCut(
-            cut.digests().get(streamId),
-            cut.maxStateBytes(),
-            cut.isPipelined(),
-            retainedRevisions.getFirst().epoch());
+        trust
+            .withoutOutputsUpTo(cut.tick())
+            .withCut(
+                cut.digests().get(streamId),
+                cut.maxStateBytes(),
+                cut.isPipelined(),
+                retainedRevisions.getFirst().epoch());
     return new DeployedComponent(
         streamId, spec, profile, hosting, creationEpoch, retainedRevisions, cut.tick(), newTrust);
   }

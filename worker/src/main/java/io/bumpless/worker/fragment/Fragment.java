@@ -3,6 +3,7 @@ package io.bumpless.worker.fragment;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
@@ -38,6 +39,7 @@ public final class Fragment extends Job {
   private final boolean stepsWhenAbsent;
   private WorkerAssignment.FragmentPlan plan;
   private FragmentInputs inputs;
+  private @Nullable FragmentRecorder recorder;
   private @Nullable Program program;
   private @Nullable FragmentOutputs outputs;
   private long nextTick;
@@ -74,6 +76,7 @@ public final class Fragment extends Job {
     wcetUs = definitions.stream().mapToLong(ComponentDefinition::wcetUs).sum();
     stepsWhenAbsent = definitions.stream().anyMatch(ComponentDefinition::stepWhenAbsent);
     inputs = subscribe(predecessor == null ? null : predecessor.inputs.set);
+    recorder = createRecorder();
   }
 
   public List<Replica> getReplicas() {
@@ -125,6 +128,7 @@ public final class Fragment extends Job {
       inputs = subscribe(inputs.set);
       program = null;
     }
+    recorder = createRecorder();
     for (Replica replica : replicas) {
       program = replica.getPlan().failures().isEmpty() ? program : null;
     }
@@ -258,6 +262,9 @@ public final class Fragment extends Job {
   }
 
   private void publishFrame(Frame frame) {
+    if (recorder != null) {
+      recorder.recordSteps(frame, isLive, replicas[0].getPlan().cutTick());
+    }
     nextTick = frame.getEndTick();
     requireNonNull(outputs).publishFrame(frame);
     services.hub().deliverLocalFrames();
@@ -289,7 +296,17 @@ public final class Fragment extends Job {
     scheduleIfReady();
   }
 
+  /** Returns null while the fragment only recomputes ticks. */
+  private @Nullable FragmentRecorder createRecorder() {
+    return host.isTemporary() || host.getPlan().haltTick() != Long.MAX_VALUE
+        ? null
+        : new FragmentRecorder(services, revisions, inputStreamIds, inputs.set);
+  }
+
   private void scheduleIfReady() {
+    if (recorder != null) {
+      recorder.recordInputs(nextTick, replicas[0].getPlan().cutTick());
+    }
     if (getBacklogTicks() > 0) {
       services.jobs().scheduleJob(this);
     }
@@ -312,6 +329,11 @@ public final class Fragment extends Job {
     lastTick = checkpointTick >= nextTick ? checkpointTick : lastTick;
     for (Replica replica : replicas) {
       lastTick = Math.min(lastTick, replica.getImageRequests().getFirstTick());
+      for (RecordedOutputs logged : Program.listLoggedOutputs(replica)) {
+        RecordedOutputs.Output output = logged.findOutput(nextTick);
+        long outputEndTick = output == null ? logged.firstTick() : output.endTick();
+        lastTick = outputEndTick > nextTick ? Math.min(lastTick, outputEndTick - 1) : lastTick;
+      }
     }
     return lastTick + 1;
   }

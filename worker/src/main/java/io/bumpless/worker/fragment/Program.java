@@ -9,10 +9,12 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Provenance;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.runtime.Clock;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.SubscriptionSet;
+import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.scheduling.JobScheduler;
 import io.bumpless.worker.statistics.ReplicaStatistics;
@@ -43,7 +45,8 @@ final class Program implements Runnable {
       int[] slots,
       long identity,
       long wcetNs,
-      long forcedFailureTick) {}
+      long forcedFailureTick,
+      List<RecordedOutputs> loggedOutputs) {}
 
   /**
    * What a step uses only while it runs. The programs of one thread share it, so that it stays in
@@ -113,7 +116,8 @@ final class Program implements Runnable {
               slots,
               revision.getIdentity(),
               1000 * instance.getDefinition().wcetUs(),
-              revision.getForcedFailureTick());
+              revision.getForcedFailureTick(),
+              listLoggedOutputs(revision.getReplica()));
       slotsByStream.put(revision.getReplica().getStreamId(), index);
     }
   }
@@ -226,12 +230,25 @@ final class Program implements Runnable {
       hasComputed = true;
       clock.chargeCpu(step.wcetNs());
     }
+    for (int index = step.loggedOutputs().size() - 1; index >= 0; index--) {
+      RecordedOutputs.Output logged = step.loggedOutputs().get(index).findOutput(tick);
+      if (logged != null) {
+        output.wrap(logged.kind(), logged.payload(), 0, logged.payload().length);
+      }
+    }
     crc.reset();
     crc.update(output.array(), output.offset(), output.length());
     outputs.addValue(
         output,
         chainChecksum(checksum, (int) crc.getValue() + output.kind().ordinal()),
         provenance);
+  }
+
+  /** Returns the outputs that resolutions have fixed, oldest first. */
+  static List<RecordedOutputs> listLoggedOutputs(Replica replica) {
+    return replica.getPlan().failures().stream()
+        .flatMap(failure -> Stream.ofNullable(failure.outputs()))
+        .toList();
   }
 
   private static boolean isStepDue(ComponentDefinition definition, Value[] inputs) {

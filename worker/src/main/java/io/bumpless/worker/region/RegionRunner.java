@@ -83,7 +83,13 @@ final class RegionRunner implements FragmentHost {
   void close() {
     setPlan(
         new WorkerAssignment.RegionPlan(
-            plan.regionId(), plan.checkpoints(), Long.MAX_VALUE, List.of(), List.of(), List.of()),
+            plan.regionId(),
+            plan.checkpoints(),
+            Long.MAX_VALUE,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of()),
         Map.of());
   }
 

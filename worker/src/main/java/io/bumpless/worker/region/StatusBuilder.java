@@ -2,6 +2,7 @@ package io.bumpless.worker.region;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.WorkerReport;
@@ -34,6 +35,7 @@ public final class StatusBuilder {
   private final IntArrayList unpreparedStreamIds = new IntArrayList();
   private final List<ReplicaReport.Progress> regions = new ArrayList<>();
   private final List<ReplicaReport.Checksum> haltChecksums = new ArrayList<>();
+  private final List<RecordedOutputs> recordedOutputs = new ArrayList<>();
   private final List<StreamReport.Position> crashes = new ArrayList<>();
   private final List<WorkerReport.Failure> failures = new ArrayList<>();
   private final List<WorkerReport.Rehearsal> rehearsals = new ArrayList<>();
@@ -60,6 +62,7 @@ public final class StatusBuilder {
             sortIds(divergedStreamIds),
             crashes,
             haltChecksums,
+            recordedOutputs,
             services.hub().getReport(),
             unmigratedFormats,
             services.store().isVerified()),
@@ -103,6 +106,9 @@ public final class StatusBuilder {
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
     region.getRecoveries().collectProgress(transfers);
+    for (int streamId : region.getPlan().collectedStreamIds()) {
+      services.outputRecorder().copyOutputs(streamId).ifPresent(recordedOutputs::add);
+    }
     if (region.isPlanApplied()) {
       if (region.getPlan().haltTick() != Long.MAX_VALUE) {
         region.getReplicas().values().stream()

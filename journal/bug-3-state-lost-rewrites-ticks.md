@@ -1,0 +1,14 @@
+# Bug 3: A lost state costs its consumers their delivered ticks
+
+It was known from reading; models that tested the workers and client histories reproduced it. After both holders of a state lost their disks, a counter downstream fell from 182 to 115 at its next restart.
+
+**Cause.** The resolution failed every step after the cut, including those whose outputs had been consumed. Any replay of a consumer then lost them.
+
+**Fix.** A worker records what it reads from components on other workers. The resolution waits for the reports of the consumers' workers, and logs those outputs, as for
+[bug 1](bug-1-delivered-ticks-failed.md). If the component commands a substation, it also waits until that group's gateways have fsynced the same results. No fence is needed, because a component without replicas produces nothing meanwhile.
+
+**Cost.** That of bug 1. While a consumer's worker or such a gateway is down, the resolution waits until that node counts as lost.
+
+**Not covered.** The bounds of bug 1. A gateway that was down throughout, and returns before the next cut, can log the lost component's own commands as failed.
+
+**Test.** `DeliveredResultTest.consumerOfALostStateKeepsTheDeliveredTicks`.

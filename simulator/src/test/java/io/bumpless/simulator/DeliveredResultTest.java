@@ -1,0 +1,186 @@
+package io.bumpless.simulator;
+
+import static io.bumpless.simulator.NetworkGenerator.TIMING;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.InputAnswer;
+import io.bumpless.engine.Interpreter;
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.simulator.DefectiveType.Defect;
+import io.bumpless.simulator.SimulatedOperator.Activation;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A resolution changes no tick that a gateway has delivered. */
+class DeliveredResultTest {
+  private final FaultFixture fixture =
+      new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), ManagerSettings.DEFAULT);
+  private final Testbed testbed = fixture.testbed;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerOfALostStateKeepsTheDeliveredTicks(boolean restartsAfterResolution) {
+    if (restartsAfterResolution) {
+      checkLostState(List.of(), List.of("worker-0", "worker-1", "worker-2"));
+    } else {
+      checkLostState(List.of("worker-0", "worker-1"), List.of());
+    }
+  }
+
+  /** The listed consumers restart before and after the resolution. */
+  private void checkLostState(List<String> earlyWorkers, List<String> lateWorkers) {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(createNetwork(1, Defect.NONE, 0));
+    fixture.waitForCutAfter(0);
+    fixture.runSeconds(2);
+    fixture.simulation.runFor(
+        Duration.of(
+            TIMING.getStartUs(testbed.getCurrentTick() + 2) - 2000 - fixture.simulation.getUnixUs(),
+            ChronoUnit.MICROS));
+    long lossTick = testbed.getCurrentTick() + 1;
+    for (String name : List.of("worker-3", "worker-4")) {
+      SimulatedNode worker = fixture.simulation.getNode(name);
+      worker.crash();
+      worker.setStorage(new MemoryStorage());
+      worker.start();
+    }
+    restartWorkers(earlyWorkers);
+    waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    restartWorkers(lateWorkers);
+    fixture.runSeconds(2);
+    fixture.applyNetwork(createNetwork(2, Defect.NONE, 0));
+    fixture.runSeconds(1);
+
+    HistoryChecker checker = new HistoryChecker(testbed.feed);
+    checker.expectReset("source", fixture.activations.getLast().status().activationTick());
+    checker.checkHistory(
+        List.of(
+            new Activation(
+                createNetwork(1, Defect.THROW, lossTick), fixture.activations.getFirst().status()),
+            fixture.activations.getLast()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DIVERGE_IN_OUTPUT", "DIVERGE_IN_STATE"})
+  void twoReplicasThatKeepDifferingFailAndTheirConsumerDoesNot(Defect defect) {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(createNetwork(1, defect, testbed.getCurrentTick() + 100));
+
+    waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.waitForCutAfter(testbed.getCurrentTick());
+
+    assertThat(testbed.fetchStatus().problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED)
+        .flatMap(Problem::subjects)
+        .containsExactly("source");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"worker-3", "worker-4"})
+  void twoReplicasRecomputeTheStateAfterOneWrongStep(String wrongWorker) {
+    DefectiveArtifact.uploadJar(testbed);
+    Network network = Probes.createNetwork(createPair("a-relay", 1, Defect.NONE, 0));
+    fixture.applyNetwork(network);
+    fixture.runSeconds(1);
+    long wrongTick = fixture.corruptInput(wrongWorker);
+    fixture.waitForCutAfter(wrongTick);
+    fixture.runSeconds(3);
+    testbed.feed.drainCycles();
+
+    Map<SubstationFeed.CycleId, CycleResult> results = testbed.feed.getResults();
+    try (Interpreter interpreter = new Interpreter(DefectiveArtifact::findCode)) {
+      interpreter.switchNetwork(network);
+      for (long tick = fixture.activations.getFirst().status().activationTick();
+          tick <= testbed.feed.getLastTick();
+          tick++) {
+        var id = new SubstationFeed.CycleId("a", tick);
+        CycleResult result = results.get(id);
+        byte[] payload =
+            result != null && result.input() == InputAnswer.ACCEPTED
+                ? testbed.feed.getSentPayloads().get(id)
+                : null;
+        interpreter.runTick(tick, _ -> payload, (_, _) -> false);
+      }
+      CycleResult last =
+          requireNonNull(results.get(new SubstationFeed.CycleId("a", testbed.feed.getLastTick())));
+      assertThat(requireNonNull(last.command()).payload())
+          .isEqualTo(interpreter.getCommand("a").copyPayload());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 3: recorded outputs do not survive a restart of all consumers before the resolution")
+  void restartedConsumersOfALostStateKeepTheDeliveredTicks() {
+    checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 32: a newly connected group does not wait for another group's disputed ticks")
+  void newlyConnectedGroupGetsNoCommandFromFailedSteps() {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 120;
+    ComponentSpec separate = Probes.createProbe("b-relay", 1, "b");
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            Probes.createDefectiveRelay(1, Defect.DIVERGE_IN_OUTPUT, defectTick), separate));
+    testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick - 5, () -> "time has stopped");
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            Probes.createDefectiveRelay(2, Defect.NONE, 0),
+            Probes.createProbe("b-relay", 1, "a-relay")));
+    fixture.runSeconds(5);
+
+    new HistoryChecker(testbed.feed)
+        .checkHistory(
+            List.of(
+                new Activation(
+                    Probes.createNetwork(
+                        Probes.createDefectiveRelay(1, Defect.THROW, defectTick), separate),
+                    fixture.activations.getFirst().status()),
+                fixture.activations.getLast()));
+  }
+
+  private void restartWorkers(List<String> names) {
+    for (String name : names) {
+      fixture.simulation.getNode(name).crash();
+      fixture.simulation.getNode(name).start();
+    }
+  }
+
+  private void waitForProblem(Problem.Kind kind) {
+    testbed.waitUntil(
+        () -> testbed.fetchStatus().problems().stream().anyMatch(problem -> problem.kind() == kind),
+        () -> "status has no problem of kind " + kind);
+  }
+
+  private static Network createNetwork(int version, Defect defect, long defectTick) {
+    return Probes.createNetwork(
+        createPair("source", version, defect, defectTick),
+        Probes.createProbe("a-relay", 1, "source", 0, 1, 2));
+  }
+
+  private static ComponentSpec createPair(
+      String name, int version, Defect defect, long defectTick) {
+    return new ComponentSpec(
+        DefectiveArtifact.createDefinition(
+            Probes.createProbe(name, version, "a").definition(), version, defect, defectTick),
+        2,
+        List.of("worker-3", "worker-4"));
+  }
+}
