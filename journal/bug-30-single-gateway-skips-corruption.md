@@ -11,3 +11,11 @@ within the last write cannot be told from a torn one.
 **Cost.** A start reads the unused end of each segment. Such a gateway needs the intact file, or a restore from a backup.
 
 **Tests.** `SealLogIntegrityTest`. `SealingFaultTest` restarts single gateways on torn writes.
+
+## The manager
+
+A model that tested the managers' storage found it. After one flipped bit in the length of an entry, a single manager started with one
+of four applied changes. Ratis's reader takes an entry that ends beyond the file for the end of the log.
+
+`SegmentFile` now accounts for every byte of a segment: it is a valid entry, zeros, an interrupted last entry, or corruption.
+`RaftDirectoryTest.reportsEveryFlippedBitOfALengthAsCorruption` shows it.

@@ -2,6 +2,7 @@ package io.bumpless.node.raft;
 
 import io.bumpless.model.file.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
@@ -16,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -24,6 +26,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.util.FileUtils;
 
 /**
  * Ensures that a manager acknowledges only what is on its disk. Appends, snapshot chunks and vote
@@ -34,6 +37,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
  */
 final class DurabilityInterceptor implements ServerInterceptor {
   private static final long POLL_INTERVAL_NS = 250_000;
+  private static final String STORE_FAILURE = "cannot store a peer's Raft request";
 
   private final StateMachineAdapter adapter;
   private final Lock requestLock = new ReentrantLock(true);
@@ -55,7 +59,7 @@ final class DurabilityInterceptor implements ServerInterceptor {
         if (request instanceof InstallSnapshotRequestProto
             || (request instanceof AppendEntriesRequestProto append
                 && append.getEntriesCount() > 0)) {
-          runExclusively(() -> bufferingCall.processWrite(() -> super.onMessage(request)));
+          runExclusively(() -> bufferingCall.processWrite(request, () -> super.onMessage(request)));
         } else {
           super.onMessage(request);
         }
@@ -80,6 +84,29 @@ final class DurabilityInterceptor implements ServerInterceptor {
       request.run();
     } finally {
       requestLock.unlock();
+    }
+  }
+
+  private void prepareChunk(InstallSnapshotRequestProto.SnapshotChunkProto chunk) {
+    RaftServer.Division division = adapter.getDivision();
+    TermIndex lastIncluded = TermIndex.valueOf(chunk.getTermIndex());
+    if (division.getRaftLog().contains(lastIncluded)) {
+      // Ratis then skips the snapshot. Installing it would reset the flush index to its end for
+      // good.
+      division
+          .getRaftLog()
+          .updateCommitIndex(lastIncluded.getIndex(), lastIncluded.getTerm(), false);
+    }
+    if (chunk.getRequestIndex() == 0) {
+      try {
+        for (Path abandoned :
+            RaftDirectory.listFiles(
+                division.getRaftStorage().getStorageDir().getTmpDir().toPath(), "*")) {
+          FileUtils.deleteFully(abandoned);
+        }
+      } catch (IOException e) {
+        adapter.stopNode(STORE_FAILURE, e);
+      }
     }
   }
 
@@ -119,9 +146,12 @@ final class DurabilityInterceptor implements ServerInterceptor {
       super(call);
     }
 
-    void processWrite(Runnable handler) {
+    void processWrite(Q request, Runnable handler) {
       if (isClosed || isCancelled()) {
         return;
+      }
+      if (request instanceof InstallSnapshotRequestProto install) {
+        prepareChunk(install.getSnapshotChunk());
       }
       handler.run();
       waitUntil(() -> isClosed || !replies.isEmpty());
@@ -145,7 +175,7 @@ final class DurabilityInterceptor implements ServerInterceptor {
     public synchronized void close(Status status, Metadata trailers) {
       isClosed = true;
       if (DiskErrors.isDiskError(status.getCause())) {
-        adapter.stopNode("cannot store a peer's Raft request", status.asException());
+        adapter.stopNode(STORE_FAILURE, status.asException());
       }
       super.close(status, trailers);
     }

@@ -47,6 +47,11 @@ final class FollowerTracker {
     return List.copyOf(voters);
   }
 
+  boolean hasLaggingFollower() {
+    return !getActiveVoters()
+        .containsAll(getResponsiveFollowers(RatisSettings.MIN_ELECTION_TIMEOUT_MS));
+  }
+
   private List<String> getResponsiveFollowers(long timeoutMs) {
     return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
         .filter(follower -> follower.getLastRpcElapsedTimeMs() < timeoutMs)

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Moves the leadership from a manager that cannot reach most gateways or most workers to one that
- * can. Raft alone considers only the links between managers.
+ * Moves the leadership from a manager whose disk hangs, or that cannot reach most gateways or most
+ * workers, to one without that fault. Raft alone considers only the heartbeats between managers.
  */
 final class LeadershipTransfer {
   static final long ROUND_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -33,6 +33,7 @@ final class LeadershipTransfer {
 
   private final Map<String, Integer> consecutiveRoundCounts = new TreeMap<>();
   private long round;
+  private boolean isLogStalled;
 
   LeadershipTransfer(Transport transport, List<String> peers, Consumer<String> onTransfer) {
     this.transport = transport;
@@ -40,8 +41,12 @@ final class LeadershipTransfer {
     this.onTransfer = onTransfer;
   }
 
-  /** Call it every {@link #ROUND_INTERVAL_NS}. */
-  void startRound(boolean isLeader) {
+  /**
+   * Call it every {@link #ROUND_INTERVAL_NS}. {@code isLogStalled} is true if a write has been
+   * pending since the last call.
+   */
+  void startRound(boolean isLeader, boolean isLogStalled) {
+    this.isLogStalled = isLogStalled;
     round++;
     consecutiveRoundCounts.keySet().retainAll(candidates);
     candidates.clear();
@@ -65,6 +70,9 @@ final class LeadershipTransfer {
   }
 
   private int countReachableRoles() {
+    if (isLogStalled) {
+      return Reachability.LOG_STALLED;
+    }
     int roleCount = 0;
     for (NodeRole role : ROLES) {
       List<String> nodes = transport.getNodeNames(role);

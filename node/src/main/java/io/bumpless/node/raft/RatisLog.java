@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class RatisLog implements ReplicatedLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long VERIFICATION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final Environment environment;
   private final Executor eventLoop;
@@ -92,7 +93,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         .scheduler()
         .scheduleRepeating(
             LeadershipTransfer.ROUND_INTERVAL_NS,
-            () -> transfer.startRound(environment.nodeName().equals(reportedLeadership.leader())));
+            () ->
+                transfer.startRound(
+                    environment.nodeName().equals(reportedLeadership.leader()),
+                    server != null && server.checkLogStall()));
+    environment.scheduler().scheduleRepeating(VERIFICATION_INTERVAL_NS, this::verifyImage);
   }
 
   @Override
@@ -174,7 +179,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void transferLeadership(String successor) {
     LOG.warn(
-        "transferring the leadership to {}, which reaches more gateways or workers", successor);
+        "transferring the leadership to {}, because this manager's disk hangs or it reaches too few gateways or workers",
+        successor);
     RunningServer running = requireNonNull(server);
     environment
         .scheduler()
@@ -269,6 +275,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     imageServer.releaseIdleCaptures();
     reportLeadership();
     probeSilentPeers();
+  }
+
+  /**
+   * A follower that answers but lags may be refusing a corrupt snapshot, which a capture replaces.
+   */
+  private void verifyImage() {
+    RunningServer running = server;
+    if (running != null && !isClosed && running.getFollowers().hasLaggingFollower()) {
+      environment.scheduler().submit(Scheduler.Lane.DISK, running::captureImage, _ -> {});
+    }
   }
 
   private void probeSilentPeers() {

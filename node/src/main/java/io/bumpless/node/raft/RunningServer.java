@@ -39,6 +39,7 @@ final class RunningServer implements RaftSource, Closeable {
   private final FollowerTracker followers;
   private final ClientId clientId = ClientId.randomId();
   private long nextCallId;
+  private long lastPendingIndex = RaftLog.INVALID_LOG_INDEX;
 
   /** The leader of {@code term}, or null if none is known. */
   record Leadership(@Nullable String leader, long term) {}
@@ -71,6 +72,15 @@ final class RunningServer implements RaftSource, Closeable {
             && !(info.isLeaderReady()
                 && followers.hasMajority(2 * RatisSettings.MIN_ELECTION_TIMEOUT_MS));
     return new Leadership(isUnready || term != info.getCurrentTerm() ? null : leader, term);
+  }
+
+  /** Returns true if the first unsynced entry is the same as at the previous call. */
+  boolean checkLogStall() {
+    long previousIndex = lastPendingIndex;
+    long firstUnsyncedIndex = division.getRaftLog().getFlushIndex() + 1;
+    boolean isPending = firstUnsyncedIndex <= getLogEnd().getIndex();
+    lastPendingIndex = isPending ? firstUnsyncedIndex : RaftLog.INVALID_LOG_INDEX;
+    return isPending && firstUnsyncedIndex == previousIndex;
   }
 
   FollowerTracker getFollowers() {

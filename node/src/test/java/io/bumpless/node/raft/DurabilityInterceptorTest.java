@@ -34,6 +34,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceStub;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
@@ -190,6 +191,17 @@ class DurabilityInterceptorTest {
         .hasMessageContaining("cannot store a peer's Raft request");
   }
 
+  @Test
+  void skipsASnapshotThatItsLogContainsAndDeletesAbandonedOnes() throws Exception {
+    diskReady.complete(true);
+    Path abandoned = Files.createDirectories(groupDirectory.resolve("tmp/snapshot-abandoned"));
+    assertThat(sendEntries(12).get().getMatchIndex()).isEqualTo(11);
+
+    assertThat(sendSnapshot(0).get().getResult())
+        .isEqualTo(InstallSnapshotResult.ALREADY_INSTALLED);
+    assertThat(abandoned).doesNotExist();
+  }
+
   private void startBlockedAppend() throws InterruptedException {
     var reply = sendEntries(1);
     while (server.getPosition(0).lastIndex() < 0) {
@@ -215,7 +227,9 @@ class DurabilityInterceptorTest {
           LogEntryProto.newBuilder()
               .setTerm(1)
               .setIndex(index)
-              .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()));
+              .setStateMachineLogEntry(
+                  StateMachineLogEntryProto.newBuilder()
+                      .setClientId(ClientId.randomId().toByteString())));
     }
     var reply = new ReplyFuture<AppendEntriesReplyProto>();
     stub.appendEntries(reply).onNext(request.build());

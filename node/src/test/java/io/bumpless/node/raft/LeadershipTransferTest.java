@@ -9,6 +9,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The leader reaches its gateway, but not its worker. */
@@ -17,6 +18,7 @@ class LeadershipTransferTest implements Transport {
   private final LeadershipTransfer transfer =
       new LeadershipTransfer(this, List.of("peer"), successors::add);
   private long round;
+  private boolean isLogStalled;
 
   @Test
   void transfersToAPeerThatKeepsReachingMoreRoles() {
@@ -32,9 +34,20 @@ class LeadershipTransferTest implements Transport {
     assertThat(successors).isEmpty();
   }
 
+  @Test
+  void transfersFromAStalledLogOnlyToOneThatIsNot() {
+    isLogStalled = true;
+    runRounds(IntStream.generate(() -> Reachability.LOG_STALLED).limit(10).toArray());
+    assertThat(successors).isEmpty();
+
+    runRounds(1, 1, 1, 1, 1);
+
+    assertThat(successors).containsExactly("peer");
+  }
+
   private void runRounds(int... peerRoleCounts) {
     for (int roleCount : peerRoleCounts) {
-      transfer.startRound(true);
+      transfer.startRound(true, isLogStalled);
       // The transport may duplicate a message.
       transfer.handleReply("peer", new Reachability(round, roleCount));
       transfer.handleReply("peer", new Reachability(round, roleCount));

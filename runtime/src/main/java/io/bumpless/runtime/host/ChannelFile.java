@@ -12,9 +12,11 @@ import java.nio.file.Path;
 final class ChannelFile implements StorageFile {
   private final Path directory;
   private final FileChannel channel;
+  private final DiskMonitor monitor;
   private volatile boolean isNameSynced;
 
-  ChannelFile(Path directory, FileChannel channel) {
+  ChannelFile(Path directory, FileChannel channel, DiskMonitor monitor) {
+    this.monitor = monitor;
     this.directory = directory;
     this.channel = channel;
   }
@@ -41,17 +43,27 @@ final class ChannelFile implements StorageFile {
   @Override
   public void write(long position, ByteBuffer source) throws IOException {
     long nextPosition = position;
-    while (source.hasRemaining()) {
-      nextPosition += channel.write(source, nextPosition);
+    monitor.startOperation();
+    try {
+      while (source.hasRemaining()) {
+        nextPosition += channel.write(source, nextPosition);
+      }
+    } finally {
+      monitor.finishOperation();
     }
   }
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
-    if (!isNameSynced) {
-      DurableFiles.syncPath(directory);
-      isNameSynced = true;
+    monitor.startOperation();
+    try {
+      channel.force(false);
+      if (!isNameSynced) {
+        DurableFiles.syncPath(directory);
+        isNameSynced = true;
+      }
+    } finally {
+      monitor.finishOperation();
     }
   }
 

@@ -22,6 +22,7 @@ public final class FileStorage implements Storage, Closeable {
   private static final String LOCK_FILE = ".lock";
   private static final OpenOption DIRECT = findDirectOption();
 
+  final DiskMonitor monitor = new DiskMonitor(System::nanoTime);
   private final Path directory;
   private final FileChannel lockChannel;
   private final boolean hasDirectIo;
@@ -49,8 +50,8 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public StorageFile open(String name, AccessPattern accessPattern) throws IOException {
     return accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo
-        ? new DirectFile(new ChannelFile(directory, openChannel(name, DIRECT)))
-        : new ChannelFile(directory, openChannel(name));
+        ? new DirectFile(new ChannelFile(directory, openChannel(name, DIRECT), monitor))
+        : new ChannelFile(directory, openChannel(name), monitor);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.bumpless.runtime.host;
 
+import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Storage;
@@ -47,7 +48,7 @@ public final class RoleHost implements Executor, AutoCloseable {
             threads.cycleLoop(), threads.bulkLoop(), threads.connector(), threads.resolver());
     transport =
         new NettyTransport(
-            cluster, credential, random.nextLong(), transportThreads, roleLoop::deliverMessage);
+            cluster, credential, random.nextLong(), transportThreads, this::deliverMessage);
     environment =
         new Environment(
             credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
@@ -158,6 +159,13 @@ public final class RoleHost implements Executor, AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deliverMessage(String sender, Message message) {
+    if (!(environment.storage() instanceof FileStorage storage)
+        || storage.monitor.admitMessage(message)) {
+      roleLoop.deliverMessage(sender, message);
     }
   }
 

@@ -50,6 +50,10 @@ final class LogSegments {
     return storage.open(prefix + segment, Storage.AccessPattern.RANDOM);
   }
 
+  void delete(int segment) throws IOException {
+    storage.delete(getFileName(segment));
+  }
+
   String getFileName(int segment) {
     return prefix + segment;
   }

@@ -63,18 +63,32 @@ public final class WriteAheadLog {
    */
   public void open(ObjLongConsumer<Entry> reader) throws IOException {
     List<Integer> stored = segments.list();
+    firstSegment = stored.isEmpty() ? 0 : stored.getFirst();
+    segment = firstSegment;
     for (int storedSegment : stored) {
       // A killed process leaves entries in the page cache that its successor will rely on.
       try (StorageFile storedFile = segments.open(storedSegment)) {
         storedFile.sync();
       }
-      LogDamage damage = segments.scan(getFileName(storedSegment), storedSegment, reader);
+      LogDamage damage =
+          segments.scan(
+              getFileName(storedSegment),
+              storedSegment,
+              (entry, position) -> {
+                segment = storedSegment + 1;
+                reader.accept(entry, position);
+              });
       if (damage != null) {
+        segment = storedSegment + 1;
         damages.add(damage);
       }
     }
-    firstSegment = stored.isEmpty() ? 0 : stored.getFirst();
-    segment = stored.isEmpty() ? 0 : stored.getLast() + 1;
+    // The first empty segment at the end is reused, so that failed starts cannot fill the disk.
+    for (int storedSegment : stored.reversed()) {
+      if (storedSegment > segment) {
+        segments.delete(storedSegment);
+      }
+    }
     segments.create(segment, segmentBytes);
   }
 

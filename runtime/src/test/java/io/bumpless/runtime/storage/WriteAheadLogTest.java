@@ -128,6 +128,21 @@ class WriteAheadLogTest {
         .hasStackTraceContaining("has format version 2, and this release reads up to version 1");
   }
 
+  @Test
+  void startsWithoutAnAppendAddNoSegments() {
+    node.crash();
+    node.start();
+    int fileCount = node.getStorage().list("log-").size();
+
+    for (int startCount = 0; startCount < 5; startCount++) {
+      node.crash();
+      node.start();
+    }
+
+    assertThat(node.getStorage().list("log-")).hasSize(fileCount);
+    assertThat(replayedByPosition).containsAllEntriesOf(durableByPosition);
+  }
+
   private void restartNode() {
     node.crash();
     node.start();

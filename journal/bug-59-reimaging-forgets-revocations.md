@@ -1,0 +1,10 @@
+# Bug 59: re-imaging reinstalled an old revocation list
+
+A model that tested the operator's tools found it. After the managers were re-imaged from `hosts/`, a revoked operator applied a
+change.
+
+**Cause.** Only `cluster create`, `node add` and `node replace` wrote `hosts/`. Rotated keys were missing there too.
+
+**Fix.** `credential revoke`, `rotate` and `issue` update it. A repeated `revoke` brings the lists of an existing cluster up to date.
+
+**Test.** `CredentialCommandTest.rotationAndRevocationUpdateTheHostDirectories`.
