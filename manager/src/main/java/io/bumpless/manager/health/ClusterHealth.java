@@ -209,7 +209,7 @@ public record ClusterHealth(
                 Problem.Kind.GATEWAY_DOWN,
                 name,
                 description
-                    + ". If another gateway of its groups fails or restarts, their regions stop. "
+                    + ". Its groups' regions are stopped while a second gateway is down or restarted. "
                     + describeRemedy(name))
             : createProblem(Problem.Kind.NODE_DOWN, name, description));
   }
