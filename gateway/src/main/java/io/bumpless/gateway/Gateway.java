@@ -45,6 +45,7 @@ public final class Gateway implements Role {
   private List<GatewayAssignment.GroupPlan> groups = List.of();
   private @Nullable String manager;
   private long pollSequence;
+  private volatile boolean isPauseMasked = true;
 
   public Gateway(Environment environment, GatewaySettings settings) {
     this.environment = environment;
@@ -98,6 +99,11 @@ public final class Gateway implements Role {
   }
 
   @Override
+  public boolean isPauseMasked() {
+    return isPauseMasked;
+  }
+
+  @Override
   public boolean isWarm() {
     return hub.isWarm();
   }
@@ -111,7 +117,8 @@ public final class Gateway implements Role {
       case GatewayCommand.Assign(long version, byte[] assignment) ->
           assignments.receive(version, assignment);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
-      case GatewayCommand.Poll(long sequence) -> {
+      case GatewayCommand.Poll(long sequence, boolean isMasked) -> {
+ isPauseMasked = isMasked;
         manager = sender;
         pollSequence = sequence;
         sendStatus();

@@ -62,6 +62,10 @@ public final class Node implements Closeable {
     return index;
   }
 
+  boolean isPauseMasked() {
+ return host.isPauseMasked();
+ }
+
   /** Completes on {@link #close}, or with the failure that stopped the node. */
   public CompletableFuture<Void> getTermination() {
     return host.getTermination();

@@ -29,7 +29,7 @@ public final class NodeMain {
       // A node recovers from a kill at any instant, so it has no shutdown sequence.
       Node node = Node.start(directory, name, dataDirectory);
       System.out.println("ready");
-      new FullCollector(node.getIndex()).startThread();
+      new FullCollector(node.getIndex(), node::isPauseMasked).startThread();
       node.getTermination().join();
     } catch (CompletionException e) {
       LOG.error("{} stopped", name, e.getCause());

@@ -28,4 +28,9 @@ public interface Role {
   default boolean isWarm() {
     return true;
   }
+
+  /** Returns false while a pause of this process would delay cycles. Any thread may call it. */
+  default boolean isPauseMasked() {
+    return true;
+  }
 }

@@ -53,6 +53,7 @@ public final class Worker implements Role {
   private final ShadowRuns shadows;
   private final AssignmentStore<DecodedAssignment> assignments;
   private final StatusReporter reporter;
+  private volatile boolean isPauseMasked = true;
 
   public Worker(Environment environment, Topology topology) {
     artifacts = new ArtifactStore(environment, topology.getNames(NodeRole.MANAGER));
@@ -118,6 +119,11 @@ public final class Worker implements Role {
   }
 
   @Override
+  public boolean isPauseMasked() {
+    return isPauseMasked;
+  }
+
+  @Override
   public boolean isWarm() {
     return services.hub().isWarm();
   }
@@ -138,7 +144,7 @@ public final class Worker implements Role {
       case WorkerCommand.PollShadow poll -> shadows.handlePoll(manager, poll.id());
       case WorkerCommand.StopShadow stop -> shadows.stopRun(stop.id());
       case WorkerCommand.ArtifactChunk chunk -> artifacts.handleChunk(chunk);
-      case WorkerCommand.Poll(long sequence) -> reporter.handlePoll(manager, sequence);
+      case WorkerCommand.Poll poll -> { isPauseMasked = poll.isPauseMasked(); reporter.handlePoll(manager, poll.sequence()); }
     }
   }
 

@@ -154,7 +154,7 @@ final class WorkerFixture {
 
   /** Declares the last snapshot tick a cut, with the digests of each component's last host. */
   void recordCut() {
-    WORKERS.forEach(worker -> getEdge().sendMessage(worker, new WorkerCommand.Poll(0)));
+    WORKERS.forEach(worker -> getEdge().sendMessage(worker, new WorkerCommand.Poll(0, true)));
     simulation.runFor(Duration.ofMillis(5));
     cutTick = CHECKPOINTS.getLastTick(nextTick - 1);
     Map.of(UPSTREAM, upstreamHosts, DOWNSTREAM, downstreamHosts)

@@ -432,7 +432,7 @@ class WorkerTest {
     List<String> destinations = recordReceivers(TransferMessage.Chunk.class);
 
     for (int index = 0; index < 20; index++) {
-      fixture.getEdge().sendMessage("a", new WorkerCommand.Poll(index));
+      fixture.getEdge().sendMessage("a", new WorkerCommand.Poll(index, true));
       fixture
           .getEdge()
           .sendMessage(

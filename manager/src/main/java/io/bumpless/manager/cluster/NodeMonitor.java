@@ -84,14 +84,16 @@ public final class NodeMonitor {
 
   public void pollWorkers() {
     failures.recordOutages();
+boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
     for (String worker : topology.getNames(NodeRole.WORKER)) {
-      environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs()));
+      environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs(), isPauseMasked));
     }
   }
 
   public void pollGateways() {
+boolean isPauseMasked = isFullyRedundant(NodeRole.GATEWAY);
     for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
-      environment.transport().send(gateway, new GatewayCommand.Poll(getMonotonicNs()));
+      environment.transport().send(gateway, new GatewayCommand.Poll(getMonotonicNs(), isPauseMasked));
     }
   }
 
@@ -192,6 +194,18 @@ public final class NodeMonitor {
       state.sender.sendIfDue();
     }
     return state;
+  }
+
+  private boolean isFullyRedundant(NodeRole role) {
+    Set<String> usedNodes = layout == null ? Set.of() : layout.getUsedNodes();
+    return nodes.values().stream()
+        .filter(state -> state.node.role() == role && usedNodes.contains(state.node.name()))
+        .allMatch(state -> failures.isUp(state) && !isRecovering(state));
+  }
+
+  private static boolean isRecovering(NodeState state) {
+    return (state.workerStatus != null && state.workerStatus.replicas().laggingStreamIds().length > 0)
+        || (state.gatewayStatus != null && !state.gatewayStatus.groups().stream().allMatch(GatewayReport.GroupStatus::isVoter));
   }
 
   private void installLayout(Layout built) {

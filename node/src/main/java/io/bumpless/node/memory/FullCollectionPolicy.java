@@ -1,4 +1,5 @@
 package io.bumpless.node.memory;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a node collects its old generation. A fault's backlog becomes garbage there, and the
@@ -32,11 +33,13 @@ final class FullCollectionPolicy {
   private static final long MIN_URGENT_BYTES = 1L << 30;
 
   private final long slotOffsetMs;
+ private final BooleanSupplier arePeersReady;
   private long thresholdBytes = MIN_THRESHOLD_BYTES;
   private long urgentThresholdBytes = MIN_URGENT_BYTES;
 
-  /** Creates the policy of the node at {@code nodeIndex} in the cluster file. */
-  FullCollectionPolicy(int nodeIndex) {
+  /** Creates the policy of the node at {@code nodeIndex} in the cluster file. {@code arePeersReady} is false while another node of its role is down or recovering. */
+  FullCollectionPolicy(int nodeIndex, BooleanSupplier arePeersReady) {
+ this.arePeersReady = arePeersReady;
     this.slotOffsetMs = SLOT_MS * SLOT_STRIDE * nodeIndex;
   }
 
@@ -52,6 +55,9 @@ final class FullCollectionPolicy {
    * @param cpuLoad the machine's busy fraction in those seconds
    */
   boolean isCollectionDue(long usedBytes, long promotedBytes, double cpuLoad) {
+    if (!arePeersReady.getAsBoolean()) {
+ return false;
+ }
     boolean isPauseMasked = promotedBytes <= MAX_STEADY_PROMOTION_BYTES && cpuLoad <= MAX_CPU_LOAD;
     return usedBytes > (isPauseMasked ? 1 : MAX_DEFERRAL_FACTOR) * thresholdBytes;
   }

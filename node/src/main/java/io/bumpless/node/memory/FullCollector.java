@@ -1,4 +1,5 @@
 package io.bumpless.node.memory;
+import java.util.function.BooleanSupplier;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -22,8 +23,8 @@ public final class FullCollector {
 
   private final FullCollectionPolicy policy;
 
-  public FullCollector(int nodeIndex) {
-    this.policy = new FullCollectionPolicy(nodeIndex);
+  public FullCollector(int nodeIndex, BooleanSupplier arePeersReady) {
+    this.policy = new FullCollectionPolicy(nodeIndex, arePeersReady);
   }
 
   public void startThread() {

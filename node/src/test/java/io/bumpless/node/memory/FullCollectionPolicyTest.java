@@ -7,14 +7,14 @@ import org.junit.jupiter.api.Test;
 
 class FullCollectionPolicyTest {
   private static final long MIB = 1L << 20;
-  private final FullCollectionPolicy policy = new FullCollectionPolicy(0);
+  private final FullCollectionPolicy policy = new FullCollectionPolicy(0, () -> true);
 
   @Test
   void givesEachOf120NodesItsOwnHalfSecond() {
     assertThat(
             IntStream.range(0, 120)
                 .mapToLong(
-                    index -> new FullCollectionPolicy(index).getSlotDelayMs(1_234_567) / 500))
+                    index -> new FullCollectionPolicy(index, () -> true).getSlotDelayMs(1_234_567) / 500))
         .doesNotHaveDuplicates()
         .allMatch(slot -> slot >= 0 && slot < 120);
   }
@@ -48,5 +48,13 @@ class FullCollectionPolicyTest {
     assertThat(policy.isCollectionDue(230 * MIB, 20 * MIB, 0.1)).isFalse();
     assertThat(policy.isCollectionDue(230 * MIB, 0, 0.9)).isFalse();
     assertThat(policy.isCollectionDue(250 * MIB, 20 * MIB, 0.9)).isTrue();
+  }
+
+  @Test
+  void collectsOnlyUrgentlyWhileAPeerIsDown() {
+    FullCollectionPolicy unmasked = new FullCollectionPolicy(0, () -> false);
+
+    assertThat(unmasked.isCollectionDue(900 * MIB, 0, 0.1)).isFalse();
+    assertThat(unmasked.isCollectionUrgent(1_100 * MIB)).isTrue();
   }
 }

@@ -1,4 +1,5 @@
 package io.bumpless.runtime.host;
+import org.jspecify.annotations.Nullable;
 
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
@@ -27,6 +28,7 @@ public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private final HostThreads threads;
+  private volatile @Nullable Role startedRole;
   private final CompletableFuture<Void> termination;
   private final Credential credential;
   private final RoleLoop roleLoop;
@@ -132,7 +134,14 @@ public final class RoleHost implements Executor, AutoCloseable {
           startup.cause());
     }
     transport.start();
+    startedRole = role;
     threads.startRealTimeScheduling(role::isWarm, credential.identity().kind());
+  }
+
+  /** See {@link Role#isPauseMasked}. */
+  public boolean isPauseMasked() {
+    Role role = startedRole;
+    return role == null || role.isPauseMasked();
   }
 
   /** Runs {@code action} on the role's event loop. Any thread may call it. */

@@ -186,7 +186,7 @@ class RoleHostTest {
     Peer gateway = startNode("gateway");
     Peer worker = startNode("worker");
 
-    worker.sendMessage("gateway", TrafficClass.CYCLE, new GatewayCommand.Poll(1));
+    worker.sendMessage("gateway", TrafficClass.CYCLE, new GatewayCommand.Poll(1, true));
 
     assertThat(
             worker
