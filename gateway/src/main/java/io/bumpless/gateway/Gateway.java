@@ -118,7 +118,7 @@ public final class Gateway implements Role {
           assignments.receive(version, assignment);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll(long sequence, boolean isMasked) -> {
- isPauseMasked = isMasked;
+        isPauseMasked = isMasked;
         manager = sender;
         pollSequence = sequence;
         sendStatus();

@@ -63,8 +63,8 @@ public final class Node implements Closeable {
   }
 
   boolean isPauseMasked() {
- return host.isPauseMasked();
- }
+    return host.isPauseMasked();
+  }
 
   /** Completes on {@link #close}, or with the failure that stopped the node. */
   public CompletableFuture<Void> getTermination() {

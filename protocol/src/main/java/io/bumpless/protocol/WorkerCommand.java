@@ -10,7 +10,10 @@ public sealed interface WorkerCommand extends Message {
   /** An encoded {@link WorkerAssignment}, which the worker decodes off the cycle path. */
   record Assign(long version, byte[] assignment) implements WorkerCommand {}
 
-  /** Asks for a {@link WorkerReport.Status}. {@code isPauseMasked} is false while any worker is down or recovering. */
+  /**
+   * Asks for a {@link WorkerReport.Status}. {@code isPauseMasked} is false while any worker is down
+   * or recovering.
+   */
   record Poll(long sequence, boolean isPauseMasked) implements WorkerCommand {}
 
   /** Asks for a {@link WorkerReport.Inspection} of definitions that a change proposes. */

@@ -144,7 +144,10 @@ public final class Worker implements Role {
       case WorkerCommand.PollShadow poll -> shadows.handlePoll(manager, poll.id());
       case WorkerCommand.StopShadow stop -> shadows.stopRun(stop.id());
       case WorkerCommand.ArtifactChunk chunk -> artifacts.handleChunk(chunk);
-      case WorkerCommand.Poll poll -> { isPauseMasked = poll.isPauseMasked(); reporter.handlePoll(manager, poll.sequence()); }
+      case WorkerCommand.Poll poll -> {
+        isPauseMasked = poll.isPauseMasked();
+        reporter.handlePoll(manager, poll.sequence());
+      }
     }
   }
 

@@ -9,6 +9,9 @@ final class ExpiryClock {
   /** After this long without any input, nothing contradicts the wall clock. */
   private static final long INPUT_TIMEOUT_US = 1_000_000;
 
+  /** The time in which running substations find a restarted gateway. */
+  private static final long RECONNECTION_TIMEOUT_US = 2_000_000;
+
   /** An unconfirmed step is then followed at this fraction of the elapsed time. */
   private static final double SLEW_RATE = 0.1;
 
@@ -17,8 +20,32 @@ final class ExpiryClock {
 
   private long slewStartUs;
 
+  /** Until the first reading is trusted: the newest time that a tick shows to have passed. */
+  private long startLimitUs;
+
+  private long startTimeoutUs = Long.MAX_VALUE;
+  private boolean hasStarted;
+
+  /**
+   * Decides whether to trust the wall clock after a start, when there is no earlier reading.
+   *
+   * @param tickStartUs the start of the newest tick that is decided or has an input
+   * @param isTickRecent whether the wall clock agrees with that tick
+   */
+  void checkStart(long tickStartUs, boolean isTickRecent, long monotonicNs) {
+    long monotonicUs = monotonicNs / 1000;
+    if (tickStartUs > startLimitUs || startTimeoutUs == Long.MAX_VALUE) {
+      startLimitUs = tickStartUs;
+      startTimeoutUs = monotonicUs + RECONNECTION_TIMEOUT_US;
+    }
+    hasStarted |= isTickRecent || monotonicUs > startTimeoutUs;
+  }
+
   /** Returns the time to use when the clocks read {@code unixUs} and {@code monotonicNs}. */
   long getTimeUs(long unixUs, long monotonicNs) {
+    if (!hasStarted) {
+      return Math.min(unixUs, startLimitUs);
+    }
     long monotonicUs = monotonicNs / 1000;
     long offsetUs = unixUs - monotonicUs;
     long slewUs = (long) (SLEW_RATE * Math.max(0, monotonicUs - slewStartUs));

@@ -357,6 +357,11 @@ final class GroupMember implements Proposer.Host {
   }
 
   private long getExpiryTimeUs(Timing timing, long unixUs, long nowNs) {
+    long newestTick = Math.max(newestInputTick, decided.getEndTick() - 1);
+    expiryClock.checkStart(
+        timing.getStartUs(newestTick),
+        newestTick >= timing.getTickAt(unixUs - timing.deadlineUs()) - 1,
+        nowNs);
     if (isCurrent(timing, lastInputTick, unixUs)
         || isCurrent(timing, decided.getEndTick() - 1, unixUs)) {
       expiryClock.confirmTime(unixUs, nowNs);

@@ -29,6 +29,21 @@ class ClockStepTest {
     cluster.assertReleasedSince(firstTick, SENT_MASK, MAX_LATENCY_US);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {500_000, 3_600_000_000L})
+  void aStartWithFastClocksSealsNoFutureTick(long offsetUs) {
+    cluster.feed.setSentMask(SENT_MASK);
+    setClockOffsetUs(offsetUs);
+    for (SimulatedNode gateway : majority) {
+      gateway.crash();
+      gateway.start();
+      cluster.runForMs(3_000);
+    }
+    setClockOffsetUs(0);
+
+    assertOnTimeAfterMs(100, SENT_MASK);
+  }
+
   @Test
   void aForwardStepWithoutInputsCostsATenthOfItsDuration() {
     cluster.feed.setSentMask(0);

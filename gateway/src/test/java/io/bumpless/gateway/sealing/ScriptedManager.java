@@ -153,7 +153,8 @@ final class ScriptedManager implements Role {
   }
 
   private void pollGateways() {
-    gateways.forEach(gateway -> environment.transport().send(gateway, new GatewayCommand.Poll(0, true)));
+    gateways.forEach(
+        gateway -> environment.transport().send(gateway, new GatewayCommand.Poll(0, true)));
     if (!isApplied()) {
       Group deciding = groups.get((int) (committedEpoch % groups.size()));
       int[] scope = groups.stream().mapToInt(Group::id).toArray();

@@ -84,16 +84,18 @@ public final class NodeMonitor {
 
   public void pollWorkers() {
     failures.recordOutages();
-boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
+    boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
     for (String worker : topology.getNames(NodeRole.WORKER)) {
       environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs(), isPauseMasked));
     }
   }
 
   public void pollGateways() {
-boolean isPauseMasked = isFullyRedundant(NodeRole.GATEWAY);
+    boolean isPauseMasked = isFullyRedundant(NodeRole.GATEWAY);
     for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
-      environment.transport().send(gateway, new GatewayCommand.Poll(getMonotonicNs(), isPauseMasked));
+      environment
+          .transport()
+          .send(gateway, new GatewayCommand.Poll(getMonotonicNs(), isPauseMasked));
     }
   }
 
@@ -204,8 +206,10 @@ boolean isPauseMasked = isFullyRedundant(NodeRole.GATEWAY);
   }
 
   private static boolean isRecovering(NodeState state) {
-    return (state.workerStatus != null && state.workerStatus.replicas().laggingStreamIds().length > 0)
-        || (state.gatewayStatus != null && !state.gatewayStatus.groups().stream().allMatch(GatewayReport.GroupStatus::isVoter));
+    return (state.workerStatus != null
+            && state.workerStatus.replicas().laggingStreamIds().length > 0)
+        || (state.gatewayStatus != null
+            && !state.gatewayStatus.groups().stream().allMatch(GatewayReport.GroupStatus::isVoter));
   }
 
   private void installLayout(Layout built) {

@@ -1,4 +1,5 @@
 package io.bumpless.node.memory;
+
 import java.util.function.BooleanSupplier;
 
 /**
@@ -33,13 +34,16 @@ final class FullCollectionPolicy {
   private static final long MIN_URGENT_BYTES = 1L << 30;
 
   private final long slotOffsetMs;
- private final BooleanSupplier arePeersReady;
+  private final BooleanSupplier arePeersReady;
   private long thresholdBytes = MIN_THRESHOLD_BYTES;
   private long urgentThresholdBytes = MIN_URGENT_BYTES;
 
-  /** Creates the policy of the node at {@code nodeIndex} in the cluster file. {@code arePeersReady} is false while another node of its role is down or recovering. */
+  /**
+   * Creates the policy of the node at {@code nodeIndex} in the cluster file. {@code arePeersReady}
+   * is false while another node of its role is down or recovering.
+   */
   FullCollectionPolicy(int nodeIndex, BooleanSupplier arePeersReady) {
- this.arePeersReady = arePeersReady;
+    this.arePeersReady = arePeersReady;
     this.slotOffsetMs = SLOT_MS * SLOT_STRIDE * nodeIndex;
   }
 
@@ -56,8 +60,8 @@ final class FullCollectionPolicy {
    */
   boolean isCollectionDue(long usedBytes, long promotedBytes, double cpuLoad) {
     if (!arePeersReady.getAsBoolean()) {
- return false;
- }
+      return false;
+    }
     boolean isPauseMasked = promotedBytes <= MAX_STEADY_PROMOTION_BYTES && cpuLoad <= MAX_CPU_LOAD;
     return usedBytes > (isPauseMasked ? 1 : MAX_DEFERRAL_FACTOR) * thresholdBytes;
   }

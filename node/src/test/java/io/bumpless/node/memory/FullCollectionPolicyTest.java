@@ -14,7 +14,9 @@ class FullCollectionPolicyTest {
     assertThat(
             IntStream.range(0, 120)
                 .mapToLong(
-                    index -> new FullCollectionPolicy(index, () -> true).getSlotDelayMs(1_234_567) / 500))
+                    index ->
+                        new FullCollectionPolicy(index, () -> true).getSlotDelayMs(1_234_567)
+                            / 500))
         .doesNotHaveDuplicates()
         .allMatch(slot -> slot >= 0 && slot < 120);
   }

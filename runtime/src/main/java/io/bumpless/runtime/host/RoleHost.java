@@ -1,5 +1,4 @@
 package io.bumpless.runtime.host;
-import org.jspecify.annotations.Nullable;
 
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link Role} on real threads, sockets and files. */
 public final class RoleHost implements Executor, AutoCloseable {

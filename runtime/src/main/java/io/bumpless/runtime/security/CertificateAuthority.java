@@ -145,7 +145,7 @@ public final class CertificateAuthority {
       lock.lock();
       Map<BigInteger, Instant> revocations = RevocationList.readFile(ownFile, certificate);
       revocations.putIfAbsent(serial, Instant.now());
-      var builder = new X509v2CRLBuilder(SUBJECT, Date.from(Instant.now()));
+      var builder = new X509v2CRLBuilder(SUBJECT, Date.from(Instant.now().minus(CLOCK_TOLERANCE)));
       revocations.forEach(
           (revoked, time) -> builder.addCRLEntry(revoked, Date.from(time), CRLReason.unspecified));
       byte[] list =

@@ -222,7 +222,9 @@ class TransportSecurityTest {
     assertThat(connectSubstation("oversized").sendBytes(new byte[] {127, 0, 0, 0}).readRejection())
         .contains("exceeds");
     assertThat(
-            connectSubstation("forbidden").sendMessage(new GatewayCommand.Poll(1, true)).readRejection())
+            connectSubstation("forbidden")
+                .sendMessage(new GatewayCommand.Poll(1, true))
+                .readRejection())
         .contains("may not send Poll");
     Message longList = new SubstationRequest.Locate(Collections.nCopies(10_000, ""));
     assertThat(connectSubstation("list").sendMessage(longList).readRejection())
