@@ -6,6 +6,8 @@
 
 **Fix.** The standard library cannot verify a signature, so the client tries new files on a further connection first. Lists are backdated.
 
+A first attempt tried only the handshake, and so adopted the valid certificate of another substation.
+
 **Cost.** While the files are unusable, the client opens two connections a second to each gateway.
 
 **Test.** `PythonClientTest.keepsItsCredentialIfGatewaysRefuseTheNewFiles`.

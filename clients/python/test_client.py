@@ -102,6 +102,14 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
         self.assertLess(get_elapsed_us.call_count, 5)
         self.listener.handle_result.assert_called_once()
 
+    async def test_listener_exception_ends_the_client_and_skips_no_fail_safe(self) -> None:
+        self.listener.handle_status.side_effect = OSError("disk full")
+        self.receive_answers(3, accepted_first=[], refused=[0, 1, 2], accepted_last=[])
+        self.listener.enter_fail_safe.assert_called_once()
+        with self.assertRaises(ExceptionGroup) as raised:
+            await self.client.serve_forever()
+        self.assertIsInstance(raised.exception.exceptions[0], OSError)
+
     def set_clock(self, tick: int) -> None:
         self.enterContext(mock.patch("time.time_ns", return_value=tick * 10**9 // RATE_HZ))
 

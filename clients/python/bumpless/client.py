@@ -10,7 +10,7 @@ import time
 from collections import OrderedDict
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import Callable, NamedTuple
 
 from . import wire
 from .connection import BULK, CYCLE, Connection, logger
@@ -42,7 +42,10 @@ class CycleResult(NamedTuple):
 
 
 class Listener:
-    """The application's side of a client. Its methods run on the event loop and must not block."""
+    """The application's side of a client. Its methods run on the event loop and must not block.
+
+    An exception from one of them ends `serve_forever`.
+    """
 
     def execute_command(self, command: Command) -> None:
         """Take a command that is safe to execute: on time, at most once per tick, in tick order."""
@@ -64,6 +67,27 @@ class Listener:
 
     def leave_fail_safe(self) -> None:
         """React to the first cycle that is on time after `enter_fail_safe`."""
+
+
+class _GuardedListener:
+    """Keeps a listener's exception from interrupting the client's bookkeeping, or passing for a connection failure."""
+
+    def __init__(self, listener: Listener) -> None:
+        self._listener = listener
+        self._errors: asyncio.Queue[Exception] = asyncio.Queue(maxsize=1)
+
+    def __getattr__(self, name: str) -> Callable[..., None]:
+        def call_method(*arguments: object) -> None:
+            try:
+                getattr(self._listener, name)(*arguments)
+            except Exception as error:
+                if self._errors.empty():
+                    self._errors.put_nowait(error)
+
+        return call_method
+
+    async def raise_first_error(self) -> None:
+        raise await self._errors.get()
 
 
 @dataclass
@@ -119,7 +143,7 @@ class SubstationClient:
             for gateway, address in gateways.items()
             for traffic_class in (CYCLE, BULK)
         }
-        self._listener = listener
+        self._listener = _GuardedListener(listener)
         self._rate_hz = rate_hz
         self._deadline_us = int(deadline_ms * 1000)
         self._fail_safe_miss_count = fail_safe_miss_count
@@ -137,7 +161,9 @@ class SubstationClient:
         self._unresolved_ticks: OrderedDict[tuple[int | None, int], set[int]] = OrderedDict()
         self._sent_tick_bitmaps: dict[int, int] = {}
         self._answered_tick = self._executed_tick = -1
-        self._fail_safe = FailSafeCounter(fail_safe_miss_count, listener.enter_fail_safe, listener.leave_fail_safe)
+        self._fail_safe = FailSafeCounter(
+            fail_safe_miss_count, self._listener.enter_fail_safe, self._listener.leave_fail_safe
+        )
         self._has_sent_input = False
 
     def get_current_tick(self) -> int:
@@ -156,6 +182,7 @@ class SubstationClient:
                 tasks.create_task(connection.receive_replies(self._session_id, self._handle_reply))
             tasks.create_task(self._follow_credential())
             tasks.create_task(self._watch_commands())
+            tasks.create_task(self._listener.raise_first_error())
             while True:
                 await asyncio.sleep(SWEEP_INTERVAL_S)
                 self._queried_connections.clear()
@@ -200,9 +227,9 @@ class SubstationClient:
     async def _is_accepted(self, context: ssl.SSLContext) -> bool:
         """Return true as soon as one gateway shows that `context` is usable."""
         probes = [
-            asyncio.create_task(connection.probe_context(context))
+            asyncio.create_task(connection.probe_context(context, self._substation))
             for connection in self._connections.values()
-            if connection.traffic_class == BULK
+            if connection.traffic_class == CYCLE
         ]
         try:
             for probe in asyncio.as_completed(probes):
@@ -340,10 +367,8 @@ class SubstationClient:
                 connection.send_request(wire.REPORT_LATE, self._session_id, [cycle.group_id])
         if not cycle.is_resolved():
             self._unresolved_ticks.setdefault((cycle.group_id, tick // MAX_TICKS_PER_READ), set()).add(tick)
-        try:
-            self._listener.handle_status(tick, cycle.status)
-        finally:
-            self._fail_safe.add_status(tick, cycle.status == "on_time")
+        self._listener.handle_status(tick, cycle.status)
+        self._fail_safe.add_status(tick, cycle.status == "on_time")
 
     def _get_cycle(self, tick: int, group_id: int | None) -> _Cycle:
         if tick not in self._cycles:

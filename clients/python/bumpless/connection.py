@@ -44,8 +44,7 @@ class Connection:
     def send_request(self, tag: int, *fields: object) -> None:
         """Send a request, or drop it while the connection is down or slow."""
         if self._writer and self._writer.transport.get_write_buffer_size() < MAX_QUEUE_BYTES:
-            body = wire.encode_value((wire.REQUEST, tag, *fields))
-            self._writer.write(struct.pack(">I", len(body)) + body)
+            self._writer.write(self._encode_request(tag, *fields))
 
     async def receive_replies(self, instance_id: int, handle_reply: Callable[[Connection, wire.Reader], None]) -> None:
         """Keep the connection open and pass on its replies, until the task is cancelled."""
@@ -74,13 +73,18 @@ class Connection:
                     writer.transport.abort()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def probe_context(self, context: ssl.SSLContext) -> bool:
-        """Return true if the gateway accepts `context` on a further connection, or if a valid list in it revokes the gateway."""
+    async def probe_context(self, context: ssl.SSLContext, substation: str) -> bool:
+        """Return true if `context` may act for `substation` on a further connection, or validly revokes the gateway."""
         writer = None
         try:
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(*self._address)
                 await self._exchange_hellos(reader, writer, secrets.randbits(63), context)
+                writer.write(self._encode_request(wire.LOCATE, [substation]))
+                while not (body := await self._read_frame(reader)):
+                    pass
+            if not body.startswith(wire.encode_value((wire.REPLY, wire.LOCATIONS))):
+                raise ConnectionError(f"the certificate does not authorize substation={substation}")
             return True
         except (OSError, EOFError) as error:
             if isinstance(error, ssl.SSLCertVerificationError) and error.verify_code == X509_V_ERR_CERT_REVOKED:
@@ -105,6 +109,11 @@ class Connection:
         (version,) = struct.unpack_from(">i", await self._read_frame(reader))
         if version != PROTOCOL_VERSION:
             raise ConnectionError(f"the gateway has protocol version {version}; this client has {PROTOCOL_VERSION}")
+
+    @staticmethod
+    def _encode_request(tag: int, *fields: object) -> bytes:
+        body = wire.encode_value((wire.REQUEST, tag, *fields))
+        return struct.pack(">I", len(body)) + body
 
     @staticmethod
     async def _read_frame(reader: asyncio.StreamReader) -> bytes:

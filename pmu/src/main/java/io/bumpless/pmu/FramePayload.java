@@ -88,11 +88,13 @@ public final class FramePayload {
     List<Number> values = new ArrayList<>();
     int[] stationIndexes = findStations(frame);
     for (int index = 0; index < layout.size(); index++) {
-      addValues(
-          layout.get(index),
-          stationIndexes[index] < 0 ? ABSENT_STATION : frame.stations().get(stationIndexes[index]),
-          frame.timeQuality(),
-          values);
+      DataFrame.Station station =
+          stationIndexes[index] < 0 ? ABSENT_STATION : frame.stations().get(stationIndexes[index]);
+      int quality = getQuality(frame.timeQuality(), station.status());
+      values.add(quality);
+      // An aggregator reads one quality per row, so it would take these values for good.
+      boolean isHidden = quality != 0 && values.getFirst().intValue() == 0;
+      addValues(layout.get(index), isHidden ? ABSENT_STATION : station, values);
     }
     byte[] payload = new byte[values.size() * Double.BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
@@ -101,8 +103,7 @@ public final class FramePayload {
   }
 
   private static void addValues(
-      StationChannels expected, DataFrame.Station station, int timeQuality, List<Number> values) {
-    values.add(getQuality(timeQuality, station.status()));
+      StationChannels expected, DataFrame.Station station, List<Number> values) {
     values.add(station.frequencyHz());
     values.add(station.rocofHzPerSecond());
     int firstAnalogIndex = station.phasors().size();

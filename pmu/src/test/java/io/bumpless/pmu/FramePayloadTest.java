@@ -79,6 +79,17 @@ class FramePayloadTest {
         .isEqualTo(expectedHz);
   }
 
+  @Test
+  void flaggedValuesOfASecondPmuAreAbsent() {
+    DataFrame.Station good = decodeFrame("North", "Vbus", 0, 50, 1).stations().getFirst();
+    var offline =
+        new DataFrame.Station(good.identity(), 0x8000, good.phasors(), 50, 0, List.of(), List.of());
+    DataFrame frame = new DataFrame(1, 0, 0, 0, List.of(good, offline));
+
+    assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
+        .isEqualTo(parseNumbers("0 50 0 0 1 1 NaN NaN NaN NaN"));
+  }
+
   private static DataFrame decodeFrame(
       String station, String names, int milliseconds, float frequencyHz, double... magnitudes) {
     List<DataFrame> frames = new ArrayList<>();

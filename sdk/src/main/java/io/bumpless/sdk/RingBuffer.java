@@ -15,6 +15,7 @@ public final class RingBuffer {
   public RingBuffer(Setup setup, String name, int recordBytes, long capacity) {
     zeros = CollectionLayouts.allocateRecord(name, recordBytes, capacity);
     records = setup.declareTable(name, recordBytes, capacity);
+    setup.resetWhenShrunk(name);
     // Positions depend on the capacity, so a migration must not keep the count of another one.
     appendCount = setup.declareTable(name + ".count." + capacity, Long.BYTES, 1);
   }

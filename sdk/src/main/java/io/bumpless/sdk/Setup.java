@@ -49,4 +49,10 @@ public interface Setup {
 
   /** Names the payload type that one input must have. By default an input accepts any type. */
   void setInputType(int inputIndex, String payloadType);
+
+  /**
+   * Lets a change shrink the fixed table {@code tableName}, which then starts with its initial
+   * content. Otherwise such a change is rolled back.
+   */
+  default void resetWhenShrunk(String tableName) {}
 }

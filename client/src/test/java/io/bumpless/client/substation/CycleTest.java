@@ -6,9 +6,13 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.CycleRecord;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CycleTest {
   private static final long DEADLINE_US = 100_000;
@@ -122,6 +126,27 @@ class CycleTest {
     receiveCommand(cycle, DIGEST, 7, 60_000);
 
     assertThat(events).containsExactly("status 1 LATE", "withhold 1 LATE");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 136: all payloads of one length that end in their CRC-32 have one digest")
+  void refusesInputIfAnotherChecksummedPayloadWasSealed() {
+    Cycle cycle = new Cycle(substation, 1);
+    cycle.setInput(new byte[1], digestChecksummedPayload(1), 0);
+    receiveCommand(cycle, digestChecksummedPayload(2), 7, 10_000);
+
+    assertThat(cycle.finish().input()).isEqualTo(InputAnswer.REFUSED);
+  }
+
+  private static long digestChecksummedPayload(int reading) {
+    CRC32 crc = new CRC32();
+    crc.update(reading);
+    ByteBuffer payload =
+        ByteBuffer.allocate(5)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put((byte) reading)
+            .putInt((int) crc.getValue());
+    return CycleRecord.computeInputDigest(crc, payload.array(), 0, payload.limit());
   }
 
   private Cycle sendInput(long tick) {

@@ -27,6 +27,7 @@ final class Estimator implements Component {
         new BusVoltages(
             setup.declareTable(
                 BusVoltages.TABLE_NAME, BusVoltages.VOLTAGE_BYTES, model.busCount()));
+    setup.resetWhenShrunk(BusVoltages.TABLE_NAME);
     setup.setStateFormat(STATE_FORMAT);
   }
 

@@ -43,6 +43,7 @@ final class RobustEstimator implements Component {
     buses =
         new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, RECORD_BYTES, model.busCount()));
     rejectionCount = setup.declareMetric("rejected_measurements");
+    setup.resetWhenShrunk(BusVoltages.TABLE_NAME);
     setup.setStateFormat(STATE_FORMAT);
   }
 

@@ -15,8 +15,10 @@ import io.bumpless.sdk.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ final class Declarations implements Setup {
 
   private final BoundComponent owner;
   private final ComponentDefinition definition;
+  private final Set<String> shrinkableNames = new HashSet<>();
   private final Parameters parameters;
   private final List<String> inputNames;
   private final String[] inputTypes;
@@ -128,6 +131,15 @@ final class Declarations implements Setup {
   @Override
   public int getDelayedInputCount() {
     return definition.delayedInputs().size();
+  }
+
+  @Override
+  public void resetWhenShrunk(String tableName) {
+    shrinkableNames.add(tableName);
+  }
+
+  boolean isResetWhenShrunk(String tableName) {
+    return shrinkableNames.contains(tableName);
   }
 
   @Override

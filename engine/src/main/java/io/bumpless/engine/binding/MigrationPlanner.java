@@ -55,6 +55,11 @@ final class MigrationPlanner implements MigrationPlan {
       String name = table.name();
       Conversion conversion =
           conversions.getOrDefault(name, new Conversion(source.findTable(name), null));
+      if (declarations.isResetWhenShrunk(name)
+          && conversion.sourceIndex() >= 0
+          && isShrunk(source.getTables().get(conversion.sourceIndex()), table)) {
+        conversion = new Conversion(-1, null);
+      }
       int sourceIndex = conversion.sourceIndex();
       RecordConverter converter = conversion.converter();
       if (sourceIndex >= 0) {
@@ -75,10 +80,14 @@ final class MigrationPlanner implements MigrationPlan {
     if (from.isGrowable() && !to.isGrowable()) {
       throw new IllegalArgumentException("growable table " + from.name() + " must stay growable");
     }
-    if (!from.isGrowable() && from.maxRecordCount() > to.maxRecordCount()) {
+    if (isShrunk(from, to)) {
       throw new IllegalArgumentException(
           "table %s would shrink from %d to %d records"
               .formatted(to.name(), from.maxRecordCount(), to.maxRecordCount()));
     }
+  }
+
+  private static boolean isShrunk(TableLayout from, TableLayout to) {
+    return !from.isGrowable() && from.maxRecordCount() > to.maxRecordCount();
   }
 }

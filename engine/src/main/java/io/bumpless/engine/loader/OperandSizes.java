@@ -44,8 +44,17 @@ final class OperandSizes {
     return value instanceof CharSequence ? 1 : REFERENCE_BYTES;
   }
 
-  /** Returns 0 for an object of constant size. */
+  /** Returns 0 for an object of constant size, or one that cannot be read, such as a stale view. */
   static int countElements(@Nullable Object value) {
+    try {
+      return readElementCount(value);
+    } catch (RuntimeException _) {
+      // The call itself throws this, if it reads the object at all.
+      return 0;
+    }
+  }
+
+  private static int readElementCount(@Nullable Object value) {
     // A pattern switch is several times slower under the baseline compiler.
     if (value == null) {
       return 0;
@@ -108,6 +117,14 @@ final class OperandSizes {
     if (!isJdkObject || depth == MAX_NESTING_DEPTH) {
       return;
     }
+    try {
+      chargeContents(value, passCount, depth);
+    } catch (RuntimeException _) {
+      // See countElements.
+    }
+  }
+
+  private static void chargeContents(Object value, int passCount, int depth) {
     if (value instanceof Map<?, ?> map) {
       chargeElements(map.keySet(), passCount, depth);
       chargeElements(map.values(), passCount, depth);

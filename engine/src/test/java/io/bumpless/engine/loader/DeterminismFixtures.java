@@ -136,6 +136,12 @@ final class DeterminismFixtures {
               new GregorianCalendar().getTimeInMillis(),
               new GregorianCalendar(TimeZone.getDefault(), Locale.US).getTimeInMillis(),
               Stream.generate(GregorianCalendar::new).findFirst().orElseThrow().getTimeInMillis());
+      case "staleView" -> {
+        List<Integer> samples = new ArrayList<>(List.of(1, 2));
+        List<List<Integer>> windows = new ArrayList<>(List.of(samples.subList(0, 1)));
+        samples.clear();
+        yield windows.toArray().length;
+      }
       case "internalError" -> throw new InternalError("invalid input");
       case "outOfMemoryError" -> throw new OutOfMemoryError("queue is full");
       case "locale" ->
@@ -225,6 +231,24 @@ final class DeterminismFixtures {
       return step -> {
         buffer.write(block, 0, block.length);
         step.getOutput().allocate(buffer.size() >> 20);
+      };
+    }
+  }
+
+  /** Allocates a scratch object in its first step, and outputs the hash of another object. */
+  public static final class LazyScratchType implements ComponentType {
+    private Bus scratch;
+
+    @Override
+    public String getName() {
+      return "lazy-scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      return step -> {
+        scratch = scratch == null ? new Bus() : scratch;
+        step.getOutput().allocate(new Bus().hashCode() & 0xFFF);
       };
     }
   }

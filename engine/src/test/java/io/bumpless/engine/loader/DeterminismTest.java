@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeterminismTest {
   private static final long SMALL_STACK_BYTES = 256 << 10;
@@ -32,6 +33,7 @@ class DeterminismTest {
         "clock | [2050, 2050000000, 1970-01-01T00:00:02.050Z, 01:00:02.050, 2050]",
         "storedClock | [2050, 2000]",
         "calendar | [2050, 2050, 2050]",
+        "staleView | 1",
         "locale | [1.5, I, Thu Jan 01 00:00:02 UTC 1970, 2]",
         "nan | [7ff8000000000000]"
       })
@@ -63,6 +65,15 @@ class DeterminismTest {
     for (int tick = 0; tick < 300; tick++) {
       assertThat(TestJars.runTextStep(instance, tick).length()).as("retained MiB").isLessThan(32);
     }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 141: an object's hash counts the earlier allocations of its class")
+  void lazyScratchObjectChangesNoOtherHash() {
+    Instance instance =
+        TestJars.loadInstance(DeterminismFixtures.LazyScratchType.class, "lazy-scratch", "1");
+
+    assertThat(TestJars.runTextStep(instance, 1)).hasSameSizeAs(TestJars.runTextStep(instance, 1));
   }
 
   @Test

@@ -251,7 +251,14 @@ final class GroupMember implements Proposer.Host {
 
   @Override
   public boolean isProposable(long tick) {
-    return collector.isExpiredAtMajority(tick) || (tick <= clockTick + 1 && isComplete(tick));
+    return collector.isExpiredAtMajority(tick)
+        || (tick <= clockTick + getLeadTicks() && isComplete(tick));
+  }
+
+  /** A client without an input withholds a command that is more than one deadline early. */
+  private int getLeadTicks() {
+    Timing timing = timeline.getTiming();
+    return timing.deadlineUs() < timing.getStartUs(1) ? 0 : 1;
   }
 
   @Override

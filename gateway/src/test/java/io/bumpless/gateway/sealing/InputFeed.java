@@ -20,6 +20,9 @@ final class InputFeed implements Role {
   private int sentMask = ALL_PRESENT_MASK;
   private double omissionProbability;
 
+  /** How long before its tick an input is sent. */
+  long leadUs;
+
   InputFeed(Environment environment, ScriptedManager manager) {
     this.environment = environment;
     this.manager = manager;
@@ -60,7 +63,7 @@ final class InputFeed implements Role {
   }
 
   private void scheduleTick(long tick) {
-    long delayUs = manager.timing.getStartUs(tick) - environment.clock().getUnixUs();
+    long delayUs = manager.timing.getStartUs(tick) - leadUs - environment.clock().getUnixUs();
     environment.scheduler().schedule(1000 * delayUs, () -> sendInputs(tick));
   }
 

@@ -20,4 +20,21 @@ class TimingChangeTest {
         .extracting(release -> release.latencyUs() < ScriptedManager.TIMING.deadlineUs())
         .containsExactly(true, false);
   }
+
+  @Test
+  void noTickIsSealedMoreThanOneDeadlineEarly() {
+    Timing timing = new Timing(5, 100_000, 10_000);
+    SealingCluster cluster = new SealingCluster(1, 3, 1, Long.MAX_VALUE, timing);
+    cluster.feed.leadUs = 160_000;
+    long tick = cluster.getTick() + 3;
+
+    cluster.runForMs(2000);
+
+    assertThat(cluster.history.getReleasesBetween(tick, tick + 5))
+        .hasSize(5)
+        .allMatch(
+            release ->
+                Math.abs(release.latencyUs()) < timing.deadlineUs()
+                    && release.presentMask() == InputFeed.ALL_PRESENT_MASK);
+  }
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EstimatorTest {
   private static final double TOLERANCE_PU = 1e-8;
@@ -148,6 +149,34 @@ class EstimatorTest {
       assertThat(
               getQualities(harness.step(Payloads.encodeDoubles(50, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0))))
           .containsOnly(SUSPECT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state-estimator", "state-estimator-2"})
+  void acceptsACaseWithFewerBuses(String typeName) {
+    try (ComponentHarness harness =
+        new ComponentHarness(TestGrid.generateGrid(15).createDefinition(typeName))) {
+      harness.swapTo(grid.createDefinition(typeName));
+
+      assertThat(grid.computeWorstErrorPu(harness.step(grid.createFrame(Map.of(), _ -> true))))
+          .isLessThan(TOLERANCE_PU);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 138: the last estimates are stored by row, and not by bus number")
+  void staleEstimateFollowsItsBusToAnotherRow() {
+    TestDefinition definition = defineFeeder("state-estimator", 0.1, "V2");
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      harness.step(Payloads.encodeDoubles(50, 0, 0.7, 0, GOOD));
+      harness.swapTo(
+          definition.setParameter(
+              "case", "mpc.bus = [9 1; 1 1; 2 1; 3 1];\nmpc.branch = [1 2 0 0.1 0 0 0 0 0 0 1];"));
+
+      byte[] estimate = harness.step(Payloads.encodeDoubles(50, 0, 0, 0, MISSING));
+
+      assertThat(Payloads.decodeDoubles(estimate)[8]).isCloseTo(0.7, within(TOLERANCE_PU));
     }
   }
 
