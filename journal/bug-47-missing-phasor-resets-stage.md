@@ -5,9 +5,11 @@ closed and an interlocked one opened.
 
 **Cause.** The stage skipped phasors that were not good, and took the rest for normal.
 
-**Fix.** A stage is normal only if every phasor is good. That alone would have been a new bug: with one phasor dead for good, nothing would reset the
-timer, and separate dips would add up to a trip. So the timer records which phasors picked up, and is reset when those are normal. The record keeps
-its layout; a stored 1 means any phasor.
+**Fix.** A stage is normal only if every phasor is good. With one phasor dead for good, nothing would then reset the timer, and separate dips would
+add up to a trip. So the timer records the lowest phasor, and is reset when that is normal. The record keeps its layout; a stored 1 means any phasor.
+
+A first version stored a bit for every phasor that had picked up. A model that tested the fix made it trip falsely in two ways: the bit of a phasor
+that died while low never cleared, and phasors 63 apart shared one.
 
 **Cost.** A stage with a dead phasor now reports unknown, so it blocks as an interlock, and its breaker reports unprotected.
 

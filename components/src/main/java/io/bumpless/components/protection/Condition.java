@@ -1,17 +1,29 @@
 package io.bumpless.components.protection;
 
-/**
- * What one frame says about the measurements of a protection stage. Each has a bit, which it may
- * share with others.
- *
- * @param pickupBits the measurements that are beyond the threshold
- * @param unknownBits the measurements that are missing or not good
- */
-record Condition(long pickupBits, long unknownBits) {
-  static final Condition UNKNOWN = new Condition(0, -1);
+import io.bumpless.sdk.ReadableBytes;
+import java.util.function.ToDoubleFunction;
 
-  /** {@code margin} is negative beyond the threshold, and NaN without a measurement. */
-  static Condition fromMargin(double margin) {
-    return Double.isNaN(margin) ? UNKNOWN : new Condition(margin < 0 ? 1 : 0, 0);
+/** What a protection stage watches in a frame. Its measurements have ids above {@link #ANY}. */
+interface Condition {
+  int NONE = 0;
+  int ANY = 1;
+
+  /** Returns the measurement that is furthest beyond the threshold, or {@link #NONE}. */
+  int findPickup(ReadableBytes frame);
+
+  /** Returns true if that measurement is missing or not good. */
+  boolean isUnknown(ReadableBytes frame, int measurementId);
+
+  /** A single measurement. Its margin is negative beyond the threshold, and NaN if unknown. */
+  record Margin(ToDoubleFunction<ReadableBytes> function) implements Condition {
+    @Override
+    public int findPickup(ReadableBytes frame) {
+      return function.applyAsDouble(frame) < 0 ? ANY : NONE;
+    }
+
+    @Override
+    public boolean isUnknown(ReadableBytes frame, int measurementId) {
+      return Double.isNaN(function.applyAsDouble(frame));
+    }
   }
 }

@@ -8,7 +8,6 @@ import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -16,27 +15,27 @@ import java.util.function.ToDoubleFunction;
  * The timer is state, so it keeps running through a change of version, setting or machine.
  */
 final class Relay implements Component {
-  private static final int PICKUP_BITS_OFFSET = 0;
+  private static final int PICKUP_ID_OFFSET = 0;
   private static final int PICKUP_TICK_OFFSET = 8;
   private static final int LAST_TICK_OFFSET = 16;
   private static final int TIMER_BYTES = 24;
 
-  private final Function<ReadableBytes, Condition> conditionFunction;
+  private final Condition condition;
   private final int samplePhasorCount;
   private final long delayTicks;
   private final long maxGapTicks;
   private final Table timer;
 
   Relay(Setup setup, ToDoubleFunction<ReadableBytes> marginFunction) {
-    this(setup, 0, frame -> Condition.fromMargin(marginFunction.applyAsDouble(frame)));
+    this(setup, 0, new Condition.Margin(marginFunction));
   }
 
-  Relay(Setup setup, int samplePhasorCount, Function<ReadableBytes, Condition> conditionFunction) {
+  Relay(Setup setup, int samplePhasorCount, Condition condition) {
     if (setup.getInputNames().size() != 1) {
       throw new IllegalArgumentException(
           "a protection stage has one input, not " + setup.getInputNames().size());
     }
-    this.conditionFunction = conditionFunction;
+    this.condition = condition;
     this.samplePhasorCount = samplePhasorCount;
     delayTicks = setup.getParameters().getLong("delay_ticks", 0, Integer.MAX_VALUE);
     maxGapTicks = setup.getParameters().getLong("max_gap_ticks", 0, Integer.MAX_VALUE, 2);
@@ -49,8 +48,8 @@ final class Relay implements Component {
   @Override
   public void step(Step step) {
     Input frame = step.getInput(0);
-    Condition condition = frame.isPresent() ? conditionFunction.apply(frame) : Condition.UNKNOWN;
-    advanceTimer(step.getTick(), condition).writeTo(step.getOutput());
+    RelayState state = frame.isPresent() ? advanceTimer(step.getTick(), frame) : RelayState.UNKNOWN;
+    state.writeTo(step.getOutput());
   }
 
   @Override
@@ -58,18 +57,21 @@ final class Relay implements Component {
     PhasorFrame.allocateFrame(sample, samplePhasorCount, 50, 0);
   }
 
-  private RelayState advanceTimer(long tick, Condition condition) {
-    // Only a normal value of the measurement that picked up ends its pickup.
-    long pickupBits = timer.getLong(0, PICKUP_BITS_OFFSET);
-    timer.setLong(
-        0, PICKUP_BITS_OFFSET, condition.pickupBits() | (pickupBits & condition.unknownBits()));
-    if (condition.pickupBits() == 0) {
-      return condition.unknownBits() == 0 ? RelayState.NORMAL : RelayState.UNKNOWN;
+  private RelayState advanceTimer(long tick, ReadableBytes frame) {
+    int previousId = (int) timer.getLong(0, PICKUP_ID_OFFSET);
+    int pickupId = condition.findPickup(frame);
+    if (pickupId == Condition.NONE) {
+      // Only a normal value of the measurement that picked up resets the timer.
+      if (!condition.isUnknown(frame, previousId)) {
+        timer.setLong(0, PICKUP_ID_OFFSET, Condition.NONE);
+      }
+      return condition.isUnknown(frame, Condition.ANY) ? RelayState.UNKNOWN : RelayState.NORMAL;
     }
     long gapTicks = tick - timer.getLong(0, LAST_TICK_OFFSET) - 1;
-    if (pickupBits == 0 || gapTicks > maxGapTicks) {
+    if (previousId == Condition.NONE || gapTicks > maxGapTicks) {
       timer.setLong(0, PICKUP_TICK_OFFSET, tick);
     }
+    timer.setLong(0, PICKUP_ID_OFFSET, pickupId);
     timer.setLong(0, LAST_TICK_OFFSET, tick);
     return tick - timer.getLong(0, PICKUP_TICK_OFFSET) >= delayTicks
         ? RelayState.TRIPPED

@@ -22,25 +22,42 @@ public final class UnderVoltageType implements ComponentType {
     int[] phasorIndexes =
         Indexes.readList(setup.getParameters(), "phasors", PhasorFrame.MAX_PHASORS);
     int phasorCount = Arrays.stream(phasorIndexes).max().orElseThrow() + 1;
-    return new Relay(
-        setup, phasorCount, frame -> evaluatePhasors(frame, phasorIndexes, thresholdPu));
+    return new Relay(setup, phasorCount, new LowVoltage(phasorIndexes, thresholdPu));
   }
 
-  private static Condition evaluatePhasors(
-      ReadableBytes frame, int[] phasorIndexes, double thresholdPu) {
-    long pickupBits = 0;
-    long unknownBits = 0;
-    for (int index : phasorIndexes) {
-      long bit = 2L << (index % (Long.SIZE - 1));
-      double magnitudePu =
-          Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index));
-      if (PhasorFrame.getQuality(frame, index) != Quality.GOOD || !Double.isFinite(magnitudePu)) {
-        // Bit 0 is a stored pickup that names no phasor.
-        unknownBits |= bit | 1;
-      } else if (magnitudePu < thresholdPu) {
-        pickupBits |= bit;
+  private record LowVoltage(int[] phasorIndexes, double thresholdPu) implements Condition {
+    private static final int FIRST_PHASOR_ID = ANY + 1;
+
+    @Override
+    public int findPickup(ReadableBytes frame) {
+      int pickupId = NONE;
+      double lowestPu = thresholdPu;
+      for (int index : phasorIndexes) {
+        double magnitudePu = readMagnitude(frame, index);
+        if (magnitudePu < lowestPu) {
+          lowestPu = magnitudePu;
+          pickupId = FIRST_PHASOR_ID + index;
+        }
       }
+      return pickupId;
     }
-    return new Condition(pickupBits, unknownBits);
+
+    @Override
+    public boolean isUnknown(ReadableBytes frame, int measurementId) {
+      for (int index : phasorIndexes) {
+        if ((measurementId == ANY || measurementId == FIRST_PHASOR_ID + index)
+            && !Double.isFinite(readMagnitude(frame, index))) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Returns NaN if the phasor is not good. */
+    private static double readMagnitude(ReadableBytes frame, int index) {
+      return PhasorFrame.getQuality(frame, index) == Quality.GOOD
+          ? Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index))
+          : Double.NaN;
+    }
   }
 }

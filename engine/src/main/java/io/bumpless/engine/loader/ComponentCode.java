@@ -123,7 +123,22 @@ public final class ComponentCode {
       return new CheckedType(type, () -> loader);
     }
     Predicate<String> isShared = code.createSharingPredicate();
-    return new CheckedType(type, () -> loadClasses(loader.createCopy(isShared), classNames));
+    List<String> ownNames = classNames.stream().filter(code::isOwnClass).toList();
+    return new CheckedType(
+        type,
+        () -> initializeClasses(loadClasses(loader.createCopy(isShared), classNames), ownNames));
+  }
+
+  /** No rehearsal runs these copies, so their first live step would otherwise initialize them. */
+  private static ClassLoader initializeClasses(ClassLoader loader, List<String> classNames) {
+    for (String name : classNames) {
+      try {
+        Class.forName(name.replace('/', '.'), true, loader);
+      } catch (ClassNotFoundException | LinkageError | ComponentAbortedError _) {
+        // Only a call that uses this class fails.
+      }
+    }
+    return loader;
   }
 
   private static ClassLoader loadClasses(ClassLoader loader, Set<String> classNames) {

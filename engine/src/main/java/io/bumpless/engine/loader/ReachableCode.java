@@ -42,6 +42,7 @@ final class ReachableCode {
   private final Deque<MethodModel> pendingMethods = new ArrayDeque<>();
   private final Set<String> violations = new LinkedHashSet<>();
   private boolean hasStaticScratch;
+  private boolean hasLibraryState;
 
   private ReachableCode(CodeArchive archive, String rootClass) {
     this.archive = archive;
@@ -68,9 +69,13 @@ final class ReachableCode {
     return search;
   }
 
-  /** Returns the internal names of the classes. */
+  /** Returns the internal names of the classes, in the same order on every machine. */
   Set<String> getClassNames() {
-    return Set.copyOf(classes.keySet());
+    return new LinkedHashSet<>(classes.keySet());
+  }
+
+  boolean isOwnClass(String className) {
+    return getDomain(className).equals(authorDomain);
   }
 
   /** Returns true if the author's own code keeps scratch space in a static field. */
@@ -80,9 +85,12 @@ final class ReachableCode {
 
   /**
    * Returns a test for the classes that copies of the author's code can share. Those are its
-   * libraries, unless one of them refers to that code.
+   * libraries, unless one of them has static state or refers to that code.
    */
   Predicate<String> createSharingPredicate() {
+    if (hasLibraryState) {
+      return _ -> false;
+    }
     String domain = authorDomain;
     Predicate<String> isLibraryClass = name -> !getDomain(name).equals(domain);
     for (ClassModel model : classes.values()) {
@@ -117,9 +125,10 @@ final class ReachableCode {
     if (method.code().isEmpty()) {
       return;
     }
-    hasStaticScratch |=
-        getDomain(caller.owner()).equals(authorDomain)
-            && StaticScratch.isAssignedBy(method, this::addClass);
+    if (StaticScratch.isAssignedBy(method, this::addClass)) {
+      hasStaticScratch |= isOwnClass(caller.owner());
+      hasLibraryState |= !isOwnClass(caller.owner());
+    }
     boolean followsTrue = false;
     for (CodeElement element : method.code().get()) {
       if (element instanceof MonitorInstruction) {
@@ -152,7 +161,7 @@ final class ReachableCode {
   }
 
   private void addViolation(MethodReference caller, String message) {
-    if (getDomain(caller.owner()).equals(authorDomain)) {
+    if (isOwnClass(caller.owner())) {
       violations.add(message);
     }
   }

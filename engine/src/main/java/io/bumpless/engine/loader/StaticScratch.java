@@ -37,11 +37,13 @@ final class StaticScratch {
     boolean isInitializer = method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
     Set<String> unfilledFields = new HashSet<>();
     boolean followsAllocation = false;
+    boolean followsZero = false;
+    boolean followsFactory = false;
     for (CodeElement element : method.code().orElseThrow()) {
       if (element instanceof FieldInstruction field) {
         if (field.opcode() == Opcode.GETSTATIC) {
           unfilledFields.remove(field.name().stringValue());
-        } else if (field.opcode() == Opcode.PUTSTATIC && !isInitializer) {
+        } else if (field.opcode() == Opcode.PUTSTATIC && !isInitializer && !followsFactory) {
           return true;
         } else if (field.opcode() == Opcode.PUTSTATIC
             && followsAllocation
@@ -50,7 +52,11 @@ final class StaticScratch {
         }
       }
       if (element instanceof Instruction instruction) {
-        followsAllocation = isAllocation(instruction);
+        followsAllocation =
+            isAllocation(instruction)
+                && !(followsZero && !(instruction instanceof InvokeInstruction));
+        followsZero = instruction.opcode() == Opcode.ICONST_0;
+        followsFactory = isOwnFactory(instruction);
       }
     }
     return !unfilledFields.isEmpty();
@@ -75,7 +81,9 @@ final class StaticScratch {
   private static boolean isAllocation(Instruction instruction) {
     if (instruction instanceof InvokeInstruction call) {
       MethodReference callee = MethodReference.of(call);
-      return callee.isConstructor()
+      // A constructor that takes an object is given its content.
+      return (callee.isConstructor()
+              && call.typeSymbol().parameterList().stream().allMatch(ClassDesc::isPrimitive))
           || (CallPolicy.isJdkClass(callee.owner())
               && JDK_FACTORIES.matcher(callee.name()).matches());
     }
@@ -83,5 +91,13 @@ final class StaticScratch {
     return opcode == Opcode.NEWARRAY
         || opcode == Opcode.ANEWARRAY
         || opcode == Opcode.MULTIANEWARRAY;
+  }
+
+  /** A constant that is computed on first use comes from such a call. */
+  private static boolean isOwnFactory(Instruction instruction) {
+    return instruction instanceof InvokeInstruction call
+        && call.opcode() == Opcode.INVOKESTATIC
+        && call.typeSymbol().parameterCount() == 0
+        && !CallPolicy.isJdkClass(call.owner().asInternalName());
   }
 }

@@ -9,6 +9,9 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.ServiceLoader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +92,25 @@ class ScratchIsolationTest {
   @ExpectedToFail("Bug 58: a static field that is initialized like a constant stays shared")
   void componentsShareNoOverwrittenConstant() throws IOException {
     componentsShareNoScratchSpace(StaticLiteral.class);
+  }
+
+  /** Has only constants, in forms that resemble scratch space. */
+  public static final class Constants extends ScratchType {
+    private static final byte[] EMPTY = new byte[0];
+    private static final List<Integer> LENGTHS = new ArrayList<>(List.of(1));
+
+    @Override
+    byte[] getScratch() {
+      return Arrays.copyOf(EMPTY, LENGTHS.getFirst());
+    }
+  }
+
+  @Test
+  void constantsCauseNoCopyOfTheClasses() throws IOException {
+    ComponentCode code =
+        ComponentCode.loadJar(TestJars.createJar(Constants.class, ScratchType.class));
+
+    assertThat(code.createType("scratch")).hasSameClassAs(code.createType("scratch"));
   }
 
   @Test

@@ -59,6 +59,7 @@ class ProtectionTest {
     ".5/1 NaN/1 .5/1 1/1, 1320",
     "1/NaN .5/NaN .5/NaN .5/NaN, 3112",
     ".5/NaN 1/NaN .5/NaN 1/NaN .5/NaN, 13131",
+    ".5/1 NaN/.5 NaN/1 NaN/.5 NaN/1 NaN/.5, 113131",
     ".5/1 1/.5 1/NaN .5/1, 1132",
   })
   void missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup(String frames, String expectedStates) {
