@@ -4,6 +4,10 @@
 
 **Cause.** The leak check was due only after charged allocation, and a buffer's growth is not charged.
 
-**Fix.** The charged work of every JDK call also counts towards the next check. Charging the growth instead would have failed steps that run today.
+**Fix.** Growth by `write` and `append` counts towards the next leak check, and towards the heap check of a rehearsal. Charging it to the budget would
+have failed steps that run today.
 
-**Test.** `DeterminismTest.releasesALeakInsideAJdkBuffer`.
+A first version counted the work of every JDK call. A model that tested it found that `Math.hypot` then caused checks of a large constant map, which
+made a quarter of the cycles late.
+
+**Test.** `DeterminismTest.releasesALeakInsideAJdkBuffer`, and `InstrumentationTest.arithmeticCountsAsNoAllocation`.

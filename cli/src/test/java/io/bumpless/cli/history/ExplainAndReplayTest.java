@@ -5,6 +5,7 @@ import static io.bumpless.cli.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bumpless.cli.HistoryDirectoryFactory;
 import io.bumpless.cli.InProcessCluster;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.node.launch.ClusterSize;
@@ -42,7 +43,9 @@ class ExplainAndReplayTest {
       """;
   private static final String[] SUBSTATIONS = {"north", "south", "island"};
 
-  @TempDir static Path directory;
+  @TempDir(factory = HistoryDirectoryFactory.class)
+  static Path directory;
+
   private static InProcessCluster cluster;
   private static List<CycleResult> swappedCycles;
   private static long firstTick;

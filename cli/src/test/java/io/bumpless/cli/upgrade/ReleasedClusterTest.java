@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.bumpless.cli.HistoryDirectoryFactory;
 import io.bumpless.cli.InProcessCluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.host.SystemClock;
@@ -29,7 +30,8 @@ class ReleasedClusterTest {
   private static final Path RELEASES = Path.of("src/test/resources/releases");
   private static final long DOWNTIME_US = 60_000_000;
 
-  @TempDir private Path root;
+  @TempDir(factory = HistoryDirectoryFactory.class)
+  private Path root;
 
   @AfterEach
   void resetClock() {

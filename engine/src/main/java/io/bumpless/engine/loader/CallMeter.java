@@ -52,6 +52,11 @@ public final class CallMeter {
     Meter.chargeWork(elementCount / 4.0);
   }
 
+  /** Appends about {@code sizeBytes} to a buffer. */
+  public static void chargeGrowth(int sizeBytes) {
+    Meter.recordGrowth(Math.max(sizeBytes, 0));
+  }
+
   public static void chargeDigest(@Nullable Object bytes) {
     Meter.chargeWork(OperandSizes.countElements(bytes));
   }

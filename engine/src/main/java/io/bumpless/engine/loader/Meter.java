@@ -44,8 +44,8 @@ public final class Meter {
   private int callDepth;
   private long nestedBytes;
 
-  /** The work of JDK calls, which may grow a buffer by about a byte per iteration. */
-  private long jdkIterations;
+  /** The growth of the JDK's buffers, which the allocation limit does not count. */
+  private long grownBytes;
 
   /** The value of {@link #remainingBytes} below which an allocation is checked; not negative. */
   private long checkThresholdBytes;
@@ -87,7 +87,7 @@ public final class Meter {
     this.iterationLimit = iterationLimit;
     this.allocationLimitBytes = allocationLimitBytes;
     nestedBytes = 0;
-    jdkIterations = 0;
+    grownBytes = 0;
     refill();
   }
 
@@ -106,7 +106,7 @@ public final class Meter {
    * Estimates the bytes allocated since {@link #reset}, also by calls with a budget of their own.
    */
   long getAllocatedBytes() {
-    return allocationLimitBytes - Math.max(remainingBytes, 0) + nestedBytes + jdkIterations;
+    return allocationLimitBytes - Math.max(remainingBytes, 0) + nestedBytes + grownBytes;
   }
 
   public static Meter enterMethod() {
@@ -184,7 +184,6 @@ public final class Meter {
         throw meter.createIterationError();
       }
       meter.remainingIterations -= (long) iterationCount;
-      meter.jdkIterations += (long) iterationCount;
     }
   }
 
@@ -206,6 +205,17 @@ public final class Meter {
     meter.remainingBytes -= sizeBytes;
     if (meter.remainingBytes < meter.checkThresholdBytes) {
       meter.checkAllocation(sizeBytes);
+    }
+  }
+
+  static void recordGrowth(int sizeBytes) {
+    Meter meter = getCurrent();
+    long previousBytes = meter.grownBytes;
+    meter.grownBytes += sizeBytes;
+    if (meter.grownBytes / HeapGuard.CHECK_INTERVAL_BYTES
+        > previousBytes / HeapGuard.CHECK_INTERVAL_BYTES) {
+      // A full buffer doubles its capacity.
+      HeapGuard.checkAllocation(2 * meter.grownBytes);
     }
   }
 

@@ -115,6 +115,16 @@ class InstrumentationTest {
   }
 
   @Test
+  void arithmeticCountsAsNoAllocation() throws Exception {
+    DoubleUnaryOperator operator = (DoubleUnaryOperator) createFixture(loader, "Transcendental");
+
+    ExecutionBudget.arm(1);
+    var _ = operator.applyAsDouble(1);
+
+    assertThat(ExecutionBudget.disarm()).isZero();
+  }
+
+  @Test
   void redirectsMathToStrictMath() throws Exception {
     DoubleUnaryOperator operator = (DoubleUnaryOperator) createFixture(loader, "Transcendental");
 
