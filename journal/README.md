@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision or measurement, with its options, numbers and failures. An entry describes the code of its
+Each file records one design decision, measurement or bug, with its options, numbers and failures. An entry describes the code of its
 time; the [manual](../README.md#documentation) describes today's.
 
 ## Inputs, activation and results
@@ -98,3 +98,135 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Does a node's load stay flat up to 1,000 machines?](simulated-scale.md)
 - [Many machines](many-machines.md)
 - [Runs on 30 and 600 machines, before fragments](many-hosts-before-fragments.md)
+
+## Bugs
+
+- [Bug 1: A nondeterministic component is failed from before delivered ticks](bug-1-delivered-ticks-failed.md)
+- [Bug 2: Two replicas differ, unseen and for good](bug-2-two-replicas-differ.md)
+- [Bug 3: A lost state costs its consumers their delivered ticks](bug-3-state-lost-rewrites-ticks.md)
+- [Bug 4: an export came from one replica without a vote](bug-4-export-without-a-vote.md)
+- [Bug 5: a repair gave a worker with wrong memory two votes](bug-5-second-pipeline-gives-two-votes.md)
+- [Bug 6: a backup after a region split held a state twice](bug-6-backup-after-region-split.md)
+- [Bug 7: three planted bugs were not known to fail any test](bug-7-planted-bugs-without-a-test.md)
+- [Bug 8: a migration that throws after the commit](bug-8-migration-throws-after-commit.md)
+- [Bug 9: gateways that started with fast clocks sealed the future](bug-9-fast-clocks-at-start.md)
+- [Bug 10: admission ignores that a migration widens records](bug-10-admission-ignores-that-migration-widens-records.md)
+- [Bug 17: a full collection made a tick late during a fault](bug-17-collection-during-a-fault.md)
+- [Bug 18: Cycles are late at the first cut after a diverging version](bug-18-late-cycles-after-revert.md)
+- [Bug 21: overloaded machines revert a good change](bug-21-overloaded-machines-revert-good-change.md)
+- [Bug 22: a repeated command has other content](bug-22-repeated-command-has-other-content.md)
+- [Bug 26: a follower acknowledged entries that it had not stored](bug-26-unstored-entries-acknowledged.md)
+- [Bug 27: a full disk was taken for a corrupt log](bug-27-full-disk-taken-for-corruption.md)
+- [Bug 28: a previous cluster's disk overwrote the managers' log](bug-28-foreign-data-directory.md)
+- [Bug 29: a partitioned leader kept answering](bug-29-partitioned-leader-keeps-answering.md)
+- [Bug 30: A single gateway starts on a corrupt seal log](bug-30-single-gateway-skips-corruption.md)
+- [Bug 31: A change activates in one region and never in another](bug-31-partial-activation.md)
+- [Bug 32: Commands of a new epoch overtake a disputed tick](bug-32-commands-after-disputed-tick.md)
+- [Bug 33: a restart after a removal destroyed the restore point](bug-33-restore-point-lost-by-restart.md)
+- [Bug 34: draining during a held change lost its restore point](bug-34-restore-point-after-drain.md)
+- [Bug 35: a wrong restore point gained a majority by being copied](bug-35-wrong-restore-point-wins.md)
+- [Bug 36: re-imaging workers in turn lost restore points](bug-36-reimaging-loses-restore-points.md)
+- [Bug 37: Re-imaging gateways in turn loses the results of removed groups](bug-37-removed-group-history-lost.md)
+- [Bug 38: A gap in one gateway's input history is copied to all](bug-38-input-gap-is-copied.md)
+- [Bug 39: `safe-to-stop` approves the gateway that masks a peer's fault](bug-39-masked-gateway-fault.md)
+- [Bug 40: a manager that could not store a snapshot counted as healthy](bug-40-failed-snapshot-install.md)
+- [Bug 41: `safe-to-stop` ignored pipelines](bug-41-safe-to-stop-ignores-pipelines.md)
+- [Bug 42: one rehearsal made a whole backup unrestorable](bug-42-rehearsal-blocks-restore.md)
+- [Bug 43: a change during a backup did not restart the copy](bug-43-change-during-backup.md)
+- [Bug 44: a restore of 2,400 components timed out](bug-44-restore-of-many-components.md)
+- [Bug 45: a lost state came back as a healthy initial state](bug-45-backup-hides-lost-state.md)
+- [Bug 46: a backup failed when its source worker died](bug-46-backup-fails-with-its-worker.md)
+- [Bug 47: one lost frame reset a stage with several phasors](bug-47-missing-phasor-resets-stage.md)
+- [Bug 48: rounding decided an ambiguous measurement error](bug-48-ambiguous-error-decided-by-rounding.md)
+- [Bug 49: a branch of very low impedance gave a wrong estimate](bug-49-low-impedance-branch.md)
+- [Bug 50: a lower reset_count cleared a latched open command](bug-50-lower-reset-count-clears-latch.md)
+- [Bug 51: a revert reorders inputs](bug-51-revert-reorders-inputs.md)
+- [Bug 52: a revert is partial](bug-52-revert-is-partial.md)
+- [Bug 53: `set` edits another component](bug-53-set-edits-another-component.md)
+- [Bug 54: an overtaken change is applied with other edits](bug-54-overtaken-change-is-applied-with-other-edits.md)
+- [Bug 55: a rebuilt JAR undoes another user's edit without a question](bug-55-rebuilt-jar-undoes-another-users-edit-without-question.md)
+- [Bug 56: compiled code threw exceptions without a message](bug-56-compiled-exception-has-no-message.md)
+- [Bug 57: some clocks did not show the tick](bug-57-clocks-in-components.md)
+- [Bug 58: an uncommitted change corrupted live commands through a scratch field](bug-58-shared-scratch-fields.md)
+- [Bug 59: re-imaging reinstalled an old revocation list](bug-59-reimaging-forgets-revocations.md)
+- [Bug 60: an interrupted restore left every safeguard off](bug-60-interrupted-restore.md)
+- [Bug 61: A region with `step_when_absent` never resumes after a long outage](bug-61-outage-stalls-region.md)
+- [Bug 62: a change commits although an unedited component lacks the plan](bug-62-change-commits-although-unedited-component-lacks-plan.md)
+- [Bug 63: preparing a migration stalled every host](bug-63-migration-stalls-workers.md)
+- [Bug 64: two groups get one name](bug-64-two-groups-get-one-name.md)
+- [Bug 65: a held move of a single replica stopped the cuts of its region](bug-65-held-move-stops-cuts.md)
+- [Bug 66: a restoring revert crashes every leader](bug-66-restoring-revert-crashes-every-leader.md)
+- [Bug 67: a former leader never rejoined](bug-67-former-leader-never-rejoins.md)
+- [Bug 68: a large plan exceeds a log entry](bug-68-large-plan-exceeds-log-entry.md)
+- [Bug 69: a leader that reached only managers kept its role](bug-69-leader-without-data-plane.md)
+- [Bug 70: a flipped bit on one manager kept another out](bug-70-damaged-manager-blocks-peer.md)
+- [Bug 71: A change stays committed with a long input wait or a high rate](bug-71-change-never-activates.md)
+- [Bug 72: The first network cannot be applied while a gateway is down](bug-72-first-network-with-gateway-down.md)
+- [Bug 73: an empty id blocks its region](bug-73-empty-id-blocks-its-region.md)
+- [Bug 74: an automatic revert waits for an approver](bug-74-automatic-revert-waits-for-approver.md)
+- [Bug 75: a leak inside a JDK buffer was never noticed](bug-75-leak-in-jdk-buffer.md)
+- [Bug 76: a shadow run that exhausted the heap stopped the workers](bug-76-shadow-run-exhausts-heap.md)
+- [Bug 77: a worker that replayed large outputs exhausted its heap](bug-77-replay-exhausts-heap.md)
+- [Bug 78: a manager did not start with 2 GiB of memory](bug-78-manager-on-small-machine.md)
+- [Bug 79: a gateway that could not start filled its disk](bug-79-restart-loop-fills-disk.md)
+- [Bug 80: one InternalError failed a component until the next change](bug-80-constructed-error-fails-component.md)
+- [Bug 81: gateways dropped a client's results beyond 1 MiB](bug-81-results-dropped-above-one-mib.md)
+- [Bug 82: a large client was locked out by its own late reports](bug-82-client-locked-out.md)
+- [Bug 83: the Python client adopted unusable credentials](bug-83-python-adopts-unusable-credential.md)
+- [Bug 84: resolving a long outage made live cycles late](bug-84-resolution-after-long-outage.md)
+- [Bug 85: a later edit ends an automatic revert](bug-85-later-edit-ends-automatic-revert.md)
+- [Bug 86: a defect during an election causes no revert](bug-86-defect-during-election-causes-no-revert.md)
+- [Bug 87: a rollout skips its wait](bug-87-rollout-skips-its-wait.md)
+- [Bug 88: fail-safe counted statuses in arrival order](bug-88-fail-safe-in-arrival-order.md)
+- [Bug 89: a longer deadline gave false late statuses](bug-89-false-late-after-longer-deadline.md)
+- [Bug 90: a removed substation lost its commands in flight](bug-90-commands-lost-at-removal.md)
+- [Bug 91: a repeated input got a second status and result](bug-91-second-status-for-repeated-input.md)
+- [Bug 92: the Python client lacked two callbacks](bug-92-python-missing-callbacks.md)
+- [Bug 93: ticks got the wrong PMU frame](bug-93-pmu-wrong-frame.md)
+- [Bug 94: a non-ASCII name stopped the adapter, and mixed captures were empty](bug-94-pmu-names-and-captures.md)
+- [Bug 95: `explain` named a change of the old cluster, and `replay` failed for a new region](bug-95-explain-and-replay-after-restore.md)
+- [Bug 96: commands exit 0 without effect](bug-96-commands-exit-0-without-effect.md)
+- [Bug 97: a revert makes a held change lose its import](bug-97-revert-makes-held-change-lose-its-import.md)
+- [Bug 98: metrics fail after a region returns](bug-98-metrics-fail-after-region-returns.md)
+- [Bug 99: plans fill the JAR store](bug-99-plans-fill-jar-store.md)
+- [Bug 100: a lost warning and duplicate names](bug-100-lost-warning-and-duplicate-names.md)
+- [Bug 101: A takeover refuses punctual inputs if the deadline is long](bug-101-takeover-refuses-inputs.md)
+- [Bug 103: the status page shows false values](bug-103-status-page-shows-false-values.md)
+- [Bug 104: an installed Raft snapshot was never synced](bug-104-installed-snapshot-not-synced.md)
+- [Bug 105: After a power loss, a gateway has results without their inputs](bug-105-results-without-inputs.md)
+- [Bug 106: commands exited before their files were durable](bug-106-renames-not-synced.md)
+- [Bug 107: a power loss undid a revocation](bug-107-revocation-lost-by-power-loss.md)
+- [Bug 108: a viewer's incomplete frames stopped a gateway](bug-108-incomplete-frames-exhaust-memory.md)
+- [Bug 109: unlisted and replaced managers were trusted](bug-109-unlisted-and-replaced-managers.md)
+- [Bug 110: a substation reported late cycles for another region](bug-110-late-report-for-other-group.md)
+- [Bug 111: the loader accepted some forms of forbidden calls](bug-111-forbidden-calls-accepted.md)
+- [Bug 112: a replay ended before its state was loaded](bug-112-replay-ends-before-its-state-is-loaded.md)
+- [Bug 113: a single manager did not start after a power loss](bug-113-single-manager-after-power-loss.md)
+- [Bug 114: a half-copied credential was never adopted](bug-114-half-copied-credential.md)
+- [Bug 115: a revert escapes the audit record and a safeguard](bug-115-revert-escapes-audit-record-and-safeguard.md)
+- [Bug 116: `doctor` accepted another cluster's credential](bug-116-doctor-accepts-foreign-credential.md)
+- [Bug 118: other failures hide a watched defect](bug-118-other-failures-hide-watched-defect.md)
+- [Bug 119: `set` applies a corrupted value](bug-119-set-applies-corrupted-value.md)
+- [Bug 120: resetting a producer restarts its failed consumer](bug-120-resetting-producer-restarts-its-failed-consumer.md)
+- [Bug 121: `replay --candidate` missed differences behind a failed producer](bug-121-candidate-keeps-absent-link.md)
+- [Bug 122: changes without edits displaced restore points](bug-122-empty-change-deletes-restore-point.md)
+- [Bug 123: an older backup was restored with the history of a newer one](bug-123-restore-of-an-older-backup.md)
+- [Bug 124: a node whose fsync hung counted as healthy](bug-124-hung-fsync-counts-as-healthy.md)
+- [Bug 125: A region stalls while two of three workers reach only the managers](bug-125-workers-cut-from-gateways.md)
+- [Bug 126: A held change lets a dispute in one region stop another](bug-126-held-change-spreads-dispute.md)
+- [Bug 127: a preview ignores an import](bug-127-preview-ignores-import.md)
+- [Bug 128: a revert's record names no JAR](bug-128-reverts-record-names-no-jar.md)
+- [Bug 129: a revert undoes later equal edits](bug-129-revert-undoes-later-equal-edits.md)
+- [Bug 130: a rollout deletes its own restore points](bug-130-rollout-deletes-its-own-restore-points.md)
+- [Bug 131: an outage uses up a rollout's wait](bug-131-outage-uses-up-rollouts-wait.md)
+- [Bug 132: with one undrained worker, a new single replica stopped the cuts of its region](bug-132-drain-stops-checkpoints.md)
+- [Bug 133: `state export` replaced a file without `--force`](bug-133-export-replaces-a-file.md)
+- [Bug 134: no backup was possible with an audit record above 15 MB](bug-134-large-audit-record-blocks-backups.md)
+- [Bug 135: a freeze misses a blocked change](bug-135-freeze-misses-blocked-change.md)
+- [Bug 136: a payload that ends in its CRC-32 can be reported accepted for another](bug-136-digest-of-checksummed-payloads.md)
+- [Bug 137: an actuator client withheld every command as early](bug-137-commands-too-early.md)
+- [Bug 138: adding a bus could not be reverted](bug-138-estimator-bus-edit.md)
+- [Bug 139: the execution budget threw in correct Java](bug-139-meter-reads-stale-view.md)
+- [Bug 140: an exception in a Python listener disabled fail-safe](bug-140-python-listener-exception.md)
+- [Bug 141: a lazily allocated scratch object changes other hashes](bug-141-scratch-object-changes-hashes.md)
+- [Bug 142: the data error of a stream's second PMU opened a healthy breaker](bug-142-second-pmu-quality-ignored.md)

@@ -16,7 +16,8 @@ class DiskMonitorTest {
   @Test
   void withholdsOnlyPollsAndOnlyWhileAnOperationIsOverdue() {
     DiskMonitor monitor = new DiskMonitor(() -> nowNs);
-    List<Message> polls = List.of(new WorkerCommand.Poll(1), new GatewayCommand.Poll(1));
+    List<Message> polls =
+        List.of(new WorkerCommand.Poll(1, true), new GatewayCommand.Poll(1, true));
 
     monitor.startOperation();
     nowNs = TimeUnit.SECONDS.toNanos(9);
