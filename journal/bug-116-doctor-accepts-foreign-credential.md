@@ -7,4 +7,5 @@ A model that tested security found it. With a node's whole credential directory 
 **Fix.** It compares that with `authority/`, or else with `authority_sha256`, which new cluster files have. On a host of an older
 cluster, neither exists.
 
-**Test.** `DoctorChecksTest.refusesTheCredentialOfAnotherCluster`.
+**Tests.** `DoctorChecksTest.refusesTheCredentialOfAnotherCluster`. `refusesAForeignCredentialOnAHostOfAnEarlierRelease` shows the open
+part, and is expected to fail.

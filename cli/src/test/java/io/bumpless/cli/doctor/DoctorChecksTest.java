@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DoctorChecksTest {
   private static final Member WORKER =
@@ -55,5 +56,17 @@ class DoctorChecksTest {
     site.readCluster().writeFile(host.getClusterFile());
 
     assertThat(NodeChecks.checkCertificate(host, WORKER).level()).isEqualTo(Finding.Level.ERROR);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 116: the cluster file of an earlier release does not name its authority")
+  void refusesAForeignCredentialOnAHostOfAnEarlierRelease(@TempDir Path path) throws IOException {
+    ClusterDirectory host = new ClusterDirectory(path.resolve("host"));
+    host.createCluster(new Cluster(List.of(WORKER), List.of()));
+    Files.move(host.getAuthorityDirectory(), path.resolve("previous-authority"));
+
+    new Cluster(List.of(WORKER), List.of()).writeFile(host.getClusterFile());
+
+    assertThat(NodeChecks.checkCertificate(host, WORKER).level()).isNotEqualTo(Finding.Level.OK);
   }
 }

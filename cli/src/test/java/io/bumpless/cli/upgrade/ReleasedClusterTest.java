@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bumpless.cli.HistoryDirectoryFactory;
 import io.bumpless.cli.InProcessCluster;
+import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.host.SystemClock;
 import java.io.IOException;
@@ -64,6 +65,9 @@ class ReleasedClusterTest {
   void keepsStateResultsAndHistory(String archiveName) throws Exception {
     ClusterDirectory directory =
         InProcessCluster.createDirectory(root.resolve("cluster"), ReleaseFixture.SIZE);
+    // The cluster files of these releases have no authority_sha256.
+    Cluster created = directory.readCluster();
+    new Cluster(created.members(), created.links()).writeFile(directory.getClusterFile());
     var expected = extractArchive(archiveName);
     setClock(expected.stopUs() + DOWNTIME_US);
 

@@ -2,22 +2,28 @@ package io.bumpless.runtime.host;
 
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.storage.AtomicFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Binds a data directory to one node of one cluster, whose peers would trust any newer data. */
 final class DataDirectoryOwner {
   private static final String FILE_NAME = "owner";
 
+  /** What the releases without {@link #FILE_NAME} stored. A mount point also has other files. */
+  private static final Pattern DATA_FILE_NAME =
+      Pattern.compile("raft(\\.replaced)?|assignment|(seal|results|checkpoint)-.*");
+
   private DataDirectoryOwner() {}
 
-  /** Records the node of {@code credential} as the owner, or throws if another one is recorded. */
-  static void claimDirectory(Path directory, Storage storage, Credential credential)
-      throws IOException {
+  /** Records the node of {@code credential} as the owner, or throws if the data is another's. */
+  static void claimDirectory(
+      Path directory, Storage storage, Cluster cluster, Credential credential) throws IOException {
     String expected =
         "node="
             + credential.identity().name()
@@ -27,13 +33,24 @@ final class DataDirectoryOwner {
     Optional<String> owner =
         file.read().map(content -> StandardCharsets.UTF_8.decode(content).toString());
     if (owner.isEmpty()) {
+      // Every node of a cluster whose file has a fingerprint writes the owner before any data.
+      if (!cluster.authorityFingerprint().isEmpty()
+          && !storage.list(FILE_NAME).contains(FILE_NAME)
+          && storage.list("").stream().anyMatch(DATA_FILE_NAME.asMatchPredicate())) {
+        throw createMismatchException(directory, "the data of an earlier release", expected);
+      }
       file.write(expected.getBytes(StandardCharsets.UTF_8));
     } else if (!owner.get().equals(expected)) {
-      throw new IOException(
-          ("the data directory %s belongs to another node or cluster: it has %s, expected %s."
-                  + " Use this node's directory or an empty one. If only the cluster's certificate"
-                  + " authority was replaced, delete %s")
-              .formatted(directory, owner.get(), expected, directory.resolve(FILE_NAME)));
+      throw createMismatchException(directory, owner.get(), expected);
     }
+  }
+
+  private static IOException createMismatchException(
+      Path directory, String actual, String expected) {
+    return new IOException(
+        ("the data directory %s belongs to another node or cluster: it has %s, expected %s."
+                + " Use this node's directory or an empty one. If only the cluster's certificate"
+                + " authority was replaced, make %s an empty file")
+            .formatted(directory, actual, expected, directory.resolve(FILE_NAME)));
   }
 }

@@ -68,7 +68,7 @@ public final class RoleHost implements Executor, AutoCloseable {
     }
     FileStorage storage = new FileStorage(dataDirectory);
     try {
-      DataDirectoryOwner.claimDirectory(dataDirectory, storage, credential);
+      DataDirectoryOwner.claimDirectory(dataDirectory, storage, cluster, credential);
     } catch (IOException e) {
       storage.close();
       throw e;
