@@ -204,7 +204,7 @@ final class RaftDirectory {
     }
   }
 
-  private static RaftStorage openStorage(Path root) throws IOException {
+  static RaftStorage openStorage(Path root) throws IOException {
     RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(getGroupDirectory(root).toFile())

@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -22,14 +23,12 @@ final class SnapshotFiles {
   static RaftImage.@Nullable Snapshot readLatest(Path directory) throws IOException {
     Path latest = null;
     MD5Hash expectedDigest = null;
-    for (Path file : RaftDirectory.listFiles(directory, "snapshot.*")) {
-      if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches()) {
-        // Ratis finds no snapshot at all if the digest file of an older one is invalid.
-        MD5Hash digest = readDigest(file);
-        if (latest == null || getPosition(file).getIndex() > getPosition(latest).getIndex()) {
-          latest = file;
-          expectedDigest = digest;
-        }
+    for (Path file : listSnapshots(directory)) {
+      // Ratis finds no snapshot at all if the digest file of an older one is invalid.
+      MD5Hash digest = readDigest(file);
+      if (latest == null || getPosition(file).getIndex() > getPosition(latest).getIndex()) {
+        latest = file;
+        expectedDigest = digest;
       }
     }
     if (latest == null) {
@@ -48,10 +47,33 @@ final class SnapshotFiles {
     File file = storage.getSnapshotFile(snapshot.term(), snapshot.index());
     // The digest comes first, so that a crash never leaves a snapshot without one.
     MD5FileUtil.saveMD5File(file, computeDigest(snapshot.state()));
-    DurableFiles.syncPath(requireNonNull(file.toPath().getParent()));
+    Path directory = requireNonNull(file.toPath().getParent());
+    DurableFiles.syncPath(directory);
     Path temporaryFile = Path.of(file + ".tmp");
     DurableFiles.renameTree(Files.write(temporaryFile, snapshot.state()), file.toPath());
+    for (Path older : listSnapshots(directory)) {
+      if (getPosition(older).getIndex() < snapshot.index()) {
+        deleteIfDigestIsInvalid(older);
+      }
+    }
     storage.loadLatestSnapshot();
+  }
+
+  private static void deleteIfDigestIsInvalid(Path file) throws IOException {
+    try {
+      readDigest(file);
+    } catch (CorruptedFileException _) {
+      Files.delete(file);
+      Files.delete(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath());
+    }
+  }
+
+  private static List<Path> listSnapshots(Path directory) throws IOException {
+    return RaftDirectory.listFiles(directory, "snapshot.*").stream()
+        .filter(
+            file ->
+                SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches())
+        .toList();
   }
 
   private static MD5Hash computeDigest(byte[] content) {

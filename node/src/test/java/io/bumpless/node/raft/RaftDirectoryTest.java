@@ -16,6 +16,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +138,21 @@ class RaftDirectoryTest {
 
     assertIntact();
     assertThat(membership).doesNotExist();
+  }
+
+  @Test
+  void newSnapshotSupersedesOneWithAnInvalidDigestFile() throws IOException {
+    Path snapshotDirectory = groupDirectory.resolve("sm");
+    try (var storage = RaftDirectory.openStorage(directory.getRoot())) {
+      var snapshots = new SimpleStateMachineStorage();
+      snapshots.init(storage);
+      Files.writeString(snapshotDirectory.resolve("snapshot.2_9.md5"), "corrupt");
+
+      SnapshotFiles.writeSnapshot(snapshots, new RaftImage.Snapshot(3, 12, new byte[5]));
+
+      assertThat(snapshots.getLatestSnapshot().getIndex()).isEqualTo(12);
+      assertThat(SnapshotFiles.readLatest(snapshotDirectory).index()).isEqualTo(12);
+    }
   }
 
   private void assertIntact() throws IOException {
