@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJvmTest {
   @Test
@@ -40,6 +41,12 @@ class NodeJvmTest {
     assertThat(process.waitFor()).isZero();
     assertThat(parseFlag(flags, "MaxHeapSize") - parseFlag(flags, "MaxNewSize"))
         .isGreaterThan(128L << 20);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 14: Raft's threads inherit nice 12, and starve on busy cores")
+  void startsAManagerAtNormalPriorityWithoutRealTimeScheduling() {
+    assertThat(NodeJvm.getPriorityCommand(NodeRole.MANAGER, false)).isEmpty();
   }
 
   private static long parseFlag(String flags, String name) {
