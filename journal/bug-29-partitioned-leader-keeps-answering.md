@@ -5,10 +5,14 @@ applied change, and `apply` waited at it.
 
 **Cause.** Ratis checks for a majority only after 2 s without an event, and the leader repeated a proposal more often than that.
 
-**Fix.** `FollowerTracker` counts the followers' answers. A request is served only if a majority has answered within 1 s, the shortest
-election timeout. After 2 s the manager gives up the role, which ends waiting requests. Ratis records when an answer arrived and not
-when it was sent, so the lease is longer by that delay.
+**Fix.** A request is served only if a majority has accepted Raft requests that the leader sent within the last second, the shortest
+election timeout (`LeaderLease`). After 2 s without a majority's answers the manager gives up the role, which ends waiting requests.
 
-**Cost.** A leader whose followers both stall for a second returns 503, which clients retry.
+The first version counted from the arrival of an answer. A model that tested it paused the leader: answers that had waited in the socket
+renewed the lease, and reads were stale in 2 of 8 rounds.
 
-**Tests.** `RatisLogTest.partitionedLeaderStepsDownWhileItKeepsProposing` and `LeaderLeaseTest`.
+**Cost.** A leader whose followers both stall for a second, or take over 250 ms for each round trip, returns 503 at times, which clients
+retry.
+
+**Tests.** `RatisLogTest.partitionedLeaderStepsDownWhileItKeepsProposing`, `RatisLogTest.repliesOlderThanTheElectionTimeoutRenewNoLease`
+and `LeaderLeaseTest`.

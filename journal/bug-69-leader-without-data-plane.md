@@ -9,6 +9,10 @@ cuts stopped.
 the role to one that does better five times in a row. Stepping down unconditionally was rejected: it would cause elections throughout a
 real outage.
 
-**Cost.** Two messages in the node protocol. Changes wait about 8 s.
+The first version probed only the leader's own connections, and a model that tested it blocked only the opposite direction. A node now
+also counts as unreachable if it accepts connections, but the leader has had no message from it for 3 s.
+
+**Cost.** Two messages in the node protocol. Changes wait about 8 s. If no manager hears the nodes, each tries the role about once a
+minute.
 
 **Tests.** `RatisLogTest.transfersLeadershipToAManagerThatReachesTheWorker` and `LeadershipTransferTest`.

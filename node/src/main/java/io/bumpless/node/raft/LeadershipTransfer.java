@@ -22,6 +22,14 @@ final class LeadershipTransfer {
   /** Longer than managers take to notice that a node has stopped or started. */
   private static final int REQUIRED_ROUND_COUNT = 5;
 
+  /** A leader polls every node in each round, and the node answers on a connection of its own. */
+  private static final int MAX_SILENT_ROUND_COUNT = 3;
+
+  /**
+   * A former leader polls no node, so it assumes after this many rounds that they reach it again.
+   */
+  private static final int SILENCE_EXPIRY_ROUND_COUNT = 60;
+
   private static final List<NodeRole> ROLES = List.of(NodeRole.GATEWAY, NodeRole.WORKER);
 
   private final Transport transport;
@@ -32,7 +40,12 @@ final class LeadershipTransfer {
   private final Set<String> candidates = new TreeSet<>();
 
   private final Map<String, Integer> consecutiveRoundCounts = new TreeMap<>();
+
+  /** By node, the rounds as leader since its last message in which it accepted a connection. */
+  private final Map<String, Integer> silentRoundCounts = new TreeMap<>();
+
   private long round;
+  private long lastLeaderRound;
   private boolean isLogStalled;
 
   LeadershipTransfer(Transport transport, List<String> peers, Consumer<String> onTransfer) {
@@ -50,9 +63,19 @@ final class LeadershipTransfer {
     round++;
     consecutiveRoundCounts.keySet().retainAll(candidates);
     candidates.clear();
+    if (isLeader) {
+      lastLeaderRound = round;
+      countSilentRound();
+    } else if (round - lastLeaderRound > SILENCE_EXPIRY_ROUND_COUNT) {
+      silentRoundCounts.clear();
+    }
     if (isLeader && countReachableRoles() < ROLES.size()) {
       peers.forEach(peer -> transport.send(peer, new QueryReachability(round)));
     }
+  }
+
+  void recordMessage(String sender) {
+    silentRoundCounts.remove(sender);
   }
 
   void handleQuery(String leader, QueryReachability query) {
@@ -69,6 +92,23 @@ final class LeadershipTransfer {
     }
   }
 
+  private void countSilentRound() {
+    for (NodeRole role : ROLES) {
+      for (String node : transport.getNodeNames(role)) {
+        if (transport.probeNode(node)) {
+          silentRoundCounts.merge(node, 1, Integer::sum);
+        } else {
+          silentRoundCounts.remove(node);
+        }
+      }
+    }
+  }
+
+  private boolean isReachable(String node) {
+    return transport.probeNode(node)
+        && silentRoundCounts.getOrDefault(node, 0) <= MAX_SILENT_ROUND_COUNT;
+  }
+
   private int countReachableRoles() {
     if (isLogStalled) {
       return Reachability.LOG_STALLED;
@@ -76,7 +116,7 @@ final class LeadershipTransfer {
     int roleCount = 0;
     for (NodeRole role : ROLES) {
       List<String> nodes = transport.getNodeNames(role);
-      if (2 * nodes.stream().filter(transport::probeNode).count() > nodes.size()) {
+      if (2 * nodes.stream().filter(this::isReachable).count() > nodes.size()) {
         roleCount++;
       }
     }

@@ -17,6 +17,7 @@ public record RaftRole(Role manager, RatisLog log) implements Role {
     if (message instanceof ManagerPeerMessage peerMessage) {
       log.handleMessage(sender, peerMessage);
     } else {
+      log.recordMessage(sender);
       manager.handleMessage(sender, message);
     }
   }

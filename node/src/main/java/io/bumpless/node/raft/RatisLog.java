@@ -114,9 +114,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public boolean hasLeaderLease() {
-    // A follower refuses to elect another leader for this long after a message from this one.
-    return server != null
-        && server.getFollowers().hasMajority(RatisSettings.MIN_ELECTION_TIMEOUT_MS);
+    return server != null && server.hasLeaderLease();
   }
 
   /** Adopts a newer cluster file, and reconnects to each manager that it replaces. */
@@ -125,6 +123,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     replaced.removeAll(cluster.members());
     cluster = newCluster;
     reconnectPeers(replaced);
+  }
+
+  void recordMessage(String sender) {
+    transfer.recordMessage(sender);
   }
 
   /** Answers peers even while this manager recovers, so that a total outage ends unattended. */

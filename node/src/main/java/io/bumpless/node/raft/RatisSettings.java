@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -58,6 +59,7 @@ final class RatisSettings {
       throws IOException {
     Member self = cluster.getMember(credential.identity().name());
     RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new LeaseRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     GrpcConfigKeys.Server.setHost(
         properties, ListenAddress.resolveHost(self.host()).getHostAddress());

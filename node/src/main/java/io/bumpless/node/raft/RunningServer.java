@@ -83,6 +83,11 @@ final class RunningServer implements RaftSource, Closeable {
     return isPending && firstUnsyncedIndex == previousIndex;
   }
 
+  boolean hasLeaderLease() {
+    return division.getInfo().isLeaderReady()
+        && adapter.getLease().isValid(division.getRaftConf().getCurrentPeers().size());
+  }
+
   FollowerTracker getFollowers() {
     return followers;
   }

@@ -31,6 +31,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final Runnable onLeaderEvent;
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final CompletableFuture<Void> closeRequest = new CompletableFuture<>();
+  private final LeaderLease lease = new LeaderLease();
   private volatile @Nullable RaftStorageDirectory directory;
 
   StateMachineAdapter(
@@ -84,6 +85,10 @@ final class StateMachineAdapter extends BaseStateMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  LeaderLease getLease() {
+    return lease;
   }
 
   RaftImage.@Nullable Snapshot readLatestSnapshot() throws IOException {

@@ -19,6 +19,7 @@ class LeadershipTransferTest implements Transport {
       new LeadershipTransfer(this, List.of("peer"), successors::add);
   private long round;
   private boolean isLogStalled;
+  private boolean isGatewaySilent;
 
   @Test
   void transfersToAPeerThatKeepsReachingMoreRoles() {
@@ -45,9 +46,21 @@ class LeadershipTransferTest implements Transport {
     assertThat(successors).containsExactly("peer");
   }
 
+  @Test
+  void transfersIfTheGatewayAcceptsConnectionsButItsMessagesNeverArrive() {
+    isGatewaySilent = true;
+
+    runRounds(1, 1, 1, 1, 1, 1, 1, 1);
+
+    assertThat(successors).containsExactly("peer");
+  }
+
   private void runRounds(int... peerRoleCounts) {
     for (int roleCount : peerRoleCounts) {
       transfer.startRound(true, isLogStalled);
+      if (!isGatewaySilent) {
+        transfer.recordMessage(NodeRole.GATEWAY.name());
+      }
       // The transport may duplicate a message.
       transfer.handleReply("peer", new Reachability(round, roleCount));
       transfer.handleReply("peer", new Reachability(round, roleCount));

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -19,6 +20,7 @@ final class PartitionProxy implements Closeable {
   private final int targetPort;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private ServerSocket listener;
+  private volatile Duration replyDelay = Duration.ZERO;
 
   PartitionProxy(int targetPort) throws IOException {
     this.targetPort = targetPort;
@@ -27,6 +29,10 @@ final class PartitionProxy implements Closeable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  void delayReplies(Duration delay) {
+    replyDelay = delay;
   }
 
   void startPartition() throws IOException {
@@ -60,8 +66,8 @@ final class PartitionProxy implements Closeable {
         try {
           Socket target = new Socket(LOOPBACK, targetPort);
           sockets.add(target);
-          Thread.startVirtualThread(() -> forwardBytes(client, target, server));
-          Thread.startVirtualThread(() -> forwardBytes(target, client, server));
+          Thread.startVirtualThread(() -> forwardBytes(client, target, server, false));
+          Thread.startVirtualThread(() -> forwardBytes(target, client, server, true));
         } catch (IOException _) {
           client.close();
         }
@@ -71,16 +77,20 @@ final class PartitionProxy implements Closeable {
     }
   }
 
-  private static void forwardBytes(Socket source, Socket destination, ServerSocket server) {
+  private void forwardBytes(
+      Socket source, Socket destination, ServerSocket server, boolean isReply) {
     byte[] buffer = new byte[1 << 16];
     try {
       for (int count; (count = source.getInputStream().read(buffer)) > 0 && !server.isClosed(); ) {
+        if (isReply) {
+          Thread.sleep(replyDelay);
+        }
         destination.getOutputStream().write(buffer, 0, count);
       }
       if (!server.isClosed()) {
         destination.close();
       }
-    } catch (IOException _) {
+    } catch (IOException | InterruptedException _) {
       // One end has closed the connection.
     }
   }

@@ -173,6 +173,23 @@ class RatisLogTest {
   }
 
   @Test
+  void repliesOlderThanTheElectionTimeoutRenewNoLease() throws Exception {
+    startClusterBehindProxies();
+    waitUntil(
+        "a leader has a lease",
+        () -> managers.values().stream().anyMatch(TestManager::hasLeaderLease));
+    Duration delay = Duration.ofMillis(RatisSettings.MIN_ELECTION_TIMEOUT_MS);
+
+    proxies.values().forEach(proxy -> proxy.delayReplies(delay));
+    Thread.sleep(delay);
+
+    for (int checkCount = 0; checkCount < 100; checkCount++) {
+      assertThat(managers.values()).noneMatch(TestManager::hasLeaderLease);
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void formerLeaderRejoinsAfterItsTermIsPurged() throws Exception {
     startClusterBehindProxies();
     commitEntries(1, 1);

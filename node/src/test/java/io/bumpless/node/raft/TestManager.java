@@ -3,8 +3,12 @@ package io.bumpless.node.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.ReplicatedLog;
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.host.RoleHost;
@@ -40,6 +44,10 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
     return isLeader;
   }
 
+  boolean hasLeaderLease() {
+    return log.hasLeaderLease();
+  }
+
   List<String> getActiveVoters() {
     return log.getActiveVoters();
   }
@@ -63,11 +71,21 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
   @Override
   public void start() {
     log.start(this);
+    host.getEnvironment()
+        .scheduler()
+        .scheduleRepeating(LeadershipTransfer.ROUND_INTERVAL_NS / 2, this::pollWorkers);
+  }
+
+  private void pollWorkers() {
+    Transport transport = host.getEnvironment().transport();
+    for (String worker : transport.getNodeNames(NodeRole.WORKER)) {
+      transport.send(worker, new WorkerCommand.Poll(0, true));
+    }
   }
 
   @Override
   public void handleMessage(String sender, Message message) {
-    throw new AssertionError("unexpected message " + message);
+    assertThat(message).isInstanceOf(WorkerReport.class);
   }
 
   @Override
