@@ -26,8 +26,14 @@ public sealed interface GroupMessage {
    *
    * @param unixUs the time by which the sender stops waiting for inputs
    * @param isBacklogged whether the group's commands are far behind at the sender
+   * @param stalledStreamIds the input streams of the substations whose own commands are
    */
-  record Progress(Ballot promise, long decidedEndTick, long unixUs, boolean isBacklogged)
+  record Progress(
+      Ballot promise,
+      long decidedEndTick,
+      long unixUs,
+      boolean isBacklogged,
+      List<Integer> stalledStreamIds)
       implements GroupMessage {}
 
   /**

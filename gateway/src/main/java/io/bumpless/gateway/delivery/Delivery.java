@@ -57,6 +57,7 @@ public final class Delivery {
             log,
             new ResultRepairs(environment, log, sealer.getInputHistory()),
             new CycleCountStore(environment),
+            new WindowBudget(),
             new ArrayDeque<>());
     this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
   }

@@ -20,4 +20,5 @@ record DeliveryContext(
     ResultLog log,
     ResultRepairs repairs,
     CycleCountStore counts,
+    WindowBudget windowBudget,
     Queue<GroupDelivery> readyGroups) {}

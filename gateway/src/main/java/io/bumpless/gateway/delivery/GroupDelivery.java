@@ -79,7 +79,10 @@ final class GroupDelivery {
   }
 
   GatewayReport.CycleStatistics getStatistics() {
-    return activity.getStatistics(context.counts().getStoredCounts(groupId), countBacklogTicks());
+    // The managers must see a partial stall too, although it does not refuse the whole group.
+    return activity.getStatistics(
+        context.counts().getStoredCounts(groupId),
+        Math.max(countBacklogTicks(), window.getExcessTickCount()));
   }
 
   void requestTurn() {
@@ -106,6 +109,7 @@ final class GroupDelivery {
 
   void checkTimeouts() {
     window.acknowledgeInputs();
+    context.sealer().setStalledSubstations(groupId, window.listStalledInputStreamIds());
     if (!hasLoggedSinceCheck) {
       skipLoggedTicks();
     }
@@ -127,7 +131,7 @@ final class GroupDelivery {
 
   void close() {
     isClosed = true;
-    window.feeds.closeFeedsBefore(Long.MAX_VALUE);
+    window.close();
   }
 
   /** Results up to the cut are on a majority of gateways, so they are fetched in the background. */

@@ -8,6 +8,8 @@ import io.bumpless.protocol.substation.CycleRecord;
  * because commands are missing.
  */
 final class PendingTick {
+  private static final int OVERHEAD_BYTES = 160;
+
   final long tick;
   final long endTick;
   final GroupRevision revision;
@@ -26,7 +28,10 @@ final class PendingTick {
   /** Whether the accepted inputs were answered ahead of their commands. */
   boolean isAcknowledged;
 
-  /** Whether it has accepted inputs, a command for none of them, and no other command on time. */
+  /**
+   * Whether it has accepted inputs, a command for none of them, and no command of this or a later
+   * tick was on time.
+   */
   boolean isInBacklog;
 
   PendingTick(long tick, long endTick, GroupRevision revision) {
@@ -40,6 +45,11 @@ final class PendingTick {
 
   boolean hasInput(int index) {
     return inputDigests[index] != CycleRecord.NO_INPUT;
+  }
+
+  /** Estimates the heap size, with the tick's entry in a map. */
+  long estimateSizeBytes() {
+    return OVERHEAD_BYTES + (long) Long.BYTES * inputDigests.length + absentLinks.length;
   }
 
   boolean isRange() {

@@ -10,7 +10,9 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.ResultEntry;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * arrives; a tick moves to the result log when it has them all.
  */
 final class PendingWindow implements CommandFeeds.Receiver {
-  /** A range of empty ticks counts as one. */
+  /**
+   * A range of empty ticks counts as one. The window exceeds it only while some substations still
+   * get commands, within the {@link WindowBudget}.
+   */
   static final int CAPACITY_TICKS = 1_024;
 
   private static final int MAX_QUERY_BYTES = 128 * 1024;
@@ -47,6 +52,13 @@ final class PendingWindow implements CommandFeeds.Receiver {
   private long endTick;
   private long acknowledgedEndTick;
   private int backlogTickCount;
+  private long lastOnTimeTick;
+
+  /** The tick after the newest command of any substation. */
+  private long deliveredEndTick;
+
+  /** This window's part of the {@link WindowBudget}. */
+  private long excessBytes;
 
   PendingWindow(
       DeliveryContext context,
@@ -81,7 +93,48 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   boolean isFull() {
-    return ticks.size() == CAPACITY_TICKS;
+    return ticks.size() >= CAPACITY_TICKS
+        && (endTick - deliveredEndTick >= CAPACITY_TICKS
+            || !context.log().hasCapacity()
+            || context.windowBudget().isExhausted());
+  }
+
+  int getExcessTickCount() {
+    return Math.max(0, ticks.size() - CAPACITY_TICKS);
+  }
+
+  /**
+   * Returns the input streams of the substations that lack over {@link #CAPACITY_TICKS} commands.
+   */
+  List<Integer> listStalledInputStreamIds() {
+    if (getExcessTickCount() == 0) {
+      return List.of();
+    }
+    long tick = endTick - CAPACITY_TICKS - 1;
+    PendingTick pending = getTick(tick);
+    List<Integer> streamIds = new ArrayList<>();
+    for (int index = 0; index < pending.inputDigests.length; index++) {
+      if (readRecord(pending, tick, index) == tick) {
+        streamIds.add(pending.revision.substations().get(index).inputStreamId());
+      }
+    }
+    return streamIds;
+  }
+
+  void close() {
+    feeds.closeFeedsBefore(Long.MAX_VALUE);
+    setExcessBytes(0);
+  }
+
+  private void updateBudget() {
+    int tickCount = getExcessTickCount();
+    setExcessBytes(
+        tickCount == 0 ? 0 : tickCount * ticks.firstEntry().getValue().estimateSizeBytes());
+  }
+
+  private void setExcessBytes(long sizeBytes) {
+    context.windowBudget().addBytes(sizeBytes - excessBytes);
+    excessBytes = sizeBytes;
   }
 
   /** Appends {@code pending}, whose tick must be the end tick. */
@@ -90,6 +143,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     backlogTickCount += pending.isInBacklog ? 1 : 0;
     ticks.put(pending.tick, pending);
     endTick = pending.endTick;
+    updateBudget();
     feeds.getFeeds(pending.revision).admitTicks(pending.tick, pending.endTick);
     advanceFeeds();
   }
@@ -122,12 +176,14 @@ final class PendingWindow implements CommandFeeds.Receiver {
     }
     firstTick = Math.max(firstTick, tick);
     endTick = Math.max(endTick, tick);
+    updateBudget();
   }
 
   @Override
   public long handleCommand(int index, long tick) {
     PendingTick pending = getTick(tick);
     long commandEndTick = Math.max(tick + 1, readRecord(pending, tick, index));
+    deliveredEndTick = Math.max(deliveredEndTick, commandEndTick);
     ValueKind kind = record.command().kind();
     if (!pending.isRange() || kind != ValueKind.ABSENT) {
       sendRecord(pending, tick, index);
@@ -238,6 +294,13 @@ final class PendingWindow implements CommandFeeds.Receiver {
     // The command of a substation without an input may depend on the inputs of the others.
     if (pending.hasInput(index) || isExecutable) {
       removeFromBacklog(pending);
+    }
+    // Otherwise, the occasional missing inputs of a punctual substation would add up to a backlog.
+    if (isExecutable && pending.tick > lastOnTimeTick) {
+      if (backlogTickCount > 0) {
+        ticks.subMap(lastOnTimeTick, pending.tick).values().forEach(this::removeFromBacklog);
+      }
+      lastOnTimeTick = pending.tick;
     }
     if (pending.hasInput(index) && isLate) {
       activity.recordLateCommand(pending.revision.substations().get(index).name());

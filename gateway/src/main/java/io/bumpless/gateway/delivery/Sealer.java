@@ -2,6 +2,7 @@ package io.bumpless.gateway.delivery;
 
 import io.bumpless.gateway.delivery.log.InputHistory;
 import io.bumpless.model.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a gateway that decides what each tick contains, as delivery sees it. */
@@ -35,4 +36,7 @@ public interface Sealer {
 
   /** Reports how many of a group's ticks have accepted inputs, and a command for none of them. */
   void setBacklog(int groupId, long tickCount);
+
+  /** Reports the substations of a group whose commands are too far behind to accept more inputs. */
+  void setStalledSubstations(int groupId, List<Integer> inputStreamIds);
 }

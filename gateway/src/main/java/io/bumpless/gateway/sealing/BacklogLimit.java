@@ -9,7 +9,7 @@ import java.util.Arrays;
  */
 final class BacklogLimit {
   private static final long MAX_BACKLOG_US = 1_000_000;
-  private static final long REPORT_TIMEOUT_NS = 1_000_000_000;
+  static final long REPORT_TIMEOUT_NS = 1_000_000_000;
 
   private final Members members;
 

@@ -36,6 +36,7 @@ final class GroupMember implements Proposer.Host {
   private final SealLog sealLog;
   private final LogSpace logSpace;
   private final BacklogLimit backlogLimit;
+  private final StalledSubstations stalledSubstations;
   private final GroupClock groupClock;
   private final VoteLagMonitor voteLags;
   private final StalledLinks stalledLinks = new StalledLinks();
@@ -87,6 +88,7 @@ final class GroupMember implements Proposer.Host {
     }
     timeline = new GroupTimeline(plan, decided);
     backlogLimit = new BacklogLimit(members);
+    stalledSubstations = new StalledSubstations(members);
     voteLags = new VoteLagMonitor(members.getCount());
     groupClock = new GroupClock(members.getCount());
     collector = new InputCollector(members, context.inputBudget(), stalledLinks, this::isComplete);
@@ -165,6 +167,10 @@ final class GroupMember implements Proposer.Host {
       sendProgress();
       requestPoll();
     }
+  }
+
+  void setStalledSubstations(List<Integer> inputStreamIds) {
+    stalledSubstations.setLocalStreamIds(inputStreamIds);
   }
 
   void handlePeerRestart(String gateway) {
@@ -286,7 +292,9 @@ final class GroupMember implements Proposer.Host {
             : null;
     TickInputs inputs =
         getRefusal() != GatewayReport.Refusal.NONE ? new TickInputs() : collector.getInputs(tick);
-    return inputs.createRecord(tick, outcome, attempt);
+    return inputs
+        .excludeStreams(stalledSubstations.findRefusedStreamIds(clock.getMonotonicNs()))
+        .createRecord(tick, outcome, attempt);
   }
 
   @Override
@@ -392,6 +400,7 @@ final class GroupMember implements Proposer.Host {
     fetcher.fetchIfBehind(sender, progress.decidedEndTick(), nowNs);
     groupClock.addReading(sender, progress.unixUs(), nowNs);
     backlogLimit.addReport(sender, progress.isBacklogged(), nowNs);
+    stalledSubstations.addReport(sender, progress.stalledStreamIds(), nowNs);
   }
 
   private void handleAccept(int sender, GroupMessage.Accept request) {
@@ -455,6 +464,7 @@ final class GroupMember implements Proposer.Host {
         acceptor.getPromise(),
         decided.getEndTick(),
         expiryClock.getTimeUs(clock.getUnixUs(), clock.getMonotonicNs()),
-        backlogLimit.isBackloggedLocally());
+        backlogLimit.isBackloggedLocally(),
+        stalledSubstations.getLocalStreamIds());
   }
 }

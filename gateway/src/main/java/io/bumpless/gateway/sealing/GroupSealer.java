@@ -199,6 +199,11 @@ public final class GroupSealer implements Sealer {
   }
 
   @Override
+  public void setStalledSubstations(int groupId, List<Integer> inputStreamIds) {
+    getGroup(groupId).setStalledSubstations(inputStreamIds);
+  }
+
+  @Override
   public long getFirstTick(int groupId) {
     return getGroup(groupId).getTimeline().getFirstTick();
   }

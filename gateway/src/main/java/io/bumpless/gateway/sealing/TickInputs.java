@@ -5,6 +5,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.SealRecord;
 import java.util.Arrays;
+import java.util.Set;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,23 @@ final class TickInputs {
     extents[index] = ((long) sizeBytes << 32) | value.length();
     sizeBytes += value.length();
     count++;
+  }
+
+  /** Returns the present inputs that are not of {@code excludedStreamIds}, and changes nothing. */
+  TickInputs excludeStreams(Set<Integer> excludedStreamIds) {
+    if (excludedStreamIds.isEmpty()) {
+      return this;
+    }
+    TickInputs remaining = new TickInputs();
+    Value value = new Value();
+    for (int index = 0; index < count; index++) {
+      if (!excludedStreamIds.contains(streamIds[index])) {
+        value.wrap(
+            ValueKind.PRESENT, payloads, (int) (extents[index] >>> 32), (int) extents[index]);
+        remaining.addInput(streamIds[index], value);
+      }
+    }
+    return remaining;
   }
 
   SealRecord createRecord(

@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveryTest {
   private DeliveryFixture fixture = new DeliveryFixture(1);
@@ -175,6 +177,19 @@ class DeliveryTest {
     GatewayReport.RecentCycles recent = getDelivery("gateway-0").getStatistics(GROUP_ID).recent();
     assertThat(recent.missedCount()).isPositive();
     assertThat(recent.backlogTickCount()).isZero();
+  }
+
+  @Test
+  void deliversOnTimeWhileAnotherSubstationStallsBeyondTheWindow() {
+    assertOnTimeBesideStalledSubstations(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 12: all commands wait once the pending ticks exhaust the WindowBudget",
+      withExceptions = AssertionError.class)
+  void deliversOnTimeWhileOtherSubstationsStallBeyondTheMemoryBudget() {
+    assertOnTimeBesideStalledSubstations(2_000);
   }
 
   @Test
@@ -330,6 +345,21 @@ class DeliveryTest {
     fixture.runForSeconds(10);
     assertThat(GATEWAYS)
         .allMatch(gateway -> getDelivery(gateway).getResultTick(GROUP_ID) >= endTick);
+  }
+
+  private void assertOnTimeBesideStalledSubstations(int stalledCount) {
+    int unpublishedStreamId = 9;
+    Map<String, Integer> commandStreamIds = new TreeMap<>(Map.of("a", 0));
+    for (int index = 0; index < stalledCount; index++) {
+      commandStreamIds.put("stalled-" + index, unpublishedStreamId);
+    }
+    fixture.fedSubstations.remove("b");
+    fixture.addRevision(TIMING, commandStreamIds);
+
+    fixture.runForSeconds(110);
+
+    assertThat(fixture.executedCommands.getLast().tick())
+        .isGreaterThanOrEqualTo(fixture.sealer.endTick - 2);
   }
 
   private static List<Long> getAbsentLinkTicks(long endTick) {

@@ -115,4 +115,7 @@ final class ScriptedSealer implements Sealer, InputHistory {
 
   @Override
   public void setBacklog(int groupId, long tickCount) {}
+
+  @Override
+  public void setStalledSubstations(int groupId, List<Integer> inputStreamIds) {}
 }

@@ -280,6 +280,28 @@ class GroupSealerTest {
     cluster.waitUntilRecovered();
   }
 
+  @Test
+  void refusesASubstationOnlyWhileAMajorityReportsItStalled() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    cluster.waitUntilRecovered();
+    cluster.runForMs(1000);
+
+    assertMaskAtStall(cluster, 0, List.of(0), InputFeed.ALL_PRESENT_MASK);
+    assertMaskAtStall(cluster, 1, List.of(1), InputFeed.ALL_PRESENT_MASK);
+    assertMaskAtStall(cluster, 2, List.of(1), InputFeed.ALL_PRESENT_MASK & ~0b10);
+    assertMaskAtStall(cluster, 1, List.of(), InputFeed.ALL_PRESENT_MASK);
+  }
+
+  private static void assertMaskAtStall(
+      SealingCluster cluster, int gatewayIndex, List<Integer> streamIds, int expectedMask) {
+    SimulatedNode gateway = cluster.gateways.get(gatewayIndex);
+    gateway.execute(() -> cluster.getRole(gateway).getSealer().setStalledSubstations(0, streamIds));
+    cluster.runForMs(500);
+    long firstTick = cluster.getTick() + 1;
+    cluster.runForMs(2000);
+    cluster.assertReleasedSince(firstTick, expectedMask, HEALTHY_LATENCY_US);
+  }
+
   private static void assertMaskAtBacklog(
       SealingCluster cluster, int gatewayIndex, long tickCount, int expectedMask) {
     SimulatedNode gateway = cluster.gateways.get(gatewayIndex);

@@ -1,0 +1,62 @@
+package io.bumpless.gateway.sealing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides which single substations of a group are refused because their commands are far behind.
+ * Like {@link BacklogLimit}, it takes a majority of members. A substation is identified by its
+ * input stream.
+ */
+final class StalledSubstations {
+  private record Report(List<Integer> streamIds, long expiryNs) {}
+
+  private final Members members;
+  private final List<Report> reportsByMember;
+  private boolean hasReportedStreams;
+
+  StalledSubstations(Members members) {
+    this.members = members;
+    reportsByMember =
+        new ArrayList<>(
+            Collections.nCopies(members.getCount(), new Report(List.of(), Long.MIN_VALUE)));
+  }
+
+  List<Integer> getLocalStreamIds() {
+    return reportsByMember.get(members.getOwnIndex()).streamIds();
+  }
+
+  void setLocalStreamIds(List<Integer> streamIds) {
+    setReport(members.getOwnIndex(), new Report(streamIds, Long.MAX_VALUE));
+  }
+
+  void addReport(int memberIndex, List<Integer> streamIds, long nowNs) {
+    setReport(memberIndex, new Report(streamIds, nowNs + BacklogLimit.REPORT_TIMEOUT_NS));
+  }
+
+  Set<Integer> findRefusedStreamIds(long nowNs) {
+    if (!hasReportedStreams) {
+      return Set.of();
+    }
+    Map<Integer, Integer> memberMasks = new HashMap<>();
+    for (int index = 0; index < reportsByMember.size(); index++) {
+      Report report = reportsByMember.get(index);
+      if (report.expiryNs() > nowNs) {
+        for (Integer streamId : report.streamIds()) {
+          memberMasks.merge(streamId, 1 << index, (first, second) -> first | second);
+        }
+      }
+    }
+    memberMasks.values().removeIf(memberMask -> !members.isMajority(memberMask));
+    return memberMasks.keySet();
+  }
+
+  private void setReport(int memberIndex, Report report) {
+    reportsByMember.set(memberIndex, report);
+    hasReportedStreams = reportsByMember.stream().anyMatch(each -> !each.streamIds().isEmpty());
+  }
+}
