@@ -27,3 +27,4 @@ It costs one list in `Progress`, in node protocol 3. An estimator whose commands
   delivered commands and recompute them. Neither was tried.
 - By reading: commands of a new epoch wait for all earlier ticks (bug 32), so a change that activates during the stall stops the group. And if its
   healthy substations all send nothing for a second, the group refuses inputs until the stall ends.
+- During the stall, `status` says that the group "gets no command on time", although some are.
