@@ -77,6 +77,11 @@ record BackupDirectory(Path path) {
     return manifest;
   }
 
+  /** Identifies the backup, because the manifest has the checksums of all other files. */
+  String computeManifestSha256() throws IOException {
+    return Sha256.computeHex(Files.readAllBytes(path.resolve(MANIFEST_NAME)));
+  }
+
   long computeStatesCrc32c() throws IOException {
     try (CheckedInputStream states =
         new CheckedInputStream(Files.newInputStream(requireFile(getStatesFile())), new CRC32C())) {

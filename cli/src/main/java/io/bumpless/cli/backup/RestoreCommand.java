@@ -11,6 +11,7 @@ import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.StateImport;
 import java.io.IOException;
@@ -45,23 +46,38 @@ public final class RestoreCommand extends OperatorCommand {
     BackupManifest manifest = directory.verifyFiles();
     StateClient states = client.getStateClient();
     manifest.describeFailures().ifPresent(output::printProgress);
-    OptionalLong interruptedId = findInterruptedRestore(client, manifest);
+    String comment =
+        "restored from a backup of epoch %d with manifest SHA-256 %s"
+            .formatted(manifest.epoch(), directory.computeManifestSha256());
+    OptionalLong interruptedId = findInterruptedRestore(client, manifest, comment);
     long importId =
         interruptedId.isPresent()
             ? interruptedId.getAsLong()
-            : submitRestore(client, directory, manifest);
+            : submitRestore(client, directory, manifest, comment);
     int exitCode = ChangeProgress.followChange(client, getChangeId(importId), output);
     states.deleteImport(importId);
     return exitCode;
   }
 
-  /** Returns the import of an earlier command whose change is applied or in progress. */
-  private static OptionalLong findInterruptedRestore(OperatorClient client, BackupManifest manifest)
-      throws IOException {
+  /**
+   * Returns the import of an earlier command whose change is in progress, or is the last applied
+   * one.
+   *
+   * @param comment identifies the backup; different backups can have equal states
+   */
+  private static OptionalLong findInterruptedRestore(
+      OperatorClient client, BackupManifest manifest, String comment) throws IOException {
     for (long importId : listImportIds(client.getStateClient(), manifest)) {
       try {
-        ChangeState state = client.getChange(getChangeId(importId)).state();
-        if (state == ChangeState.APPLIED || !state.isFinal()) {
+        ChangeStatus change = client.getChange(getChangeId(importId));
+        if (!change.state().isFinal()
+            || (change.state() == ChangeState.APPLIED
+                && change.epoch() == client.getStateClient().describeCut().epoch())) {
+          if (!change.comment().equals(comment)) {
+            throw new CommandException(
+                ExitCode.FAILURE,
+                "change " + change.id() + " restores another backup; restore onto a new cluster");
+          }
           return OptionalLong.of(importId);
         }
       } catch (ApiException e) {
@@ -75,7 +91,7 @@ public final class RestoreCommand extends OperatorCommand {
 
   /** Returns the id of the import. */
   private long submitRestore(
-      OperatorClient client, BackupDirectory directory, BackupManifest manifest)
+      OperatorClient client, BackupDirectory directory, BackupManifest manifest, String comment)
       throws IOException {
     StateClient states = client.getStateClient();
     if (states.describeCut().epoch() != 0) {
@@ -90,7 +106,7 @@ public final class RestoreCommand extends OperatorCommand {
     states.startRestore(
         new RestoreRequest(
             getChangeId(importId), manifest.safeguards(), manifest.failedComponents()));
-    client.submitChange(createRequest(manifest, importId));
+    client.submitChange(createRequest(manifest, importId, comment));
     return importId;
   }
 
@@ -139,7 +155,7 @@ public final class RestoreCommand extends OperatorCommand {
     return created.id();
   }
 
-  private ChangeRequest createRequest(BackupManifest manifest, long importId) {
+  private ChangeRequest createRequest(BackupManifest manifest, long importId, String comment) {
     SortedMap<String, Long> importedStates = new TreeMap<>();
     manifest
         .network()
@@ -150,7 +166,7 @@ public final class RestoreCommand extends OperatorCommand {
         manifest.network(),
         0L,
         false,
-        "restored from a backup of epoch " + manifest.epoch(),
+        comment,
         importedStates,
         false,
         null,

@@ -16,8 +16,10 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,9 +122,40 @@ class BackupAndRestoreTest {
     InProcessCluster.waitUntil(
         () -> cluster.runCommand("history", "--timeout=60").stdout().contains("restore-"));
     thread.interrupt();
-    if (command.get().exitCode() != 0) {
+    int exitCode = command.get().exitCode();
+    assertThat(
+            cluster
+                .runCommand("restore", copyWithoutSafeguards(backup), "--timeout=60")
+                .assertExitCode(1)
+                .stderr())
+        .contains("restore onto a new cluster");
+    if (exitCode != 0) {
       cluster.runForJson("restore", backup, "--timeout=60");
     }
+  }
+
+  /** Returns another backup with the same states. */
+  private static Path copyWithoutSafeguards(Path backup) throws IOException {
+    Path copy = Files.createDirectory(backup.resolveSibling("other-backup"));
+    try (Stream<Path> files = Files.list(backup)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    BackupDirectory directory = new BackupDirectory(copy);
+    BackupManifest original = directory.verifyFiles();
+    directory.writeManifest(
+        new BackupManifest(
+            original.formatVersion(),
+            original.epoch(),
+            original.ticksByRegion(),
+            original.network(),
+            original.states(),
+            original.statesCrc32c(),
+            List.of(),
+            original.auditRecord(),
+            original.failedComponents()));
+    return copy;
   }
 
   private static long getCutTick(InProcessCluster cluster, String regionName) throws IOException {
