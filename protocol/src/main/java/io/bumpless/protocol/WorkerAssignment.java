@@ -108,9 +108,17 @@ public record WorkerAssignment(
    *
    * @param outputs those that gateways may have delivered or depended on. They stay the component's
    *     outputs, whatever its steps compute in a replay
+   * @param hasPlaceholderState true if the state of those revisions may only replace a lost one
    */
   public record ForcedFailure(
-      long firstTick, long lastEpoch, @Since(3) @Nullable RecordedOutputs outputs) {
+      long firstTick,
+      long lastEpoch,
+      @Since(3) @Nullable RecordedOutputs outputs,
+      @Since(3) boolean hasPlaceholderState) {
+    public ForcedFailure(long firstTick, long lastEpoch, @Nullable RecordedOutputs outputs) {
+      this(firstTick, lastEpoch, outputs, false);
+    }
+
     public ForcedFailure(long firstTick, long lastEpoch) {
       this(firstTick, lastEpoch, null);
     }
@@ -124,7 +132,7 @@ public record WorkerAssignment(
     public ForcedFailure withCut(long cutTick) {
       return outputs == null || outputs.getEndTick() > cutTick + 1
           ? this
-          : new ForcedFailure(firstTick, lastEpoch, null);
+          : new ForcedFailure(firstTick, lastEpoch, null, hasPlaceholderState);
     }
   }
 

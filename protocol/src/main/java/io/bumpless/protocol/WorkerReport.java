@@ -20,7 +20,7 @@ public sealed interface WorkerReport extends Message {
    * @param replicas the facts from which a manager judges their health
    * @param unpreparedStreamIds replicas that still load, initialize, migrate or rehearse a revision
    *     that is not activated
-   * @param failures why the uncommitted epoch must be rolled back
+   * @param failures why the uncommitted epoch must be rolled back, or an activated one cannot run
    * @param rehearsals the passed rehearsals of the uncommitted epochs, in ascending order of their
    *     streams
    * @param checkpoints every snapshot on this worker's disk
@@ -74,8 +74,16 @@ public sealed interface WorkerReport extends Message {
     }
   }
 
-  /** A component whose revision of {@code epoch} cannot run. */
-  record Failure(long epoch, int streamId, String reason) {}
+  /**
+   * A component whose revision of {@code epoch} cannot run.
+   *
+   * @param isLoadFailure true if the revision is activated, and its code cannot be loaded
+   */
+  record Failure(long epoch, int streamId, String reason, boolean isLoadFailure) {
+    public Failure(long epoch, int streamId, String reason) {
+      this(epoch, streamId, reason, false);
+    }
+  }
 
   /**
    * A rehearsal that passed.

@@ -1,12 +1,15 @@
 package io.bumpless.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -17,11 +20,17 @@ import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.StateService;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A component whose steps fail keeps its state through plans and through a restore. */
@@ -77,6 +86,91 @@ class FailingComponentTest {
     assertThat(cut.regions().getFirst().snapshots().getFirst().isFailed()).isTrue();
   }
 
+  @Test
+  void refusesToExportALostStateAfterACut() {
+    loseState();
+
+    assertThatThrownBy(fixture::createExport).hasMessageContaining("its state was lost");
+
+    fixture.applyNetwork(createNetwork(2, 0));
+    fixture.waitForNextCut();
+    assertThat(exportImage(fixture)).isNotEmpty();
+  }
+
+  @Test
+  void keepsNoRestorePointOfALostStateAfterACut() {
+    loseState();
+    ChangeStatus change = fixture.applyNetwork(createNetwork(2, 0));
+    fixture.waitForNextCut();
+
+    ChangeStatus revert = fixture.restoreState(change, createNetwork(1, 0));
+
+    assertThat(revert.state()).isEqualTo(ChangeState.REFUSED);
+    assertThat(revert.reason()).contains("its state was lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsUnloadableCodeAndResumesAfterAChange(boolean isRemoval) throws IOException {
+    fixture.applyNetwork(createNetwork(1, 0));
+    fixture.waitForNextCut();
+    restartWorkersWithoutJar();
+    fixture.waitUntil(
+        () ->
+            fixture.fetchStatus().problems().stream()
+                .anyMatch(problem -> problem.formatSummary().contains("do not have the JAR")),
+        "status names the cause");
+    byte[] rebuiltJar = Arrays.copyOf(JAR, JAR.length + 1);
+    String rebuiltSha256 = Sha256.computeHex(rebuiltJar);
+    fixture.callLeader(service -> service.storeArtifact(rebuiltSha256, rebuiltJar));
+
+    ChangeStatus change =
+        fixture.applyNetwork(
+            isRemoval
+                ? SavedStateFixture.createNetwork("relay", 1, 1, 1024, 3)
+                : createNetwork(2, Long.MAX_VALUE, rebuiltSha256));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
+    fixture.waitForNextCut();
+    fixture.waitUntil(() -> listProblemKinds(fixture).isEmpty(), "the region is healthy");
+    assertThat(fixture.feed.getResults().values())
+        .filteredOn(result -> result.tick() >= change.activationTick() && result.command() != null)
+        .isNotEmpty()
+        .noneMatch(result -> result.hasFailed());
+  }
+
+  private void restartWorkersWithoutJar() throws IOException {
+    fixture.getNodes(NodeRole.MANAGER).forEach(SimulatedNode::crash);
+    for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
+      worker.crash();
+      worker.getStorage().delete("artifact-" + SHA256);
+      worker.start();
+    }
+    var denial = new WorkerCommand.ArtifactChunk(SHA256, -1, 0, new byte[0]);
+    for (int count = 0; count < 20; count++) {
+      fixture.simulation.runFor(Duration.ofMillis(100));
+      for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
+        worker.execute(
+            () -> fixture.cluster.getWorker(worker.getName()).handleMessage("manager-0", denial));
+      }
+    }
+    fixture.getNodes(NodeRole.MANAGER).forEach(SimulatedNode::start);
+  }
+
+  private void loseState() {
+    fixture.applyNetwork(createNetwork(1, 0));
+    fixture.waitForNextCut();
+    for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
+      worker.crash();
+      worker.setStorage(new MemoryStorage());
+      worker.start();
+    }
+    fixture.waitUntil(
+        () -> listProblemKinds(fixture).contains(Problem.Kind.COMPONENT_FAILED),
+        "the state is lost");
+    fixture.waitForNextCut();
+  }
+
   private Network failMigration() {
     fixture.applyNetwork(createNetwork(1, 0));
     long limitTick = getCurrentTick() + 100;
@@ -129,11 +223,15 @@ class FailingComponentTest {
   }
 
   private static Network createNetwork(int version, long limitTick) {
+    return createNetwork(version, limitTick, SHA256);
+  }
+
+  private static Network createNetwork(int version, long limitTick, String sha256) {
     ComponentDefinition definition =
         new ComponentDefinition(
             SavedStateFixture.COMPONENT,
             LastTickType.NAME,
-            SHA256,
+            sha256,
             Integer.toString(version),
             List.of("north"),
             List.of(),

@@ -52,7 +52,7 @@ final class SavedStateFixture {
 
   final Simulation simulation;
   final SubstationFeed feed;
-  private final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
 
   /** What the sequential interpreter does before each tick. */
   private final NavigableMap<Long, Consumer<Interpreter>> actionsByTick = new TreeMap<>();

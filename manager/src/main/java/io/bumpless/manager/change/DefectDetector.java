@@ -108,7 +108,7 @@ final class DefectDetector {
     List<Defect> defects = new ArrayList<>();
     for (DeployedComponent component : deployment.components().values()) {
       for (WorkerAssignment.ForcedFailure failure : component.trust().failures()) {
-        if (!component.trust().isStateLost()
+        if (!component.trust().hasPlaceholderState(failure.lastEpoch())
             && failure.lastEpoch() == component.revisions().getLast().epoch()) {
           defects.add(
               new Defect(

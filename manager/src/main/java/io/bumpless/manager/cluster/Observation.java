@@ -169,4 +169,14 @@ public record Observation(
             .toArray();
     return times[(times.length - 1) / 2];
   }
+
+  /** Returns the activated revisions of a component that {@code worker} cannot load. */
+  public List<WorkerReport.Failure> listLoadFailures(String worker, int streamId) {
+    WorkerReport.Status status = workers.get(worker);
+    return status == null || status.failures().isEmpty()
+        ? List.of()
+        : status.failures().stream()
+            .filter(failure -> failure.streamId() == streamId && failure.isLoadFailure())
+            .toList();
+  }
 }

@@ -75,6 +75,14 @@ public record ComponentHealth(DeployedComponent component, Observation observati
       if (observation.isDiverged(host, component.streamId())) {
         problems.addProblem(Problem.Kind.REPLICA_DIVERGED, name, name + " has diverged on " + host);
       }
+      for (WorkerReport.Failure failure :
+          observation.listLoadFailures(host, component.streamId())) {
+        problems.addProblem(
+            Problem.Kind.LOAD_FAILED,
+            name,
+            "%s cannot load the version of %s of epoch %d: %s"
+                .formatted(host, name, failure.epoch(), failure.reason()));
+      }
       WorkerReport.Status status = observation.workers().get(host);
       if (status != null) {
         collectStepProblems(host, status.steps(), problems);

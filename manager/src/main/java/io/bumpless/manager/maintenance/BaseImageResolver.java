@@ -23,14 +23,13 @@ final class BaseImageResolver {
 
   static void resolve(Evidence evidence, DeployedComponent component, Resolution resolution) {
     TransferMessage.Selector image = evidence.layout.findBaseImage(component);
-    if (image == null) {
-      return;
-    }
-    if (image.streamId() == component.streamId()
+    UnloadableRevision unloadable = UnloadableRevision.findReplaced(evidence, component);
+    if (image != null
+        && image.streamId() == component.streamId()
         && image.digest() == null
         && evidence.hasBaseImage(component)) {
       recordDigest(evidence, component, resolution);
-    } else if (isLost(evidence, component, image)) {
+    } else if (image != null && isLost(evidence, component, image)) {
       if (resolution.requestOutputs(component) || !areOutputsPreserved(evidence, component)) {
         return;
       }
@@ -40,15 +39,43 @@ final class BaseImageResolver {
           new WorkerAssignment.ForcedFailure(
               component.cutTick() + 1,
               component.revisions().getLast().epoch(),
-              resolution.reserveOutputs(outputs));
+              resolution.reserveOutputs(outputs),
+              /* hasPlaceholderState= */ true);
       resolution.updateTrust(component, trust -> trust.withFailure(failure, true));
       resolution.describe(
           Resolution.Kind.STATE_LOST,
           "no worker has the state of %s; every step fails until a change replaces, resets or removes the component",
           component.spec().name());
+    } else if (unloadable != null) {
+      failRevision(evidence, component, unloadable, resolution);
     } else if (component.trust().isCollectingOutputs() && component.trust().dispute() == null) {
       resolution.updateTrust(component, trust -> trust.withOutputCollection(false));
     }
+  }
+
+  /**
+   * No host can compute the remaining ticks of {@code revision}, and its successor waits for them.
+   */
+  private static void failRevision(
+      Evidence evidence,
+      DeployedComponent component,
+      UnloadableRevision revision,
+      Resolution resolution) {
+    if (resolution.requestOutputs(component) || !areOutputsPreserved(evidence, component)) {
+      return;
+    }
+    RecordedOutputs outputs =
+        OutputVote.mergeRecordings(evidence, component, Long.MAX_VALUE, Long.MAX_VALUE);
+    var failure =
+        new WorkerAssignment.ForcedFailure(
+            revision.firstTick(), revision.epoch(), resolution.reserveOutputs(outputs));
+    resolution.updateTrust(component, trust -> trust.withFailure(failure, false));
+    resolution.describe(
+        Resolution.Kind.COMPONENT_FAILED,
+        "no host can load the replaced version of %s; its steps from tick "
+            + revision.firstTick()
+            + " fail and leave its state unchanged",
+        component.spec().name());
   }
 
   /**

@@ -4,6 +4,7 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.SavedStateId;
+import io.bumpless.protocol.WorkerAssignment.Revision;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -63,7 +64,9 @@ final class RestorePointVote {
 
   /** Returns true if the state is lost, or if more replicas differ than one fault can explain. */
   boolean isUndecidable() {
+    Revision revision = deployment.findRevisionAt(component, stateTick);
     return component.trust().isStateLost()
+        || (revision != null && component.trust().hasPlaceholderState(revision.epoch()))
         || (digestsByHost.keySet().containsAll(component.hosting().hosts())
             && (digestsByHost.size() >= Replication.MIN_VOTING_REPLICA_COUNT
                 || stateTick <= component.cutTick())

@@ -47,6 +47,13 @@ final class ManagerStateService implements StateService {
         context -> {
           checkRange("id", request.id(), MAX_ID);
           DeployedComponent component = getComponent(context, request.component());
+          if (component.trust().hasPlaceholderState(component.revisions().getLast().epoch())) {
+            throw new ApiException(
+                Code.CONFLICT,
+                "cannot export "
+                    + request.component()
+                    + ": its state was lost, or it was already failed in the restored backup");
+          }
           String worker = chooseSource(context, component);
           String description =
               "exported the state of %s as export %d".formatted(request.component(), request.id());

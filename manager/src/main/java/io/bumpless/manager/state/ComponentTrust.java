@@ -76,6 +76,14 @@ public record ComponentTrust(
         .anyMatch(failure -> failure.firstTick() > cutTick && failure.firstTick() <= lastTick);
   }
 
+  /** Returns true if the revision of {@code epoch} is failed, and its true state may be lost. */
+  public boolean hasPlaceholderState(long epoch) {
+    return failures.stream()
+        .anyMatch(
+            failure ->
+                epoch <= failure.lastEpoch() && (isStateLost || failure.hasPlaceholderState()));
+  }
+
   public ComponentTrust withDispute(long newGeneration, @Nullable Dispute newDispute) {
     return new ComponentTrust(
         cutDigest,
@@ -141,7 +149,10 @@ public record ComponentTrust(
                 failure ->
                     failure.lastEpoch() == lastEpoch
                         ? new WorkerAssignment.ForcedFailure(
-                            failure.firstTick(), nextEpoch, failure.outputs())
+                            failure.firstTick(),
+                            nextEpoch,
+                            failure.outputs(),
+                            failure.hasPlaceholderState())
                         : failure)
             .toList(),
         isCollectingOutputs);

@@ -223,7 +223,8 @@ public record Deployment(
                         component
                             .trust()
                             .withFailure(
-                                new WorkerAssignment.ForcedFailure(0, component.creationEpoch()),
+                                new WorkerAssignment.ForcedFailure(
+                                    0, component.creationEpoch(), null, true),
                                 false))));
   }
 

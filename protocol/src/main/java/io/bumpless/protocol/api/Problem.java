@@ -36,6 +36,7 @@ public record Problem(
     NO_REPLICA_QUORUM(Severity.CRITICAL),
     COMMANDS_STOPPED(Severity.CRITICAL),
     INPUTS_REFUSED(Severity.CRITICAL),
+    LOAD_FAILED(Severity.WARNING),
     STEPS_FAILING(Severity.WARNING),
     CYCLES_MISSED(Severity.WARNING),
     GATEWAY_DOWN(Severity.WARNING),

@@ -11,9 +11,11 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.code.Outcome;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
+import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -49,8 +51,13 @@ final class CutLoad extends StateLoad {
    */
   static boolean isLoadable(ReplicaServices services, Replica replica) {
     TransferMessage.Selector image = replica.getPlan().baseImage();
-    return replica.getRevision(0).getFailure() == null
-        && (image == null || services.store().findImage(image) != null);
+    ReplicaRevision first = replica.getRevision(0);
+    if (image == null) {
+      return first.getFailure() == null || first.getPlaceholder() != null;
+    }
+    // An image needs no code, and the version that replaces unloadable code needs the state.
+    return Objects.equals(first.getFailure(), first.getLoadFailure())
+        && services.store().findImage(image) != null;
   }
 
   /** An operator chose a saved state, so an invalid one fails the change. */
@@ -75,6 +82,17 @@ final class CutLoad extends StateLoad {
   }
 
   private void createInitialState(Replica replica) {
+    Instance placeholder = replica.getRevision(0).getPlaceholder();
+    if (placeholder != null) {
+      services
+          .environment()
+          .scheduler()
+          .submit(
+              Scheduler.Lane.COMPUTE,
+              () -> Outcome.capture(placeholder::createState),
+              outcome -> continueInitialization(replica, outcome));
+      return;
+    }
     ComponentDefinition definition = requireNonNull(replica.getRevision(0).getDefinition());
     Timing timing = services.epochs().getTiming();
     services

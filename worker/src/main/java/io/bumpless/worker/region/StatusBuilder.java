@@ -2,6 +2,7 @@ package io.bumpless.worker.region;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
@@ -92,6 +93,7 @@ public final class StatusBuilder {
         }
         case RETIRED -> {}
       }
+      addLoadFailures(replica);
       State state = replica.getState();
       ReplicaRevision revision = replica.getCurrentRevision();
       Instance instance = revision == null ? null : revision.getInstance();
@@ -121,6 +123,24 @@ public final class StatusBuilder {
       addPreparation(region.getPreparationStatus());
     } else if (!region.getPlan().preparations().isEmpty()) {
       unpreparedStreamIds.addAll(region.getReplicas().keySet());
+    }
+  }
+
+  private void addLoadFailures(Replica replica) {
+    for (ReplicaRevision revision : replica.getRevisions()) {
+      String reason = revision.getLoadFailure();
+      if (reason != null
+          && revision.getPlaceholder() == null
+          && services.epochs().getActivationTick(revision.getEpoch()) != Epoch.NOT_ACTIVATED) {
+        failures.add(
+            new WorkerReport.Failure(
+                revision.getEpoch(),
+                replica.getStreamId(),
+                failures.size() < MAX_FAILURE_COUNT
+                    ? reason.replaceAll("\\s+", " ")
+                    : "see the worker's log",
+                /* isLoadFailure= */ true));
+      }
     }
   }
 

@@ -297,6 +297,10 @@ public final class Replica {
     return revisions.get(index);
   }
 
+  public List<ReplicaRevision> getRevisions() {
+    return revisions;
+  }
+
   public ReplicaRevision getNewestRevision() {
     return revisions.getLast();
   }

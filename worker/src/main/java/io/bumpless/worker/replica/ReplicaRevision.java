@@ -23,6 +23,7 @@ public final class ReplicaRevision {
   private final WorkerAssignment.Revision plan;
   private @Nullable Loaded loaded;
   private @Nullable String failure;
+  private @Nullable String loadFailure;
   private boolean isLoading;
 
   ReplicaRevision(Replica replica, WorkerAssignment.Revision plan) {
@@ -76,9 +77,30 @@ public final class ReplicaRevision {
     this.failure = failure;
   }
 
+  /** Returns why the code cannot be loaded, or null. */
+  public @Nullable String getLoadFailure() {
+    return loadFailure;
+  }
+
+  /** Returns the instance that replaces unloadable code once all its steps are failed, or null. */
+  public @Nullable Instance getPlaceholder() {
+    return loadFailure == null ? null : getInstance();
+  }
+
   /** Loads the code off the event loop, unless that has begun. */
   void loadCode(ReplicaServices services) {
     ComponentDefinition definition = plan.definition();
+    if (loadFailure != null
+        && loaded == null
+        && definition != null
+        && getForcedFailureTick()
+            <= Math.max(replica.getReplayTick(), services.epochs().getActivationTick(getEpoch()))
+        && getForcedFailureTick() != Long.MAX_VALUE) {
+      loaded =
+          new Loaded(
+              Instance.createUninstrumented(new PlaceholderType(), definition),
+              Provenance.computeIdentity(definition));
+    }
     if (loaded != null || isLoading || failure != null || definition == null) {
       return;
     }
@@ -95,7 +117,10 @@ public final class ReplicaRevision {
               isLoading = false;
               switch (outcome) {
                 case Outcome.Success<Loaded>(Loaded result) -> loaded = result;
-                case Outcome.Failure<Loaded>(String reason) -> setFailure(reason);
+                case Outcome.Failure<Loaded>(String reason) -> {
+                  loadFailure = reason;
+                  setFailure(reason);
+                }
               }
               replica.reportChange();
             });
