@@ -81,11 +81,39 @@ public final class Rehearsal extends ReferenceCounted {
    * @param threadCpuNs the CPU time of the calling thread
    */
   public Result run(List<TickInputs> ticks, LongSupplier threadCpuNs) {
+    return runAndClose(
+        () -> RehearsalRun.rehearse(candidate.get(), running, base, ticks, threadCpuNs));
+  }
+
+  /**
+   * Like {@link #run}, for an unchanged component whose producers change. It fails if the component
+   * accepts {@code liveTicks} but none of {@code ticks}.
+   *
+   * @param liveTicks the same ticks with the outputs of the running producers
+   * @param isDownstream true to omit the checks of {@link #run}; the result then counts no steps
+   */
+  public Result runConsumer(
+      List<TickInputs> ticks,
+      List<TickInputs> liveTicks,
+      boolean isDownstream,
+      LongSupplier threadCpuNs) {
+    return runAndClose(
+        () -> {
+          Instance consumer = candidate.get();
+          List<Value> outputs =
+              ConsumerCheck.checkInputs(consumer, base, ticks, liveTicks, threadCpuNs);
+          return isDownstream
+              ? new Result(outputs, 0, 0, 0, 0, null)
+              : RehearsalRun.rehearse(consumer, running, base, ticks, threadCpuNs);
+        });
+  }
+
+  private Result runAndClose(Supplier<Result> run) {
     if (!tryAddReference()) {
       return new Result(List.of(), 0, 0, 0, 0, "the rehearsal was cancelled");
     }
     try {
-      return RehearsalRun.rehearse(candidate.get(), running, base, ticks, threadCpuNs);
+      return run.get();
     } catch (ComponentException e) {
       return new Result(List.of(), 0, 0, 0, 0, e.getMessage());
     } catch (VirtualMachineError e) {

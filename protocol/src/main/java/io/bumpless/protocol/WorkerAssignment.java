@@ -152,7 +152,17 @@ public record WorkerAssignment(
    *
    * @param groupIds the input groups that can tell its activation tick, each as a stream of its own
    *     identifier
-   * @param rehearsedStreamIds the new and changed components, and the unchanged ones between them
+   * @param rehearsedStreamIds the new and changed components, the unchanged ones between them, and
+   *     their direct consumers
+   * @param downstreamIds the unchanged ones among them from which no path leads to a changed one
    */
-  public record Preparation(long epoch, List<Integer> groupIds, List<Integer> rehearsedStreamIds) {}
+  public record Preparation(
+      long epoch,
+      List<Integer> groupIds,
+      List<Integer> rehearsedStreamIds,
+      @Since(3) List<Integer> downstreamIds) {
+    public Preparation(long epoch, List<Integer> groupIds, List<Integer> rehearsedStreamIds) {
+      this(epoch, groupIds, rehearsedStreamIds, List.of());
+    }
+  }
 }

@@ -240,7 +240,8 @@ public final class Preparation {
     Set<Integer> streamIds = transition.collectStreamIds();
     for (WorkerReport.Status status : observation.workers().values()) {
       for (WorkerReport.Rehearsal passed : status.rehearsals()) {
-        if (!streamIds.contains(passed.streamId())) {
+        // The check of a downstream consumer counts no steps.
+        if (!streamIds.contains(passed.streamId()) || passed.stepCount() == 0) {
           continue;
         }
         rehearsals.computeIfAbsent(

@@ -186,7 +186,8 @@ public final class Layout {
             new WorkerAssignment.Preparation(
                 transition.epoch(),
                 groupIds,
-                transition.rehearsedStreamIds().stream().filter(streamIds::contains).toList()));
+                transition.rehearsedStreamIds().stream().filter(streamIds::contains).toList(),
+                transition.findDownstreamIds(overlap, streamIds)));
       }
     }
     RegionLayout.Source source =

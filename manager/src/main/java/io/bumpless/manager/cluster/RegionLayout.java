@@ -140,7 +140,8 @@ final class RegionLayout {
           new WorkerAssignment.Preparation(
               preparation.epoch(),
               preparation.groupIds(),
-              preparation.rehearsedStreamIds().stream().filter(streamIds::contains).toList()));
+              preparation.rehearsedStreamIds().stream().filter(streamIds::contains).toList(),
+              preparation.downstreamIds().stream().filter(streamIds::contains).toList()));
     }
     Region region = source.region();
     ComponentTrust.Dispute dispute = region.findDispute();

@@ -6,9 +6,12 @@ import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,5 +69,26 @@ public record Transition(
         .flatMap(group -> group.revisions().getFirst().substations().stream())
         .map(GatewayAssignment.SubstationPlan::name)
         .toList();
+  }
+
+  /** Returns the rehearsed components of one region from which no path leads to an edited one. */
+  public List<Integer> findDownstreamIds(Deployment overlap, Set<Integer> regionStreamIds) {
+    Set<Integer> downstreamIds = new TreeSet<>();
+    rehearsedStreamIds.stream().filter(regionStreamIds::contains).forEach(downstreamIds::add);
+    Deque<Integer> frontier = new ArrayDeque<>();
+    for (Edit edit : edits) {
+      if (edit.revision() != null
+          && !edit.isRewiredOnly()
+          && regionStreamIds.contains(edit.streamId())) {
+        frontier.add(edit.streamId());
+      }
+    }
+    while (!frontier.isEmpty()) {
+      int streamId = frontier.pop();
+      if (downstreamIds.remove(streamId)) {
+        frontier.addAll(overlap.getComponent(streamId).revisions().getLast().inputStreamIds());
+      }
+    }
+    return List.copyOf(downstreamIds);
   }
 }

@@ -266,7 +266,7 @@ final class RegionRunner implements FragmentHost {
           .computeIfAbsent(
               preparation.epoch(),
               epoch -> new RehearsalRound(services, peers, epoch, reconcileRequest))
-          .addComponents(preparation.rehearsedStreamIds());
+          .addComponents(preparation);
     }
     unplanned.values().forEach(RehearsalRound::cancel);
     rounds.keySet().removeAll(unplanned.keySet());

@@ -1,16 +1,20 @@
 package io.bumpless.worker.rehearsal;
 
+import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.worker.replica.Replica;
+import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ public final class RehearsalRound {
   private final RehearsalExchange exchange;
   private final long epoch;
   private final Set<Integer> rehearsedStreamIds = new HashSet<>();
+  private final Set<Integer> downstreamIds = new HashSet<>();
   private final Runnable onProgress;
   private final Map<Integer, ReplicaRehearsal> rehearsals = new TreeMap<>();
   private final Set<Integer> liveInputIds = new TreeSet<>();
@@ -37,8 +42,9 @@ public final class RehearsalRound {
   }
 
   /** A repair can add components to this worker while their change prepares. */
-  public void addComponents(List<Integer> streamIds) {
-    rehearsedStreamIds.addAll(streamIds);
+  public void addComponents(WorkerAssignment.Preparation preparation) {
+    rehearsedStreamIds.addAll(preparation.rehearsedStreamIds());
+    downstreamIds.addAll(preparation.downstreamIds());
   }
 
   public long getEpoch() {
@@ -72,16 +78,12 @@ public final class RehearsalRound {
             .mapToLong(Replica::getNextTick)
             .min()
             .orElseThrow();
-    List<Integer> inputIds =
-        waiting.stream()
-            .flatMap(replica -> replica.getNewestRevision().getInputStreamIds().stream())
-            .filter(streamId -> !isRehearsed(streamId))
-            .toList();
+    List<Integer> inputIds = waiting.stream().flatMap(this::listLiveInputIds).toList();
     if (liveInputIds.addAll(inputIds) || liveInputs == null) {
       liveInputs = new RecentInputs(services, liveInputIds, regionTick, onProgress);
     }
     for (Replica replica : waiting) {
-      if (liveInputs.isComplete() && replica.isNewestRevisionPrepared()) {
+      if (liveInputs.isComplete() && (replica.isNewestRevisionPrepared() || isSkipped(replica))) {
         startIfInputsExist(replica, liveInputs, regionTick);
       }
     }
@@ -89,6 +91,33 @@ public final class RehearsalRound {
 
   public void cancel() {
     rehearsals.values().forEach(ReplicaRehearsal::cancel);
+  }
+
+  /**
+   * Returns true for a downstream replica that cannot load, or has yet to reach an earlier change.
+   */
+  private boolean isSkipped(Replica replica) {
+    ReplicaRevision current = replica.getCurrentRevision();
+    return downstreamIds.contains(replica.getStreamId())
+        && (replica.getNewestRevision().getFailure() != null
+            || (current != null && current.getEpoch() < replica.getRevision(epoch - 1).getEpoch()));
+  }
+
+  /** Returns the running revision if this epoch keeps its definition, and otherwise null. */
+  private @Nullable ReplicaRevision findUnchangedRevision(Replica replica) {
+    ReplicaRevision running = replica.getRevision(epoch - 1);
+    return running.getEpoch() < epoch
+            && Objects.equals(running.getDefinition(), replica.getNewestRevision().getDefinition())
+        ? running
+        : null;
+  }
+
+  private Stream<Integer> listLiveInputIds(Replica replica) {
+    ReplicaRevision unchanged = findUnchangedRevision(replica);
+    return Stream.concat(
+        replica.getNewestRevision().getInputStreamIds().stream()
+            .filter(streamId -> !isRehearsed(streamId)),
+        unchanged == null ? Stream.empty() : unchanged.getInputStreamIds().stream());
   }
 
   private void startIfInputsExist(Replica replica, RecentInputs recent, long regionTick) {
@@ -105,6 +134,13 @@ public final class RehearsalRound {
     }
     if (payloadsByInput.size() == inputIds.size()) {
       int streamId = replica.getStreamId();
+      ReplicaRevision unchanged = findUnchangedRevision(replica);
+      ReplicaRehearsal.Baseline baseline =
+          unchanged == null
+              ? null
+              : new ReplicaRehearsal.Baseline(
+                  unchanged.getInputStreamIds().stream().map(recent::getPayloads).toList(),
+                  downstreamIds.contains(streamId));
       rehearsals.put(
           streamId,
           new ReplicaRehearsal(
@@ -112,6 +148,7 @@ public final class RehearsalRound {
               replica,
               chooseFirstTick(replica, regionTick),
               payloadsByInput,
+              baseline,
               outputs ->
                   exchange.addOutputs(
                       new WorkerPeerMessage.RehearsalOutputs(epoch, streamId, outputs))));

@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Rehearses a replica's newest revision on forks of its state, off the event loop. */
 public final class ReplicaRehearsal {
-  private final Rehearsal rehearsal;
+  /**
+   * The inputs of an unchanged component from its running producers, and its position in the
+   * change.
+   */
+  record Baseline(List<List<byte[]>> payloadsByInput, boolean isDownstream) {}
+
+  private final @Nullable Rehearsal rehearsal;
   private WorkerReport.@Nullable Rehearsal report;
   private @Nullable String failure;
   private boolean isCancelled;
@@ -33,18 +39,32 @@ public final class ReplicaRehearsal {
       Replica replica,
       long firstTick,
       List<List<byte[]>> payloadsByInput,
+      @Nullable Baseline baseline,
       Consumer<List<byte[]>> onOutputs) {
+    if (baseline != null && baseline.isDownstream() && !canStep(replica)) {
+      // A consumer's own defect must not block a change of its producer.
+      rehearsal = null;
+      environment
+          .scheduler()
+          .schedule(
+              0,
+              () ->
+                  handleResult(
+                      replica, new Rehearsal.Result(List.of(), 0, 0, 0, 0, null), onOutputs));
+      return;
+    }
     ReplicaRevision current = requireNonNull(replica.getCurrentRevision());
     // The code of a revision that a resolution has failed is never run again.
     boolean isComparable =
         replica.getNextTick() != Replica.UNKNOWN_TICK
             && current.getForcedFailureTick() == Long.MAX_VALUE;
     Instance candidate = requireNonNull(replica.getNewestRevision().getInstance());
-    rehearsal =
+    Rehearsal opened =
         new Rehearsal(
             candidate::createSibling,
             isComparable ? current.getInstance() : null,
             replica.getState());
+    rehearsal = opened;
     environment
         .scheduler()
         .submit(
@@ -52,9 +72,15 @@ public final class ReplicaRehearsal {
             () ->
                 HeapGuard.callGuarded(
                     () ->
-                        rehearsal.run(
-                            createTicks(firstTick, payloadsByInput),
-                            environment.clock()::getThreadCpuNs)),
+                        baseline == null
+                            ? opened.run(
+                                createTicks(firstTick, payloadsByInput),
+                                environment.clock()::getThreadCpuNs)
+                            : opened.runConsumer(
+                                createTicks(firstTick, payloadsByInput),
+                                createTicks(firstTick, baseline.payloadsByInput()),
+                                baseline.isDownstream(),
+                                environment.clock()::getThreadCpuNs)),
             result -> handleResult(replica, result, onOutputs));
   }
 
@@ -69,7 +95,16 @@ public final class ReplicaRehearsal {
 
   void cancel() {
     isCancelled = true;
-    rehearsal.close();
+    if (rehearsal != null) {
+      rehearsal.close();
+    }
+  }
+
+  private static boolean canStep(Replica replica) {
+    ReplicaRevision newest = replica.getNewestRevision();
+    return replica.isNewestRevisionPrepared()
+        && newest.getForcedFailureTick() == Long.MAX_VALUE
+        && requireNonNull(newest.getInstance()).canRunOn(requireNonNull(replica.getState()));
   }
 
   private static List<Rehearsal.TickInputs> createTicks(

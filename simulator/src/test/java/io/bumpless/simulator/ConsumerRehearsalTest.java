@@ -1,0 +1,77 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.RestoreRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An unchanged consumer is checked on the outputs of its changed producer. */
+class ConsumerRehearsalTest {
+  private static final byte[] JAR = DefectiveArtifact.createJar(FixedSizeType.class);
+  private static final String SHA256 = Sha256.computeHex(JAR);
+
+  @ParameterizedTest
+  @CsvSource({"24, 16, ROLLED_BACK", "24, 32, APPLIED", "8, 16, APPLIED", "8, 24, APPLIED"})
+  void rollsBackOnlyAnEditThatMakesTheConsumerFail(
+      int oldBytes, int newBytes, ChangeState expected) {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    // A restore is not rehearsed, so the consumer may fail from the start.
+    fixture.callStateService(
+        service -> service.startRestore(new RestoreRequest("change-1", List.of(), List.of())));
+    assertThat(fixture.applyNetwork(createNetwork(oldBytes)).state())
+        .isEqualTo(ChangeState.APPLIED);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change = fixture.applyNetwork(createNetwork(newBytes));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
+    if (expected == ChangeState.ROLLED_BACK) {
+      assertThat(change.reason()).contains("consumer on worker-", "changed producers");
+    }
+  }
+
+  private static Network createNetwork(int producerBytes) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        List.of(
+            createComponent("consumer", "producer", 24, 8),
+            createComponent("producer", "north", 0, producerBytes)));
+  }
+
+  private static ComponentSpec createComponent(
+      String name, String input, int inputBytes, int outputBytes) {
+    return new ComponentSpec(
+        new ComponentDefinition(
+            name,
+            FixedSizeType.NAME,
+            SHA256,
+            "1",
+            List.of(input),
+            List.of(),
+            200,
+            new TreeMap<>(
+                Map.of(
+                    "input_bytes",
+                    Integer.toString(inputBytes),
+                    "output_bytes",
+                    Integer.toString(outputBytes))),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false),
+        3,
+        List.of());
+  }
+}
