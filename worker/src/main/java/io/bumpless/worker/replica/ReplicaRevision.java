@@ -98,8 +98,7 @@ public final class ReplicaRevision {
         && getForcedFailureTick() != Long.MAX_VALUE) {
       loaded =
           new Loaded(
-              Instance.createUninstrumented(new PlaceholderType(), definition),
-              Provenance.computeIdentity(definition));
+              PlaceholderType.createInstance(definition), Provenance.computeIdentity(definition));
     }
     if (loaded != null || isLoading || failure != null || definition == null) {
       return;
