@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StepStatistics.ProblemKind;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -174,6 +175,41 @@ class AutomaticRevertTest {
     cluster.runSeconds(3);
 
     assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void electionDoesNotReopenThePeriodAfterASubstationIsRenamed() {
+    applyUpgrade(20_000);
+    cluster.network.substations.remove("sub-0");
+    cluster.network.substations.put("renamed", new SubstationSpec("renamed", "control-0", null));
+    cluster.network.getComponent("filter-0").inputs = List.of("renamed");
+    cluster.applyChange("rename");
+    cluster.runSeconds(40);
+    cluster.takeCheckpoint();
+    cluster.runSeconds(2);
+    cluster.replaceLeader();
+    cluster.runSeconds(3);
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void revertsTheEarlierChangeIfTheRevertOfALaterOneFails() {
+    enableSafeguard(Safeguard.AUTO_REVERT);
+    applyUpgrade(0);
+    cluster.network.getComponent("filter-0").params.put("gain", "3");
+    long epoch = cluster.applyChange("setting").epoch();
+    cluster.workers.getFirst().failing.add("filter-0");
+    cluster.workers.getFirst().lastFailingEpoch = epoch + 3;
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(10);
+
+    assertThat(cluster.getChange("setting-revert-3").state()).isEqualTo(ChangeState.ROLLED_BACK);
+    assertThat(getRunningVersion()).isEqualTo("1");
   }
 
   private void applyUpgrade(long autoRevertMs) {

@@ -33,6 +33,7 @@ final class FakeWorker implements Role {
   final Set<String> failing = new HashSet<>();
   final SortedMap<String, Long> droppedTables = new TreeMap<>();
 
+  long lastFailingEpoch = Long.MAX_VALUE;
   boolean storesAssignments = true;
   boolean answersInspections = true;
   boolean storesCheckpoints = true;
@@ -106,7 +107,12 @@ final class FakeWorker implements Role {
   private WorkerReport.Status createStatus(long sequence) {
     int[] streamIds = findStreamIds(_ -> true);
     int[] laggingIds = findStreamIds(plan -> transferring.contains(getName(plan)));
-    int[] failingIds = findStreamIds(plan -> isPending(plan) && failing.contains(getName(plan)));
+    int[] failingIds =
+        findStreamIds(
+            plan ->
+                isPending(plan)
+                    && failing.contains(getName(plan))
+                    && assignment.latestEpoch() <= lastFailingEpoch);
     return new WorkerReport.Status(
         sequence,
         1,
@@ -133,7 +139,7 @@ final class FakeWorker implements Role {
         IntStream.of(failingIds)
             .mapToObj(id -> new WorkerReport.Failure(assignment.latestEpoch(), id, "step threw"))
             .toList(),
-        IntStream.of(findStreamIds(this::isPending))
+        IntStream.of(findStreamIds(plan -> isPending(plan) || isRehearsed(plan)))
             .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000, rehearsalDigest))
             .toList(),
         IntStream.of(laggingIds)
@@ -151,6 +157,12 @@ final class FakeWorker implements Role {
         0,
         steps,
         clusterRevision);
+  }
+
+  private boolean isRehearsed(WorkerAssignment.ComponentPlan plan) {
+    return assignment.regions().stream()
+        .flatMap(region -> region.preparations().stream())
+        .anyMatch(preparation -> preparation.rehearsedStreamIds().contains(plan.streamId()));
   }
 
   private boolean isPending(ComponentPlan plan) {

@@ -149,6 +149,41 @@ class RevertTest {
   }
 
   @Test
+  void secondRevertKeepsALaterEqualEdit() {
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.applyChange("first");
+    cluster.submitRevert("undo", "first", false);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+    cluster.applyChange("second");
+
+    cluster.submitRevert("undo-again", "first", false);
+    cluster.awaitState("undo-again", ChangeState.APPLIED);
+
+    assertThat(cluster.getComponent("filter-0").spec().definition().version()).isEqualTo("2");
+  }
+
+  @Test
+  void restoresAnInputWhoseLaterReplacementIsReverted() {
+    for (String name : List.of("second", "third", "extra")) {
+      cluster.network.addComponent(name, "sub-0");
+    }
+    cluster.applyChange("producers");
+    for (List<String> inputs :
+        List.of(List.of("second"), List.of("third"), List.of("third", "extra"))) {
+      cluster.network.getComponent("control-0").inputs = inputs;
+      cluster.applyChange(inputs.getLast());
+    }
+
+    for (String id : List.of("third", "second")) {
+      cluster.submitRevert("undo-" + id, id, false);
+      cluster.awaitState("undo-" + id, ChangeState.APPLIED);
+    }
+
+    assertThat(cluster.getComponent("control-0").spec().definition().inputs())
+        .containsExactly("filter-0", "extra");
+  }
+
+  @Test
   void keepsLaterEditsThatHaveTheRevertedValues() {
     filter.version = "2";
     filter.params.put("gain", "16");

@@ -10,6 +10,7 @@ import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RevertRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,10 +53,12 @@ public final class AutomaticReverter {
       List<Change> candidates = findWatchingChanges(defect, editsByChange);
       candidates.forEach(
           change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
-      // A defect that outlasts this revert is then attributed to the next candidate.
-      if (!candidates.isEmpty() && revertedIds.add(candidates.getFirst().getId())) {
-        proposeRevert(candidates.getFirst(), defect);
-      }
+      // If this revert fails, or the defect outlasts it, the next candidate follows.
+      candidates.stream()
+          .filter(change -> !hasFailedRevert(change))
+          .findFirst()
+          .filter(change -> revertedIds.add(change.getId()))
+          .ifPresent(change -> proposeRevert(change, defect));
     }
     return defectsByChange;
   }
@@ -101,10 +104,21 @@ public final class AutomaticReverter {
                 .countTicks(1000 * change.submission().autoRevertMs());
   }
 
+  private List<Change> listAttempts(Change change) {
+    return context.getState().getChanges().findReverts(change.getId()).stream()
+        .filter(Change::isAutomaticRevert)
+        .toList();
+  }
+
+  private boolean hasFailedRevert(Change change) {
+    List<ChangeState> states = listAttempts(change).stream().map(Change::state).toList();
+    return states.contains(ChangeState.REFUSED)
+        || Collections.frequency(states, ChangeState.ROLLED_BACK) >= MAX_ATTEMPT_COUNT;
+  }
+
   private void proposeRevert(Change change, DefectDetector.Defect defect) {
     ChangeQueue changes = context.getState().getChanges();
-    List<Change> attempts =
-        changes.findReverts(change.getId()).stream().filter(Change::isAutomaticRevert).toList();
+    List<Change> attempts = listAttempts(change);
     if (attempts.size() < MAX_ATTEMPT_COUNT
         && attempts.stream().allMatch(attempt -> attempt.state() == ChangeState.ROLLED_BACK)
         && changes.hasCapacity(true)) {

@@ -102,9 +102,16 @@ public final class RunTimeTracker {
             : selectGroups(change, initialDeployment).stream()
                 .mapToLong(GroupPlan::cutTick)
                 .min()
-                .orElse(0);
+                .orElseGet(this::findNewestInitialCutTick);
     return Math.max(
         tick, Math.max(change.result().epoch().activationTick(), change.result().outageEndTick()));
+  }
+
+  private long findNewestInitialCutTick() {
+    return initialDeployment.groups().values().stream()
+        .mapToLong(GroupPlan::cutTick)
+        .max()
+        .orElse(0);
   }
 
   /**

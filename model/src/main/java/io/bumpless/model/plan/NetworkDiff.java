@@ -142,10 +142,16 @@ public record NetworkDiff(
     later.substations.stream()
         .filter(edit -> edit.before() == null || edit.after() == null)
         .forEach(edit -> names.remove(edit.name()));
-    NetworkDiff retained = selectEntries(names);
-    Network edited =
-        NetworkMerge.applyEdits(later.selectEntries(names), retained.createNewEntries());
-    return compute(retained.revertIn(edited), edited);
+    NetworkDiff forward = later.selectEntries(names);
+    NetworkDiff backward = compute(forward.createNewEntries(), forward.createOldEntries());
+    // Of a later edit's two values, at least one differs from this edit's result.
+    return selectEntries(names).rebaseOnto(forward).rebaseOnto(backward).rebaseOnto(forward);
+  }
+
+  /** Returns the edits whose results remain after {@code later}. */
+  private NetworkDiff rebaseOnto(NetworkDiff later) {
+    Network edited = NetworkMerge.applyEditsBySlot(later, createNewEntries());
+    return compute(revertIn(edited), edited);
   }
 
   /**

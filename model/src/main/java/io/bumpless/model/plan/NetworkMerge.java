@@ -45,13 +45,32 @@ public final class NetworkMerge {
 
   /** Returns {@code running} with {@code edits}, which take precedence in a conflict. */
   public static Network applyEdits(NetworkDiff edits, Network running) {
+    return mergeNetwork(edits, running, inputs -> inputs.mergeField(list -> list));
+  }
+
+  /** Like {@link #applyEdits}, but each slot of a list of inputs is a field of its own. */
+  static Network applyEditsBySlot(NetworkDiff edits, Network running) {
+    return mergeNetwork(
+        edits,
+        running,
+        inputs ->
+            inputs.base().equals(inputs.running())
+                ? inputs.edited()
+                : InputReversal.revertInputs(inputs.edited(), inputs.base(), inputs.running()));
+  }
+
+  private static Network mergeNetwork(
+      NetworkDiff edits,
+      Network running,
+      Function<Versions<List<String>>, List<String>> inputMerger) {
     Map<String, ComponentSpec> components =
         NetworkDiff.indexByName(running.components(), ComponentSpec::name);
     for (NetworkDiff.ComponentEdit edit : edits.components()) {
       components.compute(
           edit.name(),
           (_, current) ->
-              mergeEntry(edit.before(), edit.after(), current, NetworkMerge::mergeComponent));
+              mergeEntry(
+                  edit.before(), edit.after(), current, spec -> mergeComponent(spec, inputMerger)));
     }
     Map<String, SubstationSpec> substations =
         NetworkDiff.indexByName(running.substations(), SubstationSpec::name);
@@ -158,7 +177,8 @@ public final class NetworkMerge {
         spec.<@Nullable String>mergeField(SubstationSpec::group));
   }
 
-  private static ComponentSpec mergeComponent(Versions<ComponentSpec> spec) {
+  private static ComponentSpec mergeComponent(
+      Versions<ComponentSpec> spec, Function<Versions<List<String>>, List<String>> inputMerger) {
     Versions<ComponentDefinition> definition = spec.selectField(ComponentSpec::definition);
     return new ComponentSpec(
         new ComponentDefinition(
@@ -166,8 +186,8 @@ public final class NetworkMerge {
             definition.mergeField(ComponentDefinition::type),
             definition.<@Nullable String>mergeField(ComponentDefinition::artifactSha256),
             definition.mergeField(ComponentDefinition::version),
-            definition.mergeField(ComponentDefinition::inputs),
-            definition.mergeField(ComponentDefinition::delayedInputs),
+            inputMerger.apply(definition.selectField(ComponentDefinition::inputs)),
+            inputMerger.apply(definition.selectField(ComponentDefinition::delayedInputs)),
             definition.mergeField(ComponentDefinition::wcetUs),
             mergeParams(definition.selectField(ComponentDefinition::params)),
             definition.mergeField(ComponentDefinition::onFailedInput),
