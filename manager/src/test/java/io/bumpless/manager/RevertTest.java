@@ -157,7 +157,7 @@ class RevertTest {
     cluster.applyChange("second");
 
     cluster.submitRevert("undo-again", "first", false);
-    cluster.awaitState("undo-again", ChangeState.APPLIED);
+    cluster.awaitState("undo-again", ChangeState.REFUSED);
 
     assertThat(cluster.getComponent("filter-0").spec().definition().version()).isEqualTo("2");
   }

@@ -1,0 +1,14 @@
+# Bug 143: a lost state is exported and restored
+
+Found by a model that tested the fixes of saved states. One cut after a component had lost its state, `state export` wrote the initial state,
+and `revert --restore-state` started from it.
+
+**Cause.** The only record of the loss was a flag that the next cut clears.
+
+**Fix.** The forced failure records that its revisions have a placeholder state. Exports refuse such a state, its restore point is discarded,
+and automatic reverts do not count it as a defect. A component that was failed in a restored backup is treated likewise, because a backup
+does not say why it failed.
+
+**Cost.** One field in formats 3. A loss that an earlier release logged is recognized only until its first cut.
+
+**Tests.** `FailingComponentTest.refusesToExportALostStateAfterACut` and `keepsNoRestorePointOfALostStateAfterACut`.
