@@ -140,7 +140,10 @@ final class FakeWorker implements Role {
             .mapToObj(id -> new WorkerReport.Failure(assignment.latestEpoch(), id, "step threw"))
             .toList(),
         IntStream.of(findStreamIds(plan -> isPending(plan) || isRehearsed(plan)))
-            .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000, rehearsalDigest))
+            .mapToObj(
+                id ->
+                    new WorkerReport.Rehearsal(
+                        id, isDownstream(id) ? 0 : 8, 3, 1000, rehearsalDigest))
             .toList(),
         IntStream.of(laggingIds)
             .mapToObj(id -> new WorkerReport.Transfer(id, false, 4, 8))
@@ -163,6 +166,12 @@ final class FakeWorker implements Role {
     return assignment.regions().stream()
         .flatMap(region -> region.preparations().stream())
         .anyMatch(preparation -> preparation.rehearsedStreamIds().contains(plan.streamId()));
+  }
+
+  private boolean isDownstream(int streamId) {
+    return assignment.regions().stream()
+        .flatMap(region -> region.preparations().stream())
+        .anyMatch(preparation -> preparation.downstreamIds().contains(streamId));
   }
 
   private boolean isPending(ComponentPlan plan) {
