@@ -102,7 +102,12 @@ class TransportSecurityTest {
   void acceptsNodesEverywhereAndClientsOnlyAtGateways(NodeRole role) throws Exception {
     startNode(role);
     for (Kind kind : Kind.values()) {
-      RawPeer peer = connectPeer(issueCredential(kind, kind.name()));
+      // Issuing a node's credential again would rotate the running node's certificate.
+      Credential credential =
+          kind.isNode()
+              ? directory.readCredential(kind.name())
+              : issueCredential(kind, kind.name());
+      RawPeer peer = connectPeer(credential);
       if (kind.isNode() || role == NodeRole.GATEWAY) {
         assertThat(peer.exchangeHello().getNodeCertificate())
             .isEqualTo(nodeCredential.certificate());
