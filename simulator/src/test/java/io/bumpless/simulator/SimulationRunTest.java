@@ -26,4 +26,10 @@ class SimulationRunTest {
   void seedReplaysExactly() {
     assertThat(SimulationRun.runSeed(4)).isEqualTo(SimulationRun.runSeed(4));
   }
+
+  /** In this run, a wave leaves its group without commands, although every tick is computed. */
+  @Test
+  void rolloutEndsInARegionWithoutCommands() {
+    assertThat(SimulationRun.runSeed(31921).counters()).containsKey("rollout COMPLETED");
+  }
 }

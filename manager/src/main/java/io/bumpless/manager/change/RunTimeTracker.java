@@ -115,8 +115,7 @@ public final class RunTimeTracker {
   }
 
   /**
-   * Returns nothing while a group of {@code change} is unavailable. If none is left, any group
-   * counts.
+   * Returns nothing while a group of {@code change} is stalled. If none is left, any group counts.
    */
   private OptionalLong findSealedTick(Change change, Observation observation) {
     Deployment deployment = context.getState().getDesired().deployment();
@@ -130,7 +129,7 @@ public final class RunTimeTracker {
     if (groups.isEmpty()) {
       return deployment.groups().values().stream().mapToLong(sealedTick).max();
     }
-    return groups.stream().anyMatch(group -> GroupHealth.isUnavailable(group, observation))
+    return groups.stream().anyMatch(group -> GroupHealth.isStalled(group, observation))
         ? OptionalLong.empty()
         : groups.stream().mapToLong(sealedTick).min();
   }

@@ -70,8 +70,10 @@ public final class GroupHealth {
     return group.gateways().stream().anyMatch(gateway -> findDeficit(gateway).isPresent());
   }
 
-  public static boolean isUnavailable(GatewayAssignment.GroupPlan group, Observation observation) {
-    return new GroupHealth(group, observation).isUnavailable();
+  /** Returns true if the ticks of {@code group} are not being computed, whatever their outputs. */
+  public static boolean isStalled(GatewayAssignment.GroupPlan group, Observation observation) {
+    GroupHealth health = new GroupHealth(group, observation);
+    return !health.hasMajority() || health.getOverdueBacklogUs() > 0;
   }
 
   boolean isUnavailable() {
