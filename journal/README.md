@@ -86,6 +86,7 @@ time; the [manual](../README.md#documentation) describes today's.
 
 - [The first runs with fragments](first-runs-with-fragments.md)
 - [Fragments against `3faf640`](runs-against-the-release.md)
+- [What the bug fixes cost](cost-of-the-fixes.md)
 - [The baseline](baseline.md)
 - [Scenarios with faults and large state, before fragments](performance-before-fragments.md)
 - [Benchmark results, before fragments](benchmark-results-before-fragments.md)
@@ -111,6 +112,10 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 8: a migration that throws after the commit](bug-8-migration-throws-after-commit.md)
 - [Bug 9: gateways that started with fast clocks sealed the future](bug-9-fast-clocks-at-start.md)
 - [Bug 10: admission ignores that a migration widens records](bug-10-admission-ignores-that-migration-widens-records.md)
+- [Bug 11: a busy cluster stays late after a fault](bug-11-lateness-after-a-fault.md)
+- [Bug 12: a partly stalled group stops its healthy commands](bug-12-partly-stalled-group.md)
+- [Bug 14: the managers of a local cluster may elect no leader on busy cores](bug-14-local-managers-starve.md)
+- [Bug 16: a single fault sometimes causes a stall](bug-16-unexplained-stall.md)
 - [Bug 17: a full collection made a tick late during a fault](bug-17-collection-during-a-fault.md)
 - [Bug 18: Cycles are late at the first cut after a diverging version](bug-18-late-cycles-after-revert.md)
 - [Bug 21: overloaded machines revert a good change](bug-21-overloaded-machines-revert-good-change.md)
@@ -205,6 +210,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 114: a half-copied credential was never adopted](bug-114-half-copied-credential.md)
 - [Bug 115: a revert escapes the audit record and a safeguard](bug-115-revert-escapes-audit-record-and-safeguard.md)
 - [Bug 116: `doctor` accepted another cluster's credential](bug-116-doctor-accepts-foreign-credential.md)
+- [Bug 117: a large static leak makes other regions late](bug-117-static-leak-delays-other-regions.md)
 - [Bug 118: other failures hide a watched defect](bug-118-other-failures-hide-watched-defect.md)
 - [Bug 119: `set` applies a corrupted value](bug-119-set-applies-corrupted-value.md)
 - [Bug 120: resetting a producer restarts its failed consumer](bug-120-resetting-producer-restarts-its-failed-consumer.md)
@@ -230,3 +236,15 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 140: an exception in a Python listener disabled fail-safe](bug-140-python-listener-exception.md)
 - [Bug 141: a lazily allocated scratch object changes other hashes](bug-141-scratch-object-changes-hashes.md)
 - [Bug 142: the data error of a stream's second PMU opened a healthy breaker](bug-142-second-pmu-quality-ignored.md)
+- [Bug 143: a lost state is exported and restored](bug-143-lost-state-is-exported.md)
+- [Bug 144: a restore follows that of another backup](bug-144-restore-follows-another-backup.md)
+- [Bug 145: an unloadable version stalls its region](bug-145-unloadable-version-stalls-its-region.md)
+- [Bug 146: a producer's edit makes its consumer fail](bug-146-producer-edit-fails-its-consumer.md)
+- [Bug 147: an invalid digest file stopped a manager's compaction](bug-147-invalid-digest-stops-compaction.md)
+- [Bug 148: a restarted manager hung after it installed a snapshot](bug-148-snapshot-installed-into-longer-log.md)
+- [Bug 149: an election reopens an automatic revert period](bug-149-election-reopens-a-revert-period.md)
+- [Bug 150: a revert keeps a replaced input](bug-150-revert-keeps-a-replaced-input.md)
+- [Bug 151: a revert undoes an equal later edit](bug-151-revert-undoes-an-equal-edit.md)
+- [Bug 152: a failed automatic revert blocks the next](bug-152-failed-revert-blocks-the-next.md)
+- [Bug 153: a comma in a manager's data directory gave a misleading error](bug-153-comma-in-data-directory.md)
+- [Bug 154: a rollout waited for ever in a region without commands](bug-154-rollout-waits-without-commands.md)
