@@ -60,6 +60,11 @@ final class RatisSettings {
     Member self = cluster.getMember(credential.identity().name());
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LeaseRpcType());
+    // Ratis splits its storage directories at commas, and has no escape for one.
+    if (directory.toAbsolutePath().toString().contains(",")) {
+      throw new IOException(
+          "a manager's directory=" + directory.toAbsolutePath() + " must not contain a comma");
+    }
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     GrpcConfigKeys.Server.setHost(
         properties, ListenAddress.resolveHost(self.host()).getHostAddress());
