@@ -11,3 +11,6 @@ s. If every substation is silent, nothing distinguishes a fast clock from a long
 **Cost.** After an outage of all its gateways, a group without inputs resumes 2 s later.
 
 **Test.** `ClockStepTest.aStartWithFastClocksSealsNoFutureTick`.
+
+**Still open** if inputs resume more than 2 s after the start, as a model that tested the fix showed. `status` then names no cause.
+`aStartWithFastClocksAndSilentSubstationsSealsNoFutureTick` is expected to fail.

@@ -193,6 +193,20 @@ class DeliveryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 155: a new epoch waits for all earlier commands of its group",
+      withExceptions = AssertionError.class)
+  void deliversANewEpochWhileAnotherSubstationStalls() {
+    int unpublishedStreamId = 9;
+    fixture.addRevision(TIMING, Map.of("a", 0, "b", unpublishedStreamId));
+    fixture.runForSeconds(2);
+    long activationTick = fixture.addRevision(TIMING, Map.of("a", 2, "b", unpublishedStreamId));
+    fixture.runForSeconds(2);
+
+    assertThat(fixture.executedCommands.getLast().tick()).isGreaterThan(activationTick);
+  }
+
+  @Test
   void appliesTheDeadlineOfEachEpoch() {
     long shortenedTick =
         fixture.addRevision(new Timing(20, 40_001, 40_000), Map.of("a", 0, "b", 1));

@@ -5,6 +5,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The wall clocks of a majority of gateways step, while a silent substation makes ticks expire. */
 class ClockStepTest {
@@ -42,6 +43,21 @@ class ClockStepTest {
     setClockOffsetUs(0);
 
     assertOnTimeAfterMs(100, SENT_MASK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 9: a fast clock is trusted after 2 s without inputs",
+      withExceptions = AssertionError.class)
+  void aStartWithFastClocksAndSilentSubstationsSealsNoFutureTick() {
+    cluster.feed.setSentMask(0);
+    cluster.gateways.forEach(SimulatedNode::crash);
+    cluster.gateways.forEach(gateway -> gateway.setClockOffsetUs(20_000_000));
+    cluster.gateways.forEach(SimulatedNode::start);
+    cluster.runForMs(6_000);
+    cluster.gateways.forEach(gateway -> gateway.setClockOffsetUs(0));
+
+    assertOnTimeAfterMs(1_000, SENT_MASK);
   }
 
   @Test
