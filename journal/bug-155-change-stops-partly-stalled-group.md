@@ -3,9 +3,9 @@
 **Found by** a model that tested the fix of bug 32. After one substation's slow version was replaced, another of its group had 29 and 33 of 800
 commands on time. `3c718a5` had all of them.
 
-**Cause.** Since that fix, `CommandFeeds` withholds a new epoch until every earlier command of the group has arrived.
+**Cause.** With the first fix of bug 32, `CommandFeeds` withheld a new epoch until every earlier command of the group had arrived.
 
-**Fix.** None yet. The fix of bug 32 stays, because that bug delivered wrong commands. A substation should wait only for those that share a component
-with it, which gateways do not know.
+**Fix.** The managers tell gateways which earlier commands each new one depends on, as [bug 32](bug-32-commands-after-disputed-tick.md) describes. Usually
+those are only the substation's own.
 
-**Test.** `DeliveryTest.deliversANewEpochWhileAnotherSubstationStalls` is expected to fail.
+**Test.** `DeliveryTest.deliversANewEpochWhileAnotherSubstationStalls`, and `PartlyStalledGroupTest.aChangeDuringTheStallKeepsTheOtherSubstationOnTime`.

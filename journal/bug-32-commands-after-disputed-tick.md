@@ -5,11 +5,19 @@ that the managers then failed.
 
 **Cause.** Each revision of a group has its own subscriptions, so ticks were ordered only within one revision.
 
-**Fix.** A gateway withholds a revision's commands until every earlier tick of the group has its results. It discards withheld commands when a resolution starts, or when it
-takes the earlier results from a peer, and does not report them as delivered. Waiting per substation was rejected, because a change can connect any substation to the disputed component.
+**First fix.** A gateway withheld a revision's commands until every earlier tick of the group had its results. That waited for too much (bug 155), and for too little:
+the simulator showed wrong commands when the change connected the component to another group or to a delayed input.
 
-**Cost.** If some commands of a group are overdue at an activation, its other commands wait for them.
+**Fix.** For each command and delayed input of a new epoch, `BarrierPlanner` finds the components whose earlier steps it depends on, and earlier readers that
+cover them. A quorum on a value is one on everything upstream of it, so one reader per component is enough. `EpochBarriers` withholds the new values until those readers have
+accepted all earlier ticks, and asks another group's gateways if necessary. Withheld frames are requested again whenever a resolution may have invalidated them.
 
-**Not covered.** By reading, a change that newly connects the disputed component to another group, or to a delayed input, can still pass on such a value. That group's gateways see no disputed tick.
+**Rejected.** A gateway could subscribe to the other group's commands itself, but would have to read them from the cut on.
 
-**Test.** `DefectiveVersionTest.changeDuringADisputeDeliversNoCommandFromFailedSteps`. The simulator starts half of its remedies at the onset of the defect.
+**Cost.** A list in the assignment and two messages, in formats that are unreleased. A newly connected group's first command waits for one round trip between gateways,
+beside its computation. The first value of a newly connected delayed input can be absent. So is one of an epoch that the gateway's assignment does not describe yet.
+
+**Not covered.** By reading, a component has no earlier reader if nothing read it, or only a delayed producer that the change removes.
+
+**Tests.** `EpochBarrierTest`, and `DefectiveVersionTest.changeDuringADisputeDeliversNoCommandFromFailedSteps`. The simulator starts half of its remedies at the onset of the defect,
+and half of its replacements add a delayed input.

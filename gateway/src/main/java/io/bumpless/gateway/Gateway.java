@@ -1,6 +1,7 @@
 package io.bumpless.gateway;
 
 import io.bumpless.gateway.delivery.Delivery;
+import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.gateway.sealing.GroupSealer;
 import io.bumpless.gateway.sealing.SealingCounters;
 import io.bumpless.protocol.Codec;
@@ -37,6 +38,7 @@ public final class Gateway implements Role {
   private final Environment environment;
   private final GatewaySettings settings;
   private final StreamHub hub;
+  private final EpochBarriers barriers;
   private final GroupSealer sealer;
   private final Delivery delivery;
   private final FenceReporter fences;
@@ -51,8 +53,9 @@ public final class Gateway implements Role {
     this.environment = environment;
     this.settings = settings;
     hub = new StreamHub(environment, null);
-    sealer = new GroupSealer(environment, hub, settings);
-    delivery = new Delivery(environment, hub, sealer, settings.resultRetention());
+    barriers = new EpochBarriers(environment, hub);
+    sealer = new GroupSealer(environment, hub, barriers, settings);
+    delivery = new Delivery(environment, hub, barriers, sealer, settings.resultRetention());
     fences = new FenceReporter(sealer, delivery);
     retention =
         new HistoryRetention(
@@ -129,6 +132,7 @@ public final class Gateway implements Role {
   private void applyAssignment(GatewayAssignment assignment) {
     groups = assignment.groups();
     hub.setRoutes(new RouteIndex(assignment.routes()));
+    barriers.applyAssignment(assignment);
     sealer.applyAssignment(assignment);
     delivery.applyAssignment(assignment, assignments.getAppliedVersion());
     fences.applyAssignment(assignment);

@@ -15,6 +15,7 @@ import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -122,7 +123,10 @@ final class DefectScenario {
   private Activation applyRemedy(Network initial, ChangeStatus upgrade) {
     testbed.log.addEvent(remedy + " of " + component + " starts");
     return switch (remedy) {
-      case REPLACE -> applyNetwork(createNetwork(3, Defect.NONE, 0));
+      case REPLACE -> {
+        Network replaced = createNetwork(3, Defect.NONE, 0);
+        yield applyNetwork(random.nextBoolean() ? addDelayedReader(replaced) : replaced);
+      }
       case REMOVE -> applyNetwork(createNetworkWithoutComponent());
       case REVERT, RESET -> new Activation(initial, revertChange(upgrade));
       case AUTOMATIC_REVERT -> new Activation(initial, awaitAutomaticRevert(upgrade));
@@ -190,34 +194,61 @@ final class DefectScenario {
             .toList());
   }
 
+  /** Lets the other region read the component, through a new one and a delayed input. */
+  private Network addDelayedReader(Network network) {
+    List<ComponentSpec> specs = new ArrayList<>();
+    for (ComponentSpec spec : network.components()) {
+      ComponentDefinition probe = spec.definition();
+      if (spec.name().equals("r1-estimator")) {
+        specs.add(rewireComponent(spec, spec.name(), probe.inputs(), List.of("r0-summary")));
+        specs.add(rewireComponent(spec, "r0-summary", List.of(component), List.of()));
+      } else {
+        specs.add(spec);
+      }
+    }
+    return new Network(TIMING, network.substations(), specs);
+  }
+
+  private static ComponentSpec rewireComponent(
+      ComponentSpec spec, String name, List<String> inputs, List<String> delayedInputs) {
+    ComponentDefinition old = spec.definition();
+    return new ComponentSpec(
+        new ComponentDefinition(
+            name,
+            old.type(),
+            old.artifactSha256(),
+            old.version(),
+            inputs,
+            delayedInputs,
+            old.wcetUs(),
+            old.params(),
+            old.onFailedInput(),
+            old.stepWhenAbsent()),
+        spec.replicas(),
+        spec.nodes());
+  }
+
   private Network createNetworkWithoutComponent() {
     return new Network(
         TIMING,
         probes.substations(),
         probes.components().stream()
             .filter(spec -> !spec.name().equals(component))
-            .map(
-                spec ->
-                    new ComponentSpec(
-                        bypassComponent(spec.definition()), spec.replicas(), spec.nodes()))
+            .map(this::bypassComponent)
             .toList());
   }
 
   /** Returns {@code consumer} with a substation of the region in place of the removed component. */
-  private ComponentDefinition bypassComponent(ComponentDefinition consumer) {
+  private ComponentSpec bypassComponent(ComponentSpec consumer) {
     String substation = probes.substations().getFirst().name();
-    return new ComponentDefinition(
+    return rewireComponent(
+        consumer,
         consumer.name(),
-        consumer.type(),
-        consumer.artifactSha256(),
-        consumer.version(),
-        consumer.inputs().stream()
+        consumer.definition().inputs().stream()
             .map(input -> input.equals(component) ? substation : input)
             .toList(),
-        consumer.delayedInputs().stream().filter(input -> !input.equals(component)).toList(),
-        consumer.wcetUs(),
-        consumer.params(),
-        consumer.onFailedInput(),
-        consumer.stepWhenAbsent());
+        consumer.definition().delayedInputs().stream()
+            .filter(input -> !input.equals(component))
+            .toList());
   }
 }

@@ -129,33 +129,6 @@ class DeliveredResultTest {
     checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
   }
 
-  @Test
-  @ExpectedToFail(
-      "Bug 32: a newly connected group does not wait for another group's disputed ticks")
-  void newlyConnectedGroupGetsNoCommandFromFailedSteps() {
-    DefectiveArtifact.uploadJar(testbed);
-    long defectTick = testbed.getCurrentTick() + 120;
-    ComponentSpec separate = Probes.createProbe("b-relay", 1, "b");
-    fixture.applyNetwork(
-        Probes.createNetwork(
-            Probes.createDefectiveRelay(1, Defect.DIVERGE_IN_OUTPUT, defectTick), separate));
-    testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick - 5, () -> "time has stopped");
-    fixture.applyNetwork(
-        Probes.createNetwork(
-            Probes.createDefectiveRelay(2, Defect.NONE, 0),
-            Probes.createProbe("b-relay", 1, "a-relay")));
-    fixture.runSeconds(5);
-
-    new HistoryChecker(testbed.feed)
-        .checkHistory(
-            List.of(
-                new Activation(
-                    Probes.createNetwork(
-                        Probes.createDefectiveRelay(1, Defect.THROW, defectTick), separate),
-                    fixture.activations.getFirst().status()),
-                fixture.activations.getLast()));
-  }
-
   private void restartWorkers(List<String> names) {
     for (String name : names) {
       fixture.simulation.getNode(name).crash();

@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.replica.RecoveryPath;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +132,77 @@ class WrongReplicaTest {
     fixture.runSeconds(10);
 
     fixture.testbed.checkHistory();
+  }
+
+  @Test
+  void anErrorJustBeforeARepairGivesTheWrongWorkerNoSecondVote() {
+    FaultFixture fixture = new FaultFixture(1, 4);
+    fixture.testbed.operator.applyNetwork(
+        Probes.createNetwork(
+            Probes.createProbe("estimator", 1, "a", 0, 2, 3),
+            Probes.createProbe("a-relay", 1, "estimator", 1, 2, 3)));
+    fixture.waitForCutAfter(0);
+    fixture.simulation.getNode("worker-2").crash();
+
+    corruptInputBeforeSecondPipeline(fixture);
+
+    fixture.testbed.checkHistory();
+  }
+
+  @Test
+  void anErrorJustBeforeAMoveGivesTheWrongWorkerNoSecondVote() {
+    FaultFixture fixture = new FaultFixture(1, 4);
+    ComponentSpec estimator = Probes.createProbe("estimator", 1, "a", 0, 2, 3);
+    fixture.testbed.operator.applyNetwork(
+        Probes.createNetwork(estimator, Probes.createProbe("a-relay", 1, "estimator", 1, 2, 3)));
+    fixture.waitForCutAfter(0);
+    fixture.simulation.getNode("worker-2").crash();
+    Network moved =
+        Probes.createNetwork(estimator, Probes.createProbe("a-relay", 1, "estimator", 1, 0, 3));
+    ChangeRequest request = new ChangeRequest("move", moved, null, true, "");
+    fixture.testbed.callLeader(service -> service.submitChange("operator", request));
+
+    corruptInputBeforeSecondPipeline(fixture);
+
+    fixture.testbed.checkHistory();
+  }
+
+  /** Corrupts an input of worker-0 before the nodes learn that it hosts both components. */
+  private static void corruptInputBeforeSecondPipeline(FaultFixture fixture) {
+    AtomicBoolean isAssigned = new AtomicBoolean();
+    Runnable removeFilter =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, _, message) -> {
+                  if (message instanceof WorkerCommand.Assign assign && !isPipelined(assign)) {
+                    isAssigned.set(true);
+                    return false;
+                  }
+                  return true;
+                });
+    assertThat(fixture.simulation.runUntil(isAssigned::get, Duration.ofSeconds(30))).isTrue();
+    // The gateways' reports of the dispute do not reach the managers in time.
+    Runnable restoreReports =
+        fixture.simulation.getNetwork().addFilter((_, _, message) -> !hasDispute(message));
+    fixture.corruptInputPermanently("worker-0");
+    fixture.simulation.runFor(Duration.ofMillis(20));
+    removeFilter.run();
+    fixture.runSeconds(4);
+    restoreReports.run();
+    fixture.runSeconds(20);
+    fixture.simulation.getNode("worker-2").start();
+    fixture.runSeconds(10);
+  }
+
+  private static boolean isPipelined(WorkerCommand.Assign assign) {
+    return Codec.of(WorkerAssignment.class).decode(assign.assignment()).routes().stream()
+        .allMatch(route -> route.quorum() == 1 || route.isPipelined());
+  }
+
+  private static boolean hasDispute(Message message) {
+    return message instanceof GatewayReport.Status status && !status.streams().disputes().isEmpty();
   }
 
   @Test

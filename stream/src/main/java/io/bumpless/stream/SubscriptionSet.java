@@ -90,6 +90,14 @@ public final class SubscriptionSet {
     return requireNonNull(locationsByStream.get(streamId));
   }
 
+  /** Closes the subscription that has {@code streamId}, so that no later set takes it over. */
+  public void closeSubscription(int streamId) {
+    Subscription subscription = subscriptions.get(locateStream(streamId).subscriptionIndex());
+    if (subscriptionsByStreams.values().remove(subscription)) {
+      subscription.close();
+    }
+  }
+
   public void close() {
     subscriptionsByStreams.values().forEach(Subscription::close);
     subscriptionsByStreams.clear();

@@ -2,6 +2,7 @@ package io.bumpless.gateway.delivery;
 
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
@@ -11,15 +12,16 @@ import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions to the command streams of one revision of a group. They open when the revision
  * is prepared, so that its first tick costs no round trip.
  *
- * <p>Its commands are withheld until every earlier tick of the group has its result. A resolution
- * may still fail such a tick, which changes the states from which they were computed.
+ * <p>A substation's commands are withheld until the {@link EpochBarriers} release them.
  */
 final class CommandFeeds {
   /** The group that the commands are for. */
@@ -47,6 +49,11 @@ final class CommandFeeds {
   final long epoch;
 
   private final StreamHub hub;
+  private final EpochBarriers barriers;
+  private final int groupId;
+  private final Runnable retry;
+  private final Int2IntHashMap indexesByStream = new Int2IntHashMap(-1);
+  private final BitSet withheldIndexes = new BitSet();
   private final Receiver receiver;
   private final List<Integer> streamIds;
   private final Source[] sources;
@@ -60,11 +67,20 @@ final class CommandFeeds {
 
   private long endTick;
 
-  private boolean isWithheld = true;
+  /** The first tick that was admitted, which {@link #firstTick} moves on from. */
+  private long startTick;
+
   private List<Long> generations;
 
-  CommandFeeds(StreamHub hub, GatewayAssignment.GroupRevision revision, Receiver receiver) {
-    this.hub = hub;
+  CommandFeeds(
+      DeliveryContext context,
+      int groupId,
+      GatewayAssignment.GroupRevision revision,
+      Receiver receiver) {
+    hub = context.hub();
+    barriers = context.barriers();
+    this.groupId = groupId;
+    retry = receiver::requestTurn;
     this.receiver = receiver;
     epoch = revision.epoch().number();
     streamIds =
@@ -73,6 +89,10 @@ final class CommandFeeds {
             .toList();
     sources = new Source[streamIds.size()];
     nextTicks = new long[streamIds.size()];
+    withheldIndexes.set(0, sources.length);
+    for (int index = 0; index < sources.length; index++) {
+      indexesByStream.put((int) streamIds.get(index), index);
+    }
     generations = listGenerations();
     subscriptions = subscribe(null);
   }
@@ -87,7 +107,9 @@ final class CommandFeeds {
    */
   List<StreamReport.Position> listAcceptedEnds() {
     List<StreamReport.Position> ends = new ArrayList<>();
-    for (int index = 0; !isWithheld && index < sources.length; index++) {
+    for (int index = withheldIndexes.nextClearBit(0);
+        index < sources.length;
+        index = withheldIndexes.nextClearBit(index + 1)) {
       long acceptedEndTick = nextTicks[index];
       for (Source source = sources[index]; source != null; source = source.previous()) {
         Subscription subscription = source.subscription();
@@ -108,27 +130,39 @@ final class CommandFeeds {
       subscriptions = subscribe(subscriptions);
       if (!generations.equals(listGenerations())) {
         generations = listGenerations();
-        discardWithheldCommands();
+        discardCommands(withheldIndexes);
       }
       releaseLoggedTicks();
       handleFrames();
     }
   }
 
-  /** Requests the withheld commands again, because a resolution may have invalidated them. */
-  void discardWithheldCommands() {
-    if (isWithheld) {
-      subscriptions.close();
-      subscriptions = subscribe(null);
+  /** Starts to deliver the commands of the substations whose barriers are passed. */
+  void releaseWithheldCommands() {
+    if (withheldIndexes.isEmpty() || !isStarted()) {
+      return;
+    }
+    BitSet releasedIndexes = new BitSet();
+    BitSet staleIndexes = new BitSet();
+    for (int index : withheldIndexes.stream().toArray()) {
+      StreamReader reader = new StreamReader(groupId, streamIds.get(index), false);
+      EpochBarriers.Verdict verdict =
+          barriers.checkBarriers(reader, epoch, epoch, startTick, retry);
+      releasedIndexes.set(index, verdict != EpochBarriers.Verdict.PENDING);
+      staleIndexes.set(index, verdict == EpochBarriers.Verdict.FINAL_AFTER_RESUBSCRIBE);
+    }
+    if (!releasedIndexes.isEmpty()) {
+      discardCommands(staleIndexes);
+      withheldIndexes.andNot(releasedIndexes);
+      handleFrames();
     }
   }
 
-  /** Starts to deliver commands. Every tick before the revision must have its result. */
-  void startDelivery() {
-    if (isWithheld) {
-      isWithheld = false;
-      handleFrames();
-    }
+  /** Returns true if no pending tick before {@code tick} lacks the command of {@code streamId}. */
+  boolean isDeliveredBefore(int streamId, long tick) {
+    int index = indexesByStream.get(streamId);
+    long pendingTick = Math.max(firstTick, receiver.getFirstPendingTick());
+    return index < 0 || Math.max(pendingTick, nextTicks[index]) >= Math.min(endTick, tick);
   }
 
   /** Returns true if every substation has been sent its command of {@code tick}. */
@@ -143,7 +177,10 @@ final class CommandFeeds {
 
   /** Lets the commands of a range of ticks through, now that it is sealed. */
   void admitTicks(long tick, long rangeEndTick) {
-    firstTick = isStarted() ? firstTick : tick;
+    if (!isStarted()) {
+      startTick = tick;
+      firstTick = tick;
+    }
     endTick = rangeEndTick;
     releaseLoggedTicks();
     deliverCommands();
@@ -155,7 +192,7 @@ final class CommandFeeds {
    * @return the end of the ticks that have this command; {@code tick} if it has not arrived
    */
   long readCommand(int index, long tick, CycleRecord target) {
-    Source source = isWithheld ? null : findSource(sources[index], tick);
+    Source source = withheldIndexes.get(index) ? null : findSource(sources[index], tick);
     if (source != null) {
       frame.readValue(source.slot(), value);
       target.setCommand(frame.getEpoch(), frame.getProvenance(source.slot()), value);
@@ -207,6 +244,14 @@ final class CommandFeeds {
     return set;
   }
 
+  /** Requests withheld commands again, because a resolution may have invalidated them. */
+  private void discardCommands(BitSet indexes) {
+    if (!indexes.isEmpty()) {
+      indexes.stream().forEach(index -> subscriptions.closeSubscription(streamIds.get(index)));
+      subscriptions = subscribe(subscriptions);
+    }
+  }
+
   private void handleFrames() {
     if (isStarted()) {
       deliverCommands();
@@ -219,11 +264,10 @@ final class CommandFeeds {
   }
 
   private void deliverCommands() {
-    if (isWithheld) {
-      return;
-    }
     long pendingTick = Math.max(firstTick, receiver.getFirstPendingTick());
-    for (int index = 0; index < sources.length; index++) {
+    for (int index = withheldIndexes.nextClearBit(0);
+        index < sources.length;
+        index = withheldIndexes.nextClearBit(index + 1)) {
       long availableEndTick = Math.min(endTick, sources[index].subscription().getEndTick());
       for (long tick = Math.max(nextTicks[index], pendingTick);
           tick < availableEndTick;

@@ -45,13 +45,18 @@ public final class Delivery {
   private long checkCount;
 
   public Delivery(
-      Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
+      Environment environment,
+      StreamHub hub,
+      EpochBarriers barriers,
+      Sealer sealer,
+      ResultRetention retention) {
     SessionTable sessions = new SessionTable(environment.transport());
     ResultLog log = new ResultLog(environment, retention, sealer.getInputHistory()::runWhenDurable);
     this.context =
         new DeliveryContext(
             environment,
             hub,
+            barriers,
             sealer,
             sessions,
             log,
@@ -60,6 +65,7 @@ public final class Delivery {
             new WindowBudget(),
             new ArrayDeque<>());
     this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
+    barriers.setCommandReaders(this::checkCommandTicks);
   }
 
   /** Opens the result log and starts the timers. Call it before the first assignment. */
@@ -114,6 +120,8 @@ public final class Delivery {
     switch (message) {
       case ResultPeerMessage.FetchHistory request -> context.repairs().serveHistory(peer, request);
       case ResultPeerMessage.FetchedHistory page -> context.repairs().handleHistory(peer, page);
+      case ResultPeerMessage.BarrierQuery query -> context.barriers().handleQuery(peer, query);
+      case ResultPeerMessage.BarrierAnswer answer -> context.barriers().handleAnswer(answer);
       case ResultPeerMessage.CycleCounts counts -> context.counts().mergePeerCounts(counts);
       case ResultPeerMessage.FetchResults request -> context.repairs().serveRequest(peer, request);
       case ResultPeerMessage.FetchedResults results -> {
@@ -165,6 +173,14 @@ public final class Delivery {
 
   public ResultLog getResultLog() {
     return context.log();
+  }
+
+  private EpochBarriers.Verdict checkCommandTicks(
+      GatewayAssignment.StreamReader reader, long endTick) {
+    GroupDelivery group = groupsById.get(reader.groupId());
+    return group == null
+        ? EpochBarriers.Verdict.PENDING
+        : group.window.checkTicks(reader.streamId(), endTick);
   }
 
   private boolean hasPendingTicks() {

@@ -15,6 +15,7 @@ import java.util.Queue;
 record DeliveryContext(
     Environment environment,
     StreamHub hub,
+    EpochBarriers barriers,
     Sealer sealer,
     SessionTable sessions,
     ResultLog log,

@@ -94,6 +94,7 @@ final class GroupDelivery {
 
   void runTurn() {
     isReady = false;
+    window.feeds.releaseWithheldCommands();
     for (int step = 0;
         !isClosed && (logNextTick() || admitNextTick() || answerNextTick());
         step++) {
@@ -182,7 +183,7 @@ final class GroupDelivery {
       // An empty revision removes the group for good.
       long endTick = sealed.getRevision() == null ? findRangeEndTick(tick) : Long.MAX_VALUE;
       context.log().addVacantRange(groupId, tick, endTick);
-      window.skipTo(endTick);
+      window.skipVacantTicks(endTick);
       hasLoggedSinceCheck = true;
     }
     return window.getEndTick() > tick;

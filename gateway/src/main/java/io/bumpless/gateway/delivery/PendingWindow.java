@@ -57,6 +57,9 @@ final class PendingWindow implements CommandFeeds.Receiver {
   /** The tick after the newest command of any substation. */
   private long deliveredEndTick;
 
+  /** The end of the newest results that came from the result log instead of the workers. */
+  private long skippedEndTick;
+
   /** This window's part of the {@link WindowBudget}. */
   private long excessBytes;
 
@@ -71,7 +74,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     this.counters = counters;
     this.activity = activity;
     this.onCommands = onCommands;
-    feeds = new RevisionFeeds(context.hub(), this);
+    feeds = new RevisionFeeds(context, groupId, this);
   }
 
   @Override
@@ -145,28 +148,37 @@ final class PendingWindow implements CommandFeeds.Receiver {
     endTick = pending.endTick;
     updateBudget();
     feeds.getFeeds(pending.revision).admitTicks(pending.tick, pending.endTick);
-    advanceFeeds();
+    feeds.releaseWithheldCommands();
   }
 
   /** Drops the ticks before {@code tick}, whose results come from elsewhere. */
   void skipTo(long tick) {
     if (tick > firstTick) {
-      boolean wasPending = !isEmpty();
+      skippedEndTick = tick;
       removeTicksBefore(tick);
-      if (wasPending) {
-        // The results may follow from a resolution that this gateway has not learned of.
-        feeds.discardWithheldCommands();
-      }
-      advanceFeeds();
+      releaseLoggedTicks();
     }
   }
 
-  /** Frees the commands before the first tick, and delivers those of its revision. */
-  private void advanceFeeds() {
+  /** Moves an empty window to {@code tick}, over ticks in which the group has no revision. */
+  void skipVacantTicks(long tick) {
+    removeTicksBefore(tick);
+  }
+
+  /** Judges whether all commands of {@code streamId} before {@code tick} have arrived. */
+  EpochBarriers.Verdict checkTicks(int streamId, long tick) {
+    if (tick > firstTick && (tick > endTick || !feeds.isDeliveredBefore(streamId, tick))) {
+      return EpochBarriers.Verdict.PENDING;
+    }
+    return tick <= skippedEndTick
+        ? EpochBarriers.Verdict.FINAL_AFTER_RESUBSCRIBE
+        : EpochBarriers.Verdict.FINAL;
+  }
+
+  /** Frees the commands before the first tick. */
+  private void releaseLoggedTicks() {
     if (!isEmpty()) {
-      CommandFeeds first = feeds.getFeeds(getTick(firstTick).revision);
-      first.releaseLoggedTicks();
-      first.startDelivery();
+      feeds.getFeeds(getTick(firstTick).revision).releaseLoggedTicks();
     }
   }
 
@@ -257,7 +269,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     context.log().addTicks(groupId, pending.revision, firstTick, equalEndTick, bytes);
     removeTicksBefore(equalEndTick);
     skipTo(context.log().findMissingTick(groupId, firstTick));
-    advanceFeeds();
+    releaseLoggedTicks();
     feeds.closeFeedsBefore(pending.revision.epoch().number());
     return true;
   }

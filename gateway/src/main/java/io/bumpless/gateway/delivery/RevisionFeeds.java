@@ -3,13 +3,13 @@ package io.bumpless.gateway.delivery;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.StreamReport;
-import io.bumpless.stream.StreamHub;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The {@link CommandFeeds} of each revision of one group that may still need commands. */
 final class RevisionFeeds {
-  private final StreamHub hub;
+  private final DeliveryContext context;
+  private final int groupId;
   private final CommandFeeds.Receiver receiver;
   private final List<CommandFeeds> openFeeds = new ArrayList<>();
   private final List<StreamReport.Position> closedFeedEnds = new ArrayList<>();
@@ -17,8 +17,9 @@ final class RevisionFeeds {
   /** The revisions before this epoch have all their ticks in the result log. */
   private long firstEpoch;
 
-  RevisionFeeds(StreamHub hub, CommandFeeds.Receiver receiver) {
-    this.hub = hub;
+  RevisionFeeds(DeliveryContext context, int groupId, CommandFeeds.Receiver receiver) {
+    this.context = context;
+    this.groupId = groupId;
     this.receiver = receiver;
   }
 
@@ -46,13 +47,20 @@ final class RevisionFeeds {
         return openFeeds.get(index);
       }
     }
-    openFeeds.add(new CommandFeeds(hub, revision, receiver));
+    openFeeds.add(new CommandFeeds(context, groupId, revision, receiver));
     return openFeeds.getLast();
   }
 
-  /** See {@link CommandFeeds#discardWithheldCommands}. */
-  void discardWithheldCommands() {
-    openFeeds.forEach(CommandFeeds::discardWithheldCommands);
+  /** See {@link CommandFeeds#releaseWithheldCommands}. */
+  void releaseWithheldCommands() {
+    for (int index = 0; index < openFeeds.size(); index++) {
+      openFeeds.get(index).releaseWithheldCommands();
+    }
+  }
+
+  /** Returns true if no pending tick before {@code tick} lacks the command of {@code streamId}. */
+  boolean isDeliveredBefore(int streamId, long tick) {
+    return openFeeds.stream().allMatch(feeds -> feeds.isDeliveredBefore(streamId, tick));
   }
 
   void closeFeedsBefore(long epoch) {

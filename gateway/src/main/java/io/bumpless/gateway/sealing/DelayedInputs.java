@@ -2,9 +2,11 @@ package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.stream.Frame;
@@ -20,15 +22,19 @@ import java.util.TreeMap;
  * replicas of its consumers agree on whether it came in time.
  */
 final class DelayedInputs {
+  private final int groupId;
   private final StreamHub hub;
+  private final EpochBarriers barriers;
   private final InputCollector collector;
   private final Runnable onInput;
   private final Frame frame = new Frame();
   private final Value value = new Value();
   private Map<Integer, LinkReader> readersBySealedStream = new TreeMap<>();
 
-  DelayedInputs(StreamHub hub, InputCollector collector, Runnable onInput) {
-    this.hub = hub;
+  DelayedInputs(int groupId, SealingContext context, InputCollector collector, Runnable onInput) {
+    this.groupId = groupId;
+    hub = context.hub();
+    barriers = context.barriers();
     this.collector = collector;
     this.onInput = onInput;
   }
@@ -46,7 +52,7 @@ final class DelayedInputs {
                     unplanned.remove(streamId), () -> new LinkReader(link)));
       }
     }
-    unplanned.values().forEach(reader -> reader.subscription.close());
+    unplanned.values().forEach(LinkReader::close);
     readersBySealedStream.values().forEach(LinkReader::updateRoute);
   }
 
@@ -55,7 +61,16 @@ final class DelayedInputs {
     return requireNonNull(readersBySealedStream.get(link.sealedStreamId())).nextTick != 0;
   }
 
-  /** Returns the tick after the last accepted output of each link's producer, or 0. */
+  /** Returns true if a link has had a quorum for the producer's tick before {@code endTick}. */
+  boolean hasAccepted(int producerStreamId, long endTick) {
+    return readersBySealedStream.values().stream()
+        .anyMatch(
+            reader ->
+                reader.link.producerStreamId() == producerStreamId
+                    && reader.subscription.getEndTick() >= endTick);
+  }
+
+  /** Returns the tick after the last offered output of each link's producer, or 0. */
   List<StreamReport.Position> listAcceptedEnds() {
     return readersBySealedStream.values().stream()
         .map(reader -> new StreamReport.Position(reader.link.producerStreamId(), reader.nextTick))
@@ -64,29 +79,78 @@ final class DelayedInputs {
 
   private final class LinkReader {
     final DelayedLink link;
-    final Subscription subscription;
+    private final Runnable retry = this::handleFrames;
+    Subscription subscription;
     long nextTick;
+    private long generation;
+
+    /** The barriers up to this epoch of the producer are passed. */
+    private long releasedEpoch;
+
+    /** The newest epoch that has reached a barrier, and its first tick that did. */
+    private long withheldEpoch;
+
+    private long withheldTick;
+
+    private boolean isClosed;
 
     LinkReader(DelayedLink link) {
       this.link = link;
-      subscription =
-          hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, this::handleFrames);
+      subscription = hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, retry);
     }
 
     void updateRoute() {
-      subscription.setRoute(hub.getRoute(link.producerStreamId()), StreamRoute.NO_PIPELINE);
+      StreamRoute route = hub.getRoute(link.producerStreamId());
+      if (withheldEpoch > releasedEpoch && route.generation() != generation) {
+        discardWithheldFrames();
+      }
+      generation = route.generation();
+      subscription.setRoute(route, StreamRoute.NO_PIPELINE);
+    }
+
+    void close() {
+      isClosed = true;
+      subscription.close();
     }
 
     private void handleFrames() {
       // Of a range of absent outputs, only the last can still be in time.
-      for (nextTick = Math.max(nextTick, subscription.getFirstTick());
-          subscription.readFrame(nextTick, frame);
-          nextTick = frame.getEndTick()) {
+      while (!isClosed
+          && subscription.readFrame(Math.max(nextTick, subscription.getFirstTick()), frame)
+          && (frame.getEpoch() <= releasedEpoch || passBarriers())) {
+        nextTick = frame.getEndTick();
         frame.readValue(0, value);
-        collector.addInput(frame.getEndTick(), link.sealedStreamId(), value);
+        collector.addInput(nextTick, link.sealedStreamId(), value);
       }
-      subscription.release(nextTick);
+      subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));
       onInput.run();
+    }
+
+    /** Returns true if the frame, whose epoch is not released yet, may be offered. */
+    private boolean passBarriers() {
+      if (frame.getEpoch() != withheldEpoch) {
+        withheldEpoch = frame.getEpoch();
+        withheldTick = frame.getTick();
+      }
+      EpochBarriers.Verdict verdict =
+          barriers.checkBarriers(
+              new StreamReader(groupId, link.producerStreamId(), true),
+              releasedEpoch + 1,
+              frame.getEpoch(),
+              withheldTick,
+              retry);
+      if (verdict != EpochBarriers.Verdict.PENDING) {
+        releasedEpoch = frame.getEpoch();
+      }
+      if (verdict == EpochBarriers.Verdict.FINAL_AFTER_RESUBSCRIBE) {
+        discardWithheldFrames();
+      }
+      return verdict == EpochBarriers.Verdict.FINAL;
+    }
+
+    private void discardWithheldFrames() {
+      subscription.close();
+      subscription = hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, retry);
     }
   }
 }

@@ -92,7 +92,7 @@ final class GroupMember implements Proposer.Host {
     voteLags = new VoteLagMonitor(members.getCount());
     groupClock = new GroupClock(members.getCount());
     collector = new InputCollector(members, context.inputBudget(), stalledLinks, this::isComplete);
-    delayedInputs = new DelayedInputs(context.hub(), collector, this::requestPoll);
+    delayedInputs = new DelayedInputs(groupId, context, collector, this::requestPoll);
     acceptor = new Acceptor(members, sealLog, decided, stored);
     proposer = new Proposer(members, acceptor, decided, this, context.counters());
     recovery = new VoterRecovery(members, acceptor, decided, context);
@@ -342,6 +342,10 @@ final class GroupMember implements Proposer.Host {
 
   DecidedLog getDecidedLog() {
     return decided;
+  }
+
+  DelayedInputs getDelayedInputs() {
+    return delayedInputs;
   }
 
   GroupTimeline getTimeline() {

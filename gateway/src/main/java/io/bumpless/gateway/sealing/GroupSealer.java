@@ -3,6 +3,7 @@ package io.bumpless.gateway.sealing;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.gateway.delivery.Sealer;
 import io.bumpless.model.Value;
@@ -48,12 +49,14 @@ public final class GroupSealer implements Sealer {
   private long nextHeartbeatNs;
   private boolean hasStatusChange;
 
-  public GroupSealer(Environment environment, StreamHub hub, GatewaySettings settings) {
+  public GroupSealer(
+      Environment environment, StreamHub hub, EpochBarriers barriers, GatewaySettings settings) {
     SealLog sealLog = new SealLog(environment, settings);
     context =
         new SealingContext(
             environment,
             hub,
+            barriers,
             new PeerLinks(environment, new PeerReceiver()),
             sealLog,
             new LogSpace(environment.scheduler(), sealLog, settings),
@@ -62,6 +65,7 @@ public final class GroupSealer implements Sealer {
             new HashMap<>(),
             new SealingCounters(),
             () -> hasStatusChange = true);
+    barriers.setLinkReaders(this::checkLinkTicks);
   }
 
   /** Replays the seal log. Blocks on storage. */
@@ -250,6 +254,14 @@ public final class GroupSealer implements Sealer {
       }
     }
     scheduleWake(nextWakeNs, nowNs);
+  }
+
+  private EpochBarriers.Verdict checkLinkTicks(
+      GatewayAssignment.StreamReader reader, long endTick) {
+    GroupMember group = groups.get(reader.groupId());
+    return group != null && group.getDelayedInputs().hasAccepted(reader.streamId(), endTick)
+        ? EpochBarriers.Verdict.FINAL
+        : EpochBarriers.Verdict.PENDING;
   }
 
   private GroupMember getGroup(int groupId) {

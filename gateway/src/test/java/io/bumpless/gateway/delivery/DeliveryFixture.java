@@ -56,6 +56,8 @@ final class DeliveryFixture implements SubstationListener {
   private final List<SubstationRole> clients = new ArrayList<>();
   private final List<CycleResult> results = new ArrayList<>();
   private final List<GatewayAssignment.EndedGroup> endedGroups = new ArrayList<>();
+  final List<GatewayAssignment.EpochBarrier> barriers = new ArrayList<>();
+  private final Map<String, EpochBarriers> barriersByGateway = new TreeMap<>();
   private long version = 1;
   private int sentCount;
   long cutTick;
@@ -145,7 +147,12 @@ final class DeliveryFixture implements SubstationListener {
         (name, delivery) ->
             simulation
                 .getNode(name)
-                .execute(() -> delivery.applyAssignment(createAssignment(), version)));
+                .execute(
+                    () -> {
+                      requireNonNull(barriersByGateway.get(name))
+                          .applyAssignment(createAssignment());
+                      delivery.applyAssignment(createAssignment(), version);
+                    }));
   }
 
   private void checkResult(CycleResult result) {
@@ -201,7 +208,7 @@ final class DeliveryFixture implements SubstationListener {
 
   private GatewayAssignment createAssignment() {
     if (!endedGroups.isEmpty()) {
-      return new GatewayAssignment(0, List.of(), endedGroups, List.of(), List.of());
+      return new GatewayAssignment(0, List.of(), endedGroups, List.of(), List.of(), List.of());
     }
     List<String> names =
         sealer.revisions.stream()
@@ -216,7 +223,8 @@ final class DeliveryFixture implements SubstationListener {
                 GROUP_ID, "group", GATEWAYS, FIRST_TICK, cutTick, List.copyOf(sealer.revisions))),
         List.of(),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
-        List.of(ScriptedWorker.createRoute("worker")));
+        List.of(ScriptedWorker.createRoute("worker")),
+        List.copyOf(barriers));
   }
 
   private static <T> T addRole(List<T> roles, T role) {
@@ -226,12 +234,20 @@ final class DeliveryFixture implements SubstationListener {
 
   private final class GatewayRole implements Role {
     private final StreamHub hub;
+    private final EpochBarriers epochBarriers;
     private final Delivery delivery;
 
     GatewayRole(Environment environment) {
       hub = new StreamHub(environment, null);
+      epochBarriers = new EpochBarriers(environment, hub);
+      barriersByGateway.put(environment.nodeName(), epochBarriers);
       delivery =
-          new Delivery(environment, hub, sealer, new ResultRetention(Duration.ofHours(1), 1 << 20));
+          new Delivery(
+              environment,
+              hub,
+              epochBarriers,
+              sealer,
+              new ResultRetention(Duration.ofHours(1), 1 << 20));
       deliveries.put(environment.nodeName(), delivery);
     }
 
@@ -240,6 +256,7 @@ final class DeliveryFixture implements SubstationListener {
       hub.start();
       delivery.start();
       hub.setRoutes(new RouteIndex(createAssignment().routes()));
+      epochBarriers.applyAssignment(createAssignment());
       delivery.applyAssignment(createAssignment(), version);
     }
 

@@ -12,6 +12,9 @@ import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.EpochBarrier;
+import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
@@ -192,18 +195,24 @@ class DeliveryTest {
     assertOnTimeBesideStalledSubstations(2_000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 155: a new epoch waits for all earlier commands of its group",
-      withExceptions = AssertionError.class)
-  void deliversANewEpochWhileAnotherSubstationStalls() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deliversANewEpochWhileAnotherSubstationStalls(boolean dependsOnStalledStream) {
     int unpublishedStreamId = 9;
     fixture.addRevision(TIMING, Map.of("a", 0, "b", unpublishedStreamId));
     fixture.runForSeconds(2);
+    fixture.barriers.add(
+        new EpochBarrier(
+            new StreamReader(GROUP_ID, 2, false),
+            new Epoch(3, Epoch.NOT_ACTIVATED),
+            List.of(
+                new StreamReader(
+                    GROUP_ID, dependsOnStalledStream ? unpublishedStreamId : 0, false))));
     long activationTick = fixture.addRevision(TIMING, Map.of("a", 2, "b", unpublishedStreamId));
     fixture.runForSeconds(2);
 
-    assertThat(fixture.executedCommands.getLast().tick()).isGreaterThan(activationTick);
+    assertThat(fixture.executedCommands.getLast().tick() > activationTick)
+        .isEqualTo(!dependsOnStalledStream);
   }
 
   @Test

@@ -176,6 +176,7 @@ final class ScriptedManager implements Role {
         groups.stream()
             .map(group -> new GroupLocation(group.id(), group.gateways(), List.of()))
             .toList(),
+        List.of(),
         List.of());
   }
 

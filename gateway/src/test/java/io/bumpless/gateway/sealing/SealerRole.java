@@ -3,6 +3,7 @@ package io.bumpless.gateway.sealing;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
@@ -43,7 +44,8 @@ final class SealerRole implements Role {
   SealerRole(Environment environment, GatewaySettings settings, SealHistory history) {
     this.environment = environment;
     this.history = history;
-    sealer = new GroupSealer(environment, new StreamHub(environment, null), settings);
+    StreamHub hub = new StreamHub(environment, null);
+    sealer = new GroupSealer(environment, hub, new EpochBarriers(environment, hub), settings);
     assignments =
         new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
   }

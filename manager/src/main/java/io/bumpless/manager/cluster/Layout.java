@@ -12,6 +12,7 @@ import io.bumpless.model.Topology;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.EpochBarrier;
 import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.TransferMessage;
@@ -262,6 +263,11 @@ public final class Layout {
     }
     List<GroupLocation> directory =
         overlap.groups().values().stream().map(Layout::locateGroup).toList();
+    Map<Integer, List<EpochBarrier>> barriersByGroup =
+        regions.stream()
+            .flatMap(
+                region -> BarrierPlanner.planBarriers(region, overlap.groups().values()).stream())
+            .collect(Collectors.groupingBy(barrier -> barrier.reader().groupId()));
     for (String gateway : gateways) {
       List<GroupPlan> groups =
           overlap.groups().values().stream()
@@ -271,6 +277,14 @@ public final class Layout {
           desired.endedGroups().stream()
               .filter(group -> group.gateways().contains(gateway))
               .toList();
+      List<EpochBarrier> barriers =
+          groups.stream()
+              .flatMap(group -> barriersByGroup.getOrDefault(group.groupId(), List.of()).stream())
+              .toList();
+      Stream<Integer> predecessorIds =
+          barriers.stream()
+              .flatMap(barrier -> barrier.predecessors().stream())
+              .map(GatewayAssignment.StreamReader::streamId);
       assignments.put(
           gateway,
           GATEWAY_CODEC.encode(
@@ -279,7 +293,8 @@ public final class Layout {
                   groups,
                   endedGroups,
                   directory,
-                  routes.createRoutes(listGatewayInputs(groups)))));
+                  routes.createRoutes(Stream.concat(listGatewayInputs(groups), predecessorIds)),
+                  barriers)));
     }
   }
 

@@ -1,0 +1,112 @@
+package io.bumpless.simulator;
+
+import static io.bumpless.simulator.Probes.createDefectiveRelay;
+import static io.bumpless.simulator.Probes.createNetwork;
+import static io.bumpless.simulator.Probes.createProbe;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.simulator.DefectiveType.Defect;
+import io.bumpless.simulator.SimulatedOperator.Activation;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A change replaces a component and gives it new readers, in the ticks in which its replicas start
+ * to differ. The resolution then fails steps on which the new version's state depends.
+ */
+class EpochBarrierTest {
+  private final FaultFixture fixture = new FaultFixture(1, 3);
+  private final Testbed testbed = fixture.testbed;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 8})
+  void newlyConnectedGroupGetsNoCommandFromFailedSteps(int leadTicks) {
+    checkChange(
+        leadTicks,
+        (defect, tick) ->
+            createNetwork(createDefectiveRelay(1, defect, tick), createProbe("b-relay", 1, "b")),
+        createNetwork(
+            createDefectiveRelay(2, Defect.NONE, 0), createProbe("b-relay", 1, "a-relay")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 8})
+  void newDelayedInputGetsNoValueFromFailedSteps(int leadTicks) {
+    checkChange(
+        leadTicks,
+        (defect, tick) ->
+            createNetwork(createDefectiveRelay(1, defect, tick), createProbe("b-relay", 1, "b")),
+        createNetwork(
+            createDefectiveRelay(2, Defect.NONE, 0),
+            createProbe("summary", 1, "a-relay"),
+            createDelayedConsumer("summary")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 8})
+  void formerDelayedProducerGivesNoCommandFromFailedSteps(int leadTicks) {
+    checkChange(
+        leadTicks,
+        (defect, tick) ->
+            createNetwork(
+                createSource(1, defect, tick),
+                createProbe("a-relay", 1, "a"),
+                createDelayedConsumer("source")),
+        createNetwork(
+            createSource(2, Defect.NONE, 0),
+            createProbe("a-relay", 1, "source"),
+            createDelayedConsumer("source")));
+  }
+
+  private void checkChange(
+      int leadTicks, BiFunction<Defect, Long, Network> oldNetwork, Network newNetwork) {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 120;
+    fixture.applyNetwork(oldNetwork.apply(Defect.DIVERGE_IN_OUTPUT, defectTick));
+    testbed.waitUntil(
+        () -> testbed.getCurrentTick() >= defectTick - leadTicks, () -> "time has stopped");
+    fixture.applyNetwork(newNetwork);
+    fixture.runSeconds(5);
+    long recoveredTick = testbed.getCurrentTick();
+    fixture.runSeconds(1);
+
+    new HistoryChecker(testbed.feed)
+        .checkHistory(
+            List.of(
+                new Activation(
+                    oldNetwork.apply(Defect.THROW, defectTick),
+                    fixture.activations.getFirst().status()),
+                fixture.activations.getLast()));
+    testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+  }
+
+  private static ComponentSpec createSource(int version, Defect defect, long defectTick) {
+    return new ComponentSpec(
+        DefectiveArtifact.createDefinition(
+            createProbe("source", version, "a").definition(), version, defect, defectTick),
+        3,
+        List.of());
+  }
+
+  private static ComponentSpec createDelayedConsumer(String producer) {
+    ComponentDefinition probe = createProbe("b-relay", 1, "b").definition();
+    return new ComponentSpec(
+        new ComponentDefinition(
+            probe.name(),
+            probe.type(),
+            null,
+            probe.version(),
+            probe.inputs(),
+            List.of(producer),
+            probe.wcetUs(),
+            probe.params(),
+            probe.onFailedInput(),
+            probe.stepWhenAbsent()),
+        3,
+        List.of());
+  }
+}
