@@ -12,11 +12,14 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.replica.RecoveryPath;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -167,30 +170,41 @@ class WrongReplicaTest {
     fixture.testbed.checkHistory();
   }
 
-  /** Corrupts an input of worker-0 before the nodes learn that it hosts both components. */
+  /**
+   * Corrupts an input of worker-0 just before the workers learn that it hosts both components. The
+   * managers then fail, so that no fence precedes the new replica's votes.
+   */
   private static void corruptInputBeforeSecondPipeline(FaultFixture fixture) {
-    AtomicBoolean isAssigned = new AtomicBoolean();
-    Runnable removeFilter =
-        fixture
-            .simulation
-            .getNetwork()
-            .addFilter(
-                (_, _, message) -> {
-                  if (message instanceof WorkerCommand.Assign assign && !isPipelined(assign)) {
-                    isAssigned.set(true);
-                    return false;
-                  }
-                  return true;
-                });
-    assertThat(fixture.simulation.runUntil(isAssigned::get, Duration.ofSeconds(30))).isTrue();
-    // The gateways' reports of the dispute do not reach the managers in time.
+    Set<String> receivers = new HashSet<>();
+    AtomicBoolean isCorrupted = new AtomicBoolean();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, message) -> {
+              if (message instanceof WorkerCommand.Assign assign && !isPipelined(assign)) {
+                receivers.add(receiver);
+                return isCorrupted.get();
+              }
+              return true;
+            });
+    assertThat(fixture.simulation.runUntil(() -> !receivers.isEmpty(), Duration.ofSeconds(30)))
+        .isTrue();
+    fixture.corruptInputPermanently("worker-0");
     Runnable restoreReports =
         fixture.simulation.getNetwork().addFilter((_, _, message) -> !hasDispute(message));
-    fixture.corruptInputPermanently("worker-0");
-    fixture.simulation.runFor(Duration.ofMillis(20));
-    removeFilter.run();
-    fixture.runSeconds(4);
+    receivers.clear();
+    isCorrupted.set(true);
+    assertThat(
+            fixture.simulation.runUntil(
+                () -> receivers.containsAll(List.of("worker-0", "worker-1", "worker-3")),
+                Duration.ofSeconds(5)))
+        .isTrue();
+    fixture.simulation.runFor(Duration.ofMillis(10));
+    fixture.crashNodes(NodeRole.MANAGER);
+    fixture.runSeconds(30);
     restoreReports.run();
+    fixture.startNodes(NodeRole.MANAGER);
     fixture.runSeconds(20);
     fixture.simulation.getNode("worker-2").start();
     fixture.runSeconds(10);
@@ -202,7 +216,10 @@ class WrongReplicaTest {
   }
 
   private static boolean hasDispute(Message message) {
-    return message instanceof GatewayReport.Status status && !status.streams().disputes().isEmpty();
+    return (message instanceof GatewayReport.Status gateway
+            && !gateway.streams().disputes().isEmpty())
+        || (message instanceof WorkerReport.Status worker
+            && !worker.replicas().streams().disputes().isEmpty());
   }
 
   @Test

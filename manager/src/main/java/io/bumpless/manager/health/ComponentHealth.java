@@ -30,7 +30,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
   }
 
   boolean isDegraded() {
-    return component.hosting().hosts().stream().filter(this::isRecovered).count()
+    return component.hosting().hosts().stream().filter(this::isRecoveredAndConfirmed).count()
         < component.spec().replicas();
   }
 
@@ -109,7 +109,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
           name + " is recomputed, because replicas disagree at tick " + dispute.tick());
     }
     List<String> voters = component.hosting().voters();
-    if (!voters.isEmpty()) {
+    if (!voters.isEmpty() && !component.hosting().hasUnconfirmedHosts()) {
       problems.addProblem(
           Problem.Kind.QUORUM_LOWERED,
           name,
@@ -137,6 +137,12 @@ public record ComponentHealth(DeployedComponent component, Observation observati
     }
   }
 
+  private boolean isRecoveredAndConfirmed(String host) {
+    return isRecovered(host)
+        && (!component.hosting().hasUnconfirmedHosts()
+            || component.hosting().voters().contains(host));
+  }
+
   /** Returns what the first unrecovered host lacks, as the end of a sentence. */
   private String describeDeficit() {
     for (String host : component.hosting().hosts()) {
@@ -151,7 +157,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
                 : " has not caught up");
       }
     }
-    return "";
+    return component.hosting().hasUnconfirmedHosts() ? ": its new hosts have no vote yet" : "";
   }
 
   private boolean hasQuorum(Predicate<String> isVoting) {

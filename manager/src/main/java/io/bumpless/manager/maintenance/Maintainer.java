@@ -43,6 +43,7 @@ public final class Maintainer {
   }
 
   private final LeaderContext context;
+  private final HostConfirmations confirmations = new HostConfirmations();
   private boolean isRunning;
   private boolean hasDispute;
 
@@ -125,6 +126,7 @@ public final class Maintainer {
         new TreeMap<>(
             new RepairPlanner(context.topology(), evidence.observation, desired)
                 .planHostings(evidence.layout, context.repairs()));
+    confirmations.startRound();
     Resolution resolution = new Resolution();
     CutPlanner cutPlanner = new CutPlanner(evidence);
     List<LogEntry.Cut> cuts = new ArrayList<>();
@@ -146,7 +148,12 @@ public final class Maintainer {
         abortedChangeIds.addAll(connectingIds);
         disputes.resolve(connectingIds.isEmpty());
       }
-      QuorumResolver.resolve(evidence, components, isDisputed, resolution);
+      QuorumResolver.resolve(
+          evidence,
+          components,
+          isDisputed,
+          component -> confirmations.isConfirmed(evidence, region, component),
+          resolution);
       components.forEach(component -> BaseImageResolver.resolve(evidence, component, resolution));
       if (allowsCuts && isStable && !isDisputed) {
         cutPlanner

@@ -20,6 +20,7 @@ final class QuorumResolver {
       Evidence evidence,
       List<DeployedComponent> components,
       boolean isDisputed,
+      Predicate<DeployedComponent> isConfirmed,
       Resolution resolution) {
     Observation observation = evidence.observation;
     Set<Integer> suspectIndexes = findSuspectIndexes(evidence, components);
@@ -33,16 +34,18 @@ final class QuorumResolver {
                   && !evidence.isCutOff(host, component)
                   && (!evidence.isStateless(host, streamId) || evidence.hasBaseImage(component));
       boolean isAvailable = hosting.hasQuorum(isAlive);
-      if (!hosting.voters().isEmpty()
+      if (hosting.hasUnconfirmedHosts() && (isAvailable || isDisputed)) {
+        if (isConfirmed.test(component)) {
+          restoreQuorum(component, resolution);
+        }
+      } else if (!hosting.voters().isEmpty()
           && declared.hasQuorum(
               isAvailable
                   ? host ->
                       observation.currentNodes().contains(host)
                           && observation.isCaughtUp(host, streamId)
                   : isAlive)) {
-        resolution.setHosting(component, declared);
-        resolution.describe(
-            Resolution.Kind.QUORUM_RESTORED, "all replicas of %s vote", component.spec().name());
+        restoreQuorum(component, resolution);
       } else if (!isAvailable
           && !isDisputed
           && !hosting.hasQuorum(isAlive.or(evidence::isHeardOnlyByConsumers))) {
@@ -60,6 +63,12 @@ final class QuorumResolver {
         }
       }
     }
+  }
+
+  private static void restoreQuorum(DeployedComponent component, Resolution resolution) {
+    resolution.setHosting(component, component.hosting().withVoters(List.of()));
+    resolution.describe(
+        Resolution.Kind.QUORUM_RESTORED, "all replicas of %s vote", component.spec().name());
   }
 
   /**

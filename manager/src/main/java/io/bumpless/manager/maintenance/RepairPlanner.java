@@ -179,6 +179,7 @@ final class RepairPlanner {
     List<String> targets =
         component.hosting().targets().stream().filter(eligibleWorkers::contains).toList();
     return !targets.isEmpty()
+        && !component.hosting().hasUnconfirmedHosts()
         && observation.currentNodes().containsAll(targets)
         && targets.stream().allMatch(target -> observation.isRecovered(target, component));
   }

@@ -192,11 +192,12 @@ public record Deployment(
               old.cutTick(),
               append(old.revisions(), revision)));
     }
-    return new Deployment(
-        newNetwork,
-        append(epochs, epoch).stream().sorted(Comparator.comparingLong(Epoch::number)).toList(),
-        newComponents,
-        newGroups);
+    return withholdNewVotes(
+        new Deployment(
+            newNetwork,
+            append(epochs, epoch).stream().sorted(Comparator.comparingLong(Epoch::number)).toList(),
+            newComponents,
+            newGroups));
   }
 
   Deployment withEpoch(Epoch epoch) {
@@ -204,11 +205,19 @@ public record Deployment(
   }
 
   Deployment withHostings(Map<Integer, Hosting> hostings) {
-    return editComponents(hostings, DeployedComponent::withHosting);
+    return withholdNewVotes(editComponents(hostings, DeployedComponent::withHosting));
+  }
+
+  private Deployment withholdNewVotes(Deployment next) {
+    Map<Integer, Hosting> hostings = PipelineJoins.findUnconfirmedHostings(this, next);
+    return hostings.isEmpty()
+        ? next
+        : next.editComponents(hostings, DeployedComponent::withHosting);
   }
 
   Deployment withTrusts(Map<Integer, ComponentTrust> trusts) {
-    return editComponents(trusts, DeployedComponent::withTrust);
+    return editComponents(
+        trusts, (old, trust) -> PipelineJoins.confirmIfRecomputed(old.withTrust(trust)));
   }
 
   /** Fails every step of the first revision of the components with {@code names}. */

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * @param formerIndexes the replica index of each host that is no longer a target
  * @param voters unless it is empty, the only hosts whose outputs count, so that the quorum is
  *     lower. They are the survivors that a resolution has named, the hosts of a new component that
- *     has too few, or those before replicas were added
+ *     has too few, or those before replicas or {@link #hasUnconfirmedHosts unconfirmed hosts} were
+ *     added
  * @param maxQuorum the quorum of the {@code voters} when they were named, which new replica indexes
  *     do not raise
  * @param replicaCount the declared replicas, of which fewer may have a host
@@ -112,6 +113,18 @@ public record Hosting(
 
   public Hosting withVoters(List<String> newVoters) {
     return withVoters(newVoters, getMajority(newVoters));
+  }
+
+  /** Lets only {@code confirmedHosts} vote, with the full quorum. */
+  Hosting withConfirmedHosts(List<String> confirmedHosts) {
+    return withVoters(confirmedHosts, getHostQuorum());
+  }
+
+  /** Returns true if the quorum is not lowered, but new hosts have no vote yet. */
+  public boolean hasUnconfirmedHosts() {
+    return !voters.isEmpty()
+        && getHostQuorum() > 1
+        && createRoute(false, 0).quorum() == getHostQuorum();
   }
 
   private Hosting withVoters(List<String> newVoters, int quorum) {

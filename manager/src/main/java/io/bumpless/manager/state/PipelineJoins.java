@@ -1,0 +1,71 @@
+package io.bumpless.manager.state;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps a worker that joins a second pipeline from voting twice. Its first pipeline has trusted its
+ * frames alone, so a wrong value of that worker would be in both votes.
+ */
+final class PipelineJoins {
+  private PipelineJoins() {}
+
+  /**
+   * Returns the hostings of {@code after} whose new hosts must stay {@link
+   * Hosting#hasUnconfirmedHosts unconfirmed}, by stream.
+   */
+  static Map<Integer, Hosting> findUnconfirmedHostings(Deployment before, Deployment after) {
+    List<DeployedComponent> extended =
+        before.components().values().stream()
+            .filter(
+                old ->
+                    !old.hosting().hosts().containsAll(getHosting(after, old).hosts())
+                        && getHosting(after, old).voters().isEmpty()
+                        && getHosting(after, old).getHostQuorum() > 1
+                        && !isRecomputedWithoutPipelines(old))
+            .toList();
+    if (extended.isEmpty()) {
+      return Map.of();
+    }
+    Set<Integer> pipelinedBefore = findPipelinedStreamIds(before);
+    Set<Integer> pipelinedAfter = findPipelinedStreamIds(after);
+    Map<Integer, Hosting> hostings = new HashMap<>();
+    for (DeployedComponent old : extended) {
+      if (!pipelinedAfter.contains(old.streamId())
+          && (old.trust().wasPipelined() || pipelinedBefore.contains(old.streamId()))) {
+        hostings.put(
+            old.streamId(), getHosting(after, old).withConfirmedHosts(old.hosting().hosts()));
+      }
+    }
+    return hostings;
+  }
+
+  /** A recomputation without pipelines discards every vote that trusted one worker alone. */
+  static DeployedComponent confirmIfRecomputed(DeployedComponent component) {
+    return component.hosting().hasUnconfirmedHosts() && isRecomputedWithoutPipelines(component)
+        ? component.withHosting(component.hosting().withVoters(List.of()))
+        : component;
+  }
+
+  private static Hosting getHosting(Deployment deployment, DeployedComponent component) {
+    return deployment.getComponent(component.streamId()).hosting();
+  }
+
+  private static boolean isRecomputedWithoutPipelines(DeployedComponent component) {
+    ComponentTrust.Dispute dispute = component.trust().dispute();
+    return dispute != null && dispute.isUnpipelined();
+  }
+
+  private static Set<Integer> findPipelinedStreamIds(Deployment deployment) {
+    Set<Integer> streamIds = new HashSet<>();
+    for (Region region : Region.findAll(deployment)) {
+      if (region.isPipelined()) {
+        region.components().forEach(component -> streamIds.add(component.streamId()));
+      }
+    }
+    return streamIds;
+  }
+}
