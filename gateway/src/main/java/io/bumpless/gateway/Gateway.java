@@ -165,6 +165,7 @@ public final class Gateway implements Role {
                 fences.addFencedEnds(hub.getReport()),
                 environment.transport().getClusterRevision(),
                 retention.getStatus(),
-                delivery.countMissingHistoryTicks()));
+                delivery.countMissingHistoryTicks(),
+                sealer.getIncarnation()));
   }
 }

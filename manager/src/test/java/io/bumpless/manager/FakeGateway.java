@@ -80,7 +80,8 @@ final class FakeGateway implements Role {
                     streams,
                     clusterRevision,
                     HistoryStatus.EMPTY,
-                    missingHistoryTickCount));
+                    missingHistoryTickCount,
+                    0));
       }
       default -> {}
     }

@@ -52,6 +52,8 @@ public record GatewayAssignment(
    * @param cutTick the last complete cut, or 0; no worker needs this tick or an earlier one again
    * @param revisions ascending, from the one in force at the cut; one per epoch whose scope has the
    *     group
+   * @param founderIncarnations those of the members' processes that ran before the group was
+   *     planned, and so cannot have lost a vote in it
    */
   public record GroupPlan(
       int groupId,
@@ -59,7 +61,18 @@ public record GatewayAssignment(
       List<String> gateways,
       long firstTick,
       long cutTick,
-      List<GroupRevision> revisions) {
+      List<GroupRevision> revisions,
+      @Since(3) List<Long> founderIncarnations) {
+    public GroupPlan(
+        int groupId,
+        String name,
+        List<String> gateways,
+        long firstTick,
+        long cutTick,
+        List<GroupRevision> revisions) {
+      this(groupId, name, gateways, firstTick, cutTick, revisions, List.of());
+    }
+
     public int getMajorityCount() {
       return gateways.size() / 2 + 1;
     }

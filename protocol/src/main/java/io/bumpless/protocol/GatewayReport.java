@@ -14,6 +14,7 @@ public sealed interface GatewayReport extends Message {
    * @param clusterRevision the revision of this gateway's cluster file
    * @param missingHistoryTickCount ticks, summed over hosted and ended groups, whose retained
    *     results and inputs this gateway has yet to copy from its peers and fsync
+   * @param incarnation a random identifier of this process
    */
   record Status(
       long sequence,
@@ -26,7 +27,8 @@ public sealed interface GatewayReport extends Message {
       StreamReport streams,
       long clusterRevision,
       HistoryStatus history,
-      long missingHistoryTickCount)
+      long missingHistoryTickCount,
+      long incarnation)
       implements GatewayReport {}
 
   /**

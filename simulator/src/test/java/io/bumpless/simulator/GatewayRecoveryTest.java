@@ -64,6 +64,15 @@ class GatewayRecoveryTest {
     assertNoMissAfter(feed.getLastTick() - 10);
   }
 
+  @Test
+  void firstNetworkIsAppliedWhileAGatewayHasNeverRun() {
+    simulation.getNode("gateway-2").crash();
+
+    runNetwork(Duration.ofSeconds(1));
+
+    assertNoMissAfter(feed.getLastTick() - 10);
+  }
+
   /** Only managers know which components a worker runs. */
   @Test
   void theOnlyReplicaOnAnEmptyDiskWaitsForManagers() {

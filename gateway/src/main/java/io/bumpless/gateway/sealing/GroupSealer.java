@@ -176,6 +176,10 @@ public final class GroupSealer implements Sealer {
     return getGroup(groupId).listAcceptedEnds();
   }
 
+  public long getIncarnation() {
+    return context.links().getIncarnation();
+  }
+
   public long getRetainedBytes() {
     return context.sealLog().getSizeBytes();
   }

@@ -11,12 +11,14 @@ final class Members {
   private final List<String> names;
   private final int ownIndex;
   private final PeerLinks links;
+  private final boolean isFounder;
 
   Members(GatewayAssignment.GroupPlan plan, String ownName, PeerLinks links) {
     this.groupId = plan.groupId();
     this.names = plan.gateways();
     this.ownIndex = names.indexOf(ownName);
     this.links = links;
+    isFounder = plan.founderIncarnations().contains(links.getIncarnation());
   }
 
   int getCount() {
@@ -46,7 +48,8 @@ final class Members {
   }
 
   /**
-   * Returns true if the peers in {@code peerMask} intersect every majority that has this member.
+   * Returns true if the peers in {@code peerMask} intersect every majority that an earlier process
+   * of this member may have been in.
    */
   boolean intersectsEveryQuorum(int peerMask) {
     int answeredMask = peerMask;
@@ -55,7 +58,7 @@ final class Members {
         answeredMask |= 1 << index;
       }
     }
-    return names.size() == 1 || !isMajority(~answeredMask & ((1 << names.size()) - 1));
+    return isFounder || names.size() == 1 || !isMajority(~answeredMask & ((1 << names.size()) - 1));
   }
 
   Ballot createBallot(long round) {

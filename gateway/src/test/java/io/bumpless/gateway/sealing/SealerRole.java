@@ -94,7 +94,8 @@ final class SealerRole implements Role {
                     StreamReport.EMPTY,
                     0,
                     HistoryStatus.EMPTY,
-                    0));
+                    0,
+                    sealer.getIncarnation()));
       }
       default -> throw new IllegalArgumentException("unexpected " + message);
     }

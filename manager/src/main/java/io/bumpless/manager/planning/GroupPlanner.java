@@ -13,6 +13,7 @@ import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
+import io.bumpless.protocol.GatewayReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -140,10 +141,20 @@ final class GroupPlanner {
           running != null
               ? new GroupPlan(
                   running.groupId(), name, running.gateways(), running.firstTick(), 0, revisions)
-              : new GroupPlan(
-                  streamIds.allocate(), name, chooseGateways(), firstTick, 0, revisions));
+              : createGroup(name, firstTick, revisions));
     }
     return plans;
+  }
+
+  private GroupPlan createGroup(String name, long firstTick, List<GroupRevision> revisions) {
+    List<String> gateways = chooseGateways();
+    List<Long> incarnations =
+        gateways.stream()
+            .flatMap(gateway -> Stream.ofNullable(request.observation().gateways().get(gateway)))
+            .map(GatewayReport.Status::incarnation)
+            .toList();
+    return new GroupPlan(
+        streamIds.allocate(), name, gateways, firstTick, 0, revisions, incarnations);
   }
 
   /**

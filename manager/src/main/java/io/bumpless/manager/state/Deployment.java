@@ -190,7 +190,8 @@ public record Deployment(
               old.gateways(),
               old.firstTick(),
               old.cutTick(),
-              append(old.revisions(), revision)));
+              append(old.revisions(), revision),
+              old.founderIncarnations()));
     }
     return withholdNewVotes(
         new Deployment(
@@ -298,7 +299,13 @@ public record Deployment(
 
   private static GroupPlan copyGroup(GroupPlan group, long cutTick, List<GroupRevision> revisions) {
     return new GroupPlan(
-        group.groupId(), group.name(), group.gateways(), group.firstTick(), cutTick, revisions);
+        group.groupId(),
+        group.name(),
+        group.gateways(),
+        group.firstTick(),
+        cutTick,
+        revisions,
+        group.founderIncarnations());
   }
 
   private static <T> List<T> append(List<T> list, T element) {
