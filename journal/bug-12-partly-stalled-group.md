@@ -15,8 +15,11 @@ group and nothing else, and the workers of one are paused. After 51 s the other'
 - That alone would let the stalled backlog grow too. So members report the substations that are over 1,024 ticks behind, and the proposer leaves out
   the inputs that a majority names. It is the point at which all inputs were refused before.
 - An on-time command takes all earlier ticks out of the backlog.
+- If the healthy substations sent nothing for a second, the group refused their inputs until the stall ended. A backlogged group now accepts those of the substations
+  that lack no overdue command at a majority.
+- `status` no longer says that such a group "gets no command on time".
 
-It costs one list in `Progress`, in node protocol 3. An estimator whose commands are punctual sees the refused inputs as absent.
+It costs two lists in `Progress`, in node protocol 3. An estimator whose commands are punctual sees the refused inputs as absent.
 
 `PartlyStalledGroupTest` shows both causes and the bound on accepted inputs, `DeliveryTest` the window, and `GroupSealerTest` the majority.
 
@@ -25,6 +28,3 @@ It costs one list in `Progress`, in node protocol 3. An estimator whose commands
 - All commands wait once the memory is used up. By calculation, at 20 Hz that takes 80 minutes with 2 substations, 45 with 20, and 103 s with 2,000, and
   less with large commands or several stalled groups. `DeliveryTest` has the last case as an expected failure. A full fix must write incomplete ticks to disk, or drop
   delivered commands and recompute them. Neither was tried.
-- By reading: commands of a new epoch wait for all earlier ticks (bug 32), so a change that activates during the stall stops the group. And if its
-  healthy substations all send nothing for a second, the group refuses inputs until the stall ends.
-- During the stall, `status` says that the group "gets no command on time", although some are.

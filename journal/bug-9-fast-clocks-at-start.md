@@ -12,5 +12,7 @@ s. If every substation is silent, nothing distinguishes a fast clock from a long
 
 **Test.** `ClockStepTest.aStartWithFastClocksSealsNoFutureTick`.
 
-**Still open** if inputs resume more than 2 s after the start, as a model that tested the fix showed. `status` then names no cause.
+**Still open** if inputs resume more than 2 s after the start, as a model that tested the fix showed. `status` now names the cause and the remaining time
+(`GatewayRecoveryTest.statusNamesTicksThatFastClocksHaveSealed`). Without inputs, the gateways see the same as after a long outage, in which they must seal up to their clocks,
+or changes and the other groups of the region would wait for good. Asking a manager for the time was rejected: one slow manager clock would then stop silent groups.
 `aStartWithFastClocksAndSilentSubstationsSealsNoFutureTick` is expected to fail.

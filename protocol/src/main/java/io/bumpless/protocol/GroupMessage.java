@@ -27,13 +27,16 @@ public sealed interface GroupMessage {
    * @param unixUs the time by which the sender stops waiting for inputs
    * @param isBacklogged whether the group's commands are far behind at the sender
    * @param stalledStreamIds the input streams of the substations whose own commands are
+   * @param punctualStreamIds while it is backlogged, those of the substations that lack no overdue
+   *     command
    */
   record Progress(
       Ballot promise,
       long decidedEndTick,
       long unixUs,
       boolean isBacklogged,
-      List<Integer> stalledStreamIds)
+      List<Integer> stalledStreamIds,
+      List<Integer> punctualStreamIds)
       implements GroupMessage {}
 
   /**

@@ -73,6 +73,23 @@ class GatewayRecoveryTest {
     assertNoMissAfter(feed.getLastTick() - 10);
   }
 
+  @Test
+  void statusNamesTicksThatFastClocksHaveSealed() {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
+    fixture.testbed.feed.setSubstations(List.of());
+    List<String> gateways = fixture.testbed.getNames(NodeRole.GATEWAY);
+    fixture.crashNodes(NodeRole.GATEWAY);
+    gateways.forEach(name -> fixture.simulation.getNode(name).setClockOffsetUs(60_000_000));
+    fixture.startNodes(NodeRole.GATEWAY);
+    fixture.runSeconds(6);
+    gateways.forEach(name -> fixture.simulation.getNode(name).setClockOffsetUs(0));
+    fixture.runSeconds(2);
+
+    assertThat(fixture.testbed.fetchStatus().problems())
+        .anyMatch(problem -> problem.description().contains("while their clocks were fast"));
+  }
+
   /** Only managers know which components a worker runs. */
   @Test
   void theOnlyReplicaOnAnEmptyDiskWaitsForManagers() {

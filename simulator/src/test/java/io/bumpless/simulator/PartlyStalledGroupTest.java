@@ -14,19 +14,12 @@ class PartlyStalledGroupTest {
 
   @Test
   void refusesOnlyTheStalledSubstationAndKeepsTheOtherOnTime() {
-    fixture.applyNetwork(
-        new Network(
-            NetworkGenerator.TIMING,
-            List.of(
-                new SubstationSpec("a", "a-relay", "group"),
-                new SubstationSpec("b", "b-relay", "group")),
-            List.of(
-                Probes.createProbe("a-relay", 1, "a", 0, 1, 2),
-                Probes.createProbe("b-relay", 1, "b", 3, 4, 5))));
-    fixture.runSeconds(2);
+    startGroup();
     long pauseTick = fixture.testbed.getCurrentTick();
     setWorkersPaused(true);
     fixture.runSeconds(120);
+    assertThat(fixture.testbed.fetchStatus().problems())
+        .anyMatch(problem -> problem.description().contains("only some of its commands on time"));
     long resumeTick = fixture.testbed.getCurrentTick();
     setWorkersPaused(false);
     fixture.runSeconds(5);
@@ -43,6 +36,62 @@ class PartlyStalledGroupTest {
             .filter(result -> result.input() == InputAnswer.ACCEPTED)
             .count();
     assertThat(acceptedCount).as("accepted inputs of b during the pause").isBetween(1L, 1_050L);
+  }
+
+  @Test
+  void acceptsAPunctualSubstationAgainAfterItWasSilent() {
+    startGroup();
+    setWorkersPaused(true);
+    fixture.testbed.feed.setSubstations(List.of("b"));
+    fixture.runSeconds(3);
+    fixture.testbed.feed.setSubstations(List.of("a", "b"));
+    long resumeTick = fixture.testbed.getCurrentTick() + 1;
+    fixture.runSeconds(3);
+    setWorkersPaused(false);
+    fixture.runSeconds(5);
+
+    new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
+    fixture.testbed.checkDeadlines(
+        result -> result.substation().equals("a") && result.tick() >= resumeTick);
+  }
+
+  @Test
+  void aChangeDuringTheStallKeepsTheOtherSubstationOnTime() {
+    startGroup();
+    long stallTick = fixture.testbed.getCurrentTick();
+    Runnable heal =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, _) ->
+                    !(sender.matches("worker-[345]") && receiver.startsWith("gateway")));
+    fixture.runSeconds(2);
+    applyVersion(2);
+    fixture.runSeconds(2);
+    heal.run();
+    fixture.runSeconds(5);
+
+    new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
+    fixture.testbed.checkDeadlines(
+        result -> result.substation().equals("a") && result.tick() >= stallTick);
+  }
+
+  private void startGroup() {
+    applyVersion(1);
+    fixture.runSeconds(2);
+  }
+
+  private void applyVersion(int version) {
+    fixture.applyNetwork(
+        new Network(
+            NetworkGenerator.TIMING,
+            List.of(
+                new SubstationSpec("a", "a-relay", "group"),
+                new SubstationSpec("b", "b-relay", "group")),
+            List.of(
+                Probes.createProbe("a-relay", version, "a", 0, 1, 2),
+                Probes.createProbe("b-relay", 1, "b", 3, 4, 5))));
   }
 
   private void setWorkersPaused(boolean isPaused) {

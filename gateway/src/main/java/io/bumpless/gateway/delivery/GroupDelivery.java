@@ -111,6 +111,7 @@ final class GroupDelivery {
   void checkTimeouts() {
     window.acknowledgeInputs();
     context.sealer().setStalledSubstations(groupId, window.listStalledInputStreamIds());
+    context.sealer().setPunctualSubstations(groupId, window.listPunctualInputStreamIds());
     if (!hasLoggedSinceCheck) {
       skipLoggedTicks();
     }

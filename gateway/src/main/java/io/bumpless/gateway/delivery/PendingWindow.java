@@ -110,14 +110,28 @@ final class PendingWindow implements CommandFeeds.Receiver {
    * Returns the input streams of the substations that lack over {@link #CAPACITY_TICKS} commands.
    */
   List<Integer> listStalledInputStreamIds() {
-    if (getExcessTickCount() == 0) {
+    return getExcessTickCount() == 0
+        ? List.of()
+        : listInputStreamIds(endTick - CAPACITY_TICKS - 1, false);
+  }
+
+  /**
+   * During a backlog, returns the input streams of the substations that lack no overdue command.
+   */
+  List<Integer> listPunctualInputStreamIds() {
+    if (backlogTickCount == 0 || isFull()) {
       return List.of();
     }
-    long tick = endTick - CAPACITY_TICKS - 1;
+    Timing timing = ticks.lastEntry().getValue().revision.timing();
+    long overdueTick = endTick - 1 - timing.countTicks(timing.deadlineUs());
+    return overdueTick < firstTick ? List.of() : listInputStreamIds(overdueTick, true);
+  }
+
+  private List<Integer> listInputStreamIds(long tick, boolean hasCommand) {
     PendingTick pending = getTick(tick);
     List<Integer> streamIds = new ArrayList<>();
     for (int index = 0; index < pending.inputDigests.length; index++) {
-      if (readRecord(pending, tick, index) == tick) {
+      if (hasCommand == (readRecord(pending, tick, index) > tick)) {
         streamIds.add(pending.revision.substations().get(index).inputStreamId());
       }
     }

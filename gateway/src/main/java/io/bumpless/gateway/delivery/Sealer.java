@@ -39,4 +39,7 @@ public interface Sealer {
 
   /** Reports the substations of a group whose commands are too far behind to accept more inputs. */
   void setStalledSubstations(int groupId, List<Integer> inputStreamIds);
+
+  /** Reports the substations of a group with a backlog that lack no overdue command. */
+  void setPunctualSubstations(int groupId, List<Integer> inputStreamIds);
 }

@@ -36,7 +36,8 @@ final class GroupMember implements Proposer.Host {
   private final SealLog sealLog;
   private final LogSpace logSpace;
   private final BacklogLimit backlogLimit;
-  private final StalledSubstations stalledSubstations;
+  private final SubstationVote stalledSubstations;
+  private final SubstationVote punctualSubstations;
   private final GroupClock groupClock;
   private final VoteLagMonitor voteLags;
   private final StalledLinks stalledLinks = new StalledLinks();
@@ -88,7 +89,8 @@ final class GroupMember implements Proposer.Host {
     }
     timeline = new GroupTimeline(plan, decided);
     backlogLimit = new BacklogLimit(members);
-    stalledSubstations = new StalledSubstations(members);
+    stalledSubstations = new SubstationVote(members);
+    punctualSubstations = new SubstationVote(members);
     voteLags = new VoteLagMonitor(members.getCount());
     groupClock = new GroupClock(members.getCount());
     collector = new InputCollector(members, context.inputBudget(), stalledLinks, this::isComplete);
@@ -171,6 +173,11 @@ final class GroupMember implements Proposer.Host {
 
   void setStalledSubstations(List<Integer> inputStreamIds) {
     stalledSubstations.setLocalStreamIds(inputStreamIds);
+  }
+
+  void setPunctualSubstations(List<Integer> inputStreamIds) {
+    punctualSubstations.setLocalStreamIds(
+        backlogLimit.isBackloggedLocally() ? inputStreamIds : List.of());
   }
 
   void handlePeerRestart(String gateway) {
@@ -290,11 +297,21 @@ final class GroupMember implements Proposer.Host {
             ? activation.proposeAttempt(
                 tick, timeline.getTiming(), this::estimatePresentTick, outcome)
             : null;
-    TickInputs inputs =
-        getRefusal() != GatewayReport.Refusal.NONE ? new TickInputs() : collector.getInputs(tick);
-    return inputs
-        .excludeStreams(stalledSubstations.findRefusedStreamIds(clock.getMonotonicNs()))
-        .createRecord(tick, outcome, attempt);
+    return selectAcceptedInputs(tick).createRecord(tick, outcome, attempt);
+  }
+
+  /** A punctual substation's inputs prolong no backlog, and its next command ends the refusal. */
+  private TickInputs selectAcceptedInputs(long tick) {
+    long nowNs = clock.getMonotonicNs();
+    return switch (getRefusal()) {
+      case SEAL_LOG_FULL -> new TickInputs();
+      case BACKLOG ->
+          collector
+              .getInputs(tick)
+              .filterStreams(punctualSubstations.findMajorityStreamIds(nowNs)::contains);
+      case NONE ->
+          collector.getInputs(tick).excludeStreams(stalledSubstations.findMajorityStreamIds(nowNs));
+    };
   }
 
   @Override
@@ -405,6 +422,7 @@ final class GroupMember implements Proposer.Host {
     groupClock.addReading(sender, progress.unixUs(), nowNs);
     backlogLimit.addReport(sender, progress.isBacklogged(), nowNs);
     stalledSubstations.addReport(sender, progress.stalledStreamIds(), nowNs);
+    punctualSubstations.addReport(sender, progress.punctualStreamIds(), nowNs);
   }
 
   private void handleAccept(int sender, GroupMessage.Accept request) {
@@ -469,6 +487,7 @@ final class GroupMember implements Proposer.Host {
         decided.getEndTick(),
         expiryClock.getTimeUs(clock.getUnixUs(), clock.getMonotonicNs()),
         backlogLimit.isBackloggedLocally(),
-        stalledSubstations.getLocalStreamIds());
+        stalledSubstations.getLocalStreamIds(),
+        punctualSubstations.getLocalStreamIds());
   }
 }

@@ -212,6 +212,11 @@ public final class GroupSealer implements Sealer {
   }
 
   @Override
+  public void setPunctualSubstations(int groupId, List<Integer> inputStreamIds) {
+    getGroup(groupId).setPunctualSubstations(inputStreamIds);
+  }
+
+  @Override
   public long getFirstTick(int groupId) {
     return getGroup(groupId).getTimeline().getFirstTick();
   }

@@ -6,6 +6,7 @@ import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.SealRecord;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +63,16 @@ final class TickInputs {
 
   /** Returns the present inputs that are not of {@code excludedStreamIds}, and changes nothing. */
   TickInputs excludeStreams(Set<Integer> excludedStreamIds) {
-    if (excludedStreamIds.isEmpty()) {
-      return this;
-    }
+    return excludedStreamIds.isEmpty()
+        ? this
+        : filterStreams(streamId -> !excludedStreamIds.contains(streamId));
+  }
+
+  TickInputs filterStreams(IntPredicate isRetained) {
     TickInputs remaining = new TickInputs();
     Value value = new Value();
     for (int index = 0; index < count; index++) {
-      if (!excludedStreamIds.contains(streamIds[index])) {
+      if (isRetained.test(streamIds[index])) {
         value.wrap(
             ValueKind.PRESENT, payloads, (int) (extents[index] >>> 32), (int) extents[index]);
         remaining.addInput(streamIds[index], value);

@@ -117,5 +117,8 @@ final class ScriptedSealer implements Sealer, InputHistory {
   public void setBacklog(int groupId, long tickCount) {}
 
   @Override
+  public void setPunctualSubstations(int groupId, List<Integer> inputStreamIds) {}
+
+  @Override
   public void setStalledSubstations(int groupId, List<Integer> inputStreamIds) {}
 }

@@ -1,5 +1,7 @@
 package io.bumpless.manager.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupHealth {
   /** The promised share of on-time cycles is 99.9%. */
   private static final int CYCLES_PER_TOLERATED_MISS = 1000;
+
+  private static final long MAX_SEALING_LEAD_US = 1_000_000;
 
   private final GatewayAssignment.GroupPlan group;
   private final Observation observation;
@@ -143,11 +147,23 @@ public final class GroupHealth {
       problems.addProblem(
           Problem.Kind.COMMANDS_STOPPED,
           name,
-          "group %s gets no command on time: %s, and %d ticks are unanswered"
-              .formatted(name, counts, recent.backlogTickCount()));
+          "group %s gets %s on time: %s, and %d ticks are unanswered"
+              .formatted(
+                  name,
+                  recent.onTimeCount() == 0 ? "no command" : "only some of its commands",
+                  counts,
+                  recent.backlogTickCount()));
     } else if ((recent.missedCount() + recent.failedCount()) * CYCLES_PER_TOLERATED_MISS
         > recent.onTimeCount()) {
       problems.addProblem(Problem.Kind.CYCLES_MISSED, name, "in group " + name + ", " + counts);
+    }
+    long leadUs = getSealingLeadUs();
+    if (leadUs > MAX_SEALING_LEAD_US + timing.getStartUs(2)) {
+      problems.addProblem(
+          Problem.Kind.INPUTS_REFUSED,
+          name,
+          "group %s refuses inputs for %d more seconds: its gateways sealed those ticks while their clocks were fast"
+              .formatted(name, leadUs / 1_000_000));
     }
     for (GatewayReport.GroupStatus member : members.values()) {
       String cause =
@@ -161,6 +177,17 @@ public final class GroupHealth {
             Problem.Kind.INPUTS_REFUSED, name, "group " + name + " refuses inputs until " + cause);
       }
     }
+  }
+
+  /** Returns by how much the sealed ticks are ahead of the clocks of all members that report. */
+  private long getSealingLeadUs() {
+    return members.entrySet().stream()
+        .mapToLong(
+            member ->
+                timing.getStartUs(member.getValue().sealedTick())
+                    - requireNonNull(observation.gateways().get(member.getKey())).unixUs())
+        .min()
+        .orElse(0);
   }
 
   /** Returns what {@code gateway} lacks to count as recovered. */

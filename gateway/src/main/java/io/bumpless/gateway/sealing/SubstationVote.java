@@ -8,18 +8,17 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides which single substations of a group are refused because their commands are far behind.
- * Like {@link BacklogLimit}, it takes a majority of members. A substation is identified by its
- * input stream.
+ * Finds the substations of a group that a majority of members reports, so that one isolated gateway
+ * decides nothing. A substation is identified by its input stream.
  */
-final class StalledSubstations {
+final class SubstationVote {
   private record Report(List<Integer> streamIds, long expiryNs) {}
 
   private final Members members;
   private final List<Report> reportsByMember;
   private boolean hasReportedStreams;
 
-  StalledSubstations(Members members) {
+  SubstationVote(Members members) {
     this.members = members;
     reportsByMember =
         new ArrayList<>(
@@ -38,7 +37,7 @@ final class StalledSubstations {
     setReport(memberIndex, new Report(streamIds, nowNs + BacklogLimit.REPORT_TIMEOUT_NS));
   }
 
-  Set<Integer> findRefusedStreamIds(long nowNs) {
+  Set<Integer> findMajorityStreamIds(long nowNs) {
     if (!hasReportedStreams) {
       return Set.of();
     }
