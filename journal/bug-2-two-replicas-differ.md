@@ -13,4 +13,4 @@ can be wrong or differ until the fence, a fraction of a second later. Three repl
 
 **Cost.** The region is late while it recomputes. A nondeterministic component with two replicas now fails, as one with three does.
 
-**Tests.** The two `twoReplicas` methods of `DeliveredResultTest`.
+**Tests.** The two `twoReplicas` methods of `DeliveredResultTest`. `WrongReplicaTest.aWrongReplicaOfTwoDeliversNoWrongCommand` shows the rest, and is expected to fail.

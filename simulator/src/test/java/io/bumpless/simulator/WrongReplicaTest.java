@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One worker computes from a corrupt input, in a whole cluster with cuts and repair. */
 class WrongReplicaTest {
@@ -116,6 +117,27 @@ class WrongReplicaTest {
         .isOne();
     fixture.testbed.checkHistory();
     fixture.testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2: the first copy of two replicas is delivered before they are compared",
+      withExceptions = AssertionError.class)
+  void aWrongReplicaOfTwoDeliversNoWrongCommand() {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    fixture.testbed.operator.applyNetwork(
+        Probes.createNetwork(
+            new ComponentSpec(
+                Probes.createProbe("a-relay", 1, "a").definition(),
+                2,
+                List.of("worker-0", "worker-1"))));
+    fixture.runSeconds(1);
+    fixture.simulation.getNode("worker-1").setPaused(true);
+    fixture.corruptInput("worker-0");
+    fixture.simulation.getNode("worker-1").setPaused(false);
+    fixture.runSeconds(5);
+
+    fixture.testbed.checkHistory();
   }
 
   @Test
