@@ -3,6 +3,8 @@ package io.bumpless.runtime.storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,9 @@ public final class ChecksummedFrame {
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
+
+  /** The smallest unit that a disk writes whole or not at all. */
+  private static final int SECTOR_BYTES = 512;
 
   private ChecksummedFrame() {}
 
@@ -59,18 +64,51 @@ public final class ChecksummedFrame {
         : ByteBuffer.allocate(length).put(0, bytes, offset + HEADER_BYTES, length);
   }
 
-  /** Returns true if one bit of the first frame's payload or checksum is inverted. */
-  static boolean hasOneFlippedBit(ByteBuffer bytes) {
+  /**
+   * Returns true if one inverted bit explains why the first frame is invalid, and an unwritten
+   * sector does not.
+   *
+   * @param fileOffset the offset of {@code bytes} in their file
+   */
+  static boolean hasOneFlippedBit(ByteBuffer bytes, int fileOffset) {
+    int offset = findFlippedByte(bytes);
+    if (offset < 0) {
+      return false;
+    }
+    int sectorOffset = offset - (fileOffset + offset) % SECTOR_BYTES;
+    return IntStream.range(
+            Math.max(0, sectorOffset), Math.min(bytes.limit(), sectorOffset + SECTOR_BYTES))
+        .anyMatch(index -> bytes.get(index) != 0);
+  }
+
+  /** Returns the offset of the byte in which one inverted bit makes the frame intact, or -1. */
+  private static int findFlippedByte(ByteBuffer bytes) {
+    int maxLength = bytes.limit() - HEADER_BYTES;
+    for (int bit = 0; maxLength > 0 && bit < Integer.SIZE; bit++) {
+      int length = bytes.getInt(0) ^ (1 << bit);
+      if (length > 0 && length <= maxLength && computeSyndrome(bytes, 0, length) == 0) {
+        return getByteIndex(bytes, bit);
+      }
+    }
     int length = readLength(bytes, 0);
     int syndrome = length == 0 ? 0 : computeSyndrome(bytes, 0, length);
     int bitSyndrome = 1;
     for (long bit = 0; bit < (long) Byte.SIZE * length; bit++) {
       bitSyndrome = (bitSyndrome >>> 1) ^ (-(bitSyndrome & 1) & REFLECTED_CRC32C_POLYNOMIAL);
       if (bitSyndrome == syndrome) {
-        return true;
+        return HEADER_BYTES + length - 1 - (int) (bit / Byte.SIZE);
       }
     }
-    return Integer.bitCount(syndrome) == 1;
+    return Integer.bitCount(syndrome) == 1
+        ? Integer.BYTES + getByteIndex(bytes, Integer.numberOfTrailingZeros(syndrome))
+        : -1;
+  }
+
+  /** Returns which byte of an integer in {@code bytes} has its {@code bit}. */
+  private static int getByteIndex(ByteBuffer bytes, int bit) {
+    return bytes.order() == ByteOrder.LITTLE_ENDIAN
+        ? bit / Byte.SIZE
+        : Integer.BYTES - 1 - bit / Byte.SIZE;
   }
 
   /** Returns 0 if no frame at {@code offset} fits into {@code bytes}. */

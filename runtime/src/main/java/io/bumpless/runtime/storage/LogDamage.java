@@ -8,7 +8,7 @@ import java.util.List;
  * The first frame of a log segment that fails its checksum. A torn write was never fsynced, so only
  * corruption loses confirmed entries.
  *
- * @param isBitFlip true if one inverted bit explains the checksum, which rules out a torn write
+ * @param isBitFlip true if one inverted bit explains the checksum, and a torn write does not
  * @param laterEntries the intact entries after it that have at most {@link #MAX_ENTRY_BYTES}. They
  *     are found without their framing, so each may be part of another entry's payload
  */
@@ -26,7 +26,8 @@ public record LogDamage(
         entries.add(new WriteAheadLog.Entry(formatVersion, payload));
       }
     }
-    return new LogDamage(fileName, position, ChecksummedFrame.hasOneFlippedBit(tail), entries);
+    return new LogDamage(
+        fileName, position, ChecksummedFrame.hasOneFlippedBit(tail, (int) position), entries);
   }
 
   public String describeLocation() {
