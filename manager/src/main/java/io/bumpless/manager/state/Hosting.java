@@ -115,9 +115,10 @@ public record Hosting(
     return withVoters(newVoters, getMajority(newVoters));
   }
 
-  /** Lets only {@code confirmedHosts} vote, with the full quorum. */
+  /** Lets only {@code confirmedHosts} vote, unless they are too few for the full quorum. */
   Hosting withConfirmedHosts(List<String> confirmedHosts) {
-    return withVoters(confirmedHosts, getHostQuorum());
+    Hosting restricted = withVoters(confirmedHosts, getHostQuorum());
+    return restricted.hasUnconfirmedHosts() ? restricted : this;
   }
 
   /** Returns true if the quorum is not lowered, but new hosts have no vote yet. */
