@@ -166,13 +166,15 @@ final class SavedStateFixture {
   }
 
   StateExport createExport() {
+    return createExport(Duration.ofSeconds(1));
+  }
+
+  /** Starts an export, and describes it after {@code copyTime}. */
+  StateExport createExport(Duration copyTime) {
     StateExportRequest request = new StateExportRequest(nextId++, COMPONENT);
     String worker = callStateService(service -> service.startExport("operator", request)).worker();
-    simulation.runFor(Duration.ofSeconds(1));
-    Supplier<StateExport> describe =
-        () -> callStateService(service -> service.describeExport(worker, request.id()));
-    waitUntil(() -> describe.get().isReady(), "the export is ready");
-    return describe.get();
+    simulation.runFor(copyTime);
+    return callStateService(service -> service.describeExport(worker, request.id()));
   }
 
   /** Reads an export, and runs {@code afterChunk} between its chunks. */

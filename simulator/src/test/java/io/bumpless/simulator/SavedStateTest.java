@@ -88,7 +88,8 @@ class SavedStateTest {
         .simulation
         .getNetwork()
         .setConditions(new SimulatedNetwork.Conditions(100_000, 5_000_000, 0.05, 0.1));
-    byte[] image = fixture.downloadExport(fixture.createExport(), () -> {});
+    // The replicas vote on an export, and a lost request costs one of its three attempts.
+    byte[] image = fixture.downloadExport(fixture.createExport(Duration.ofSeconds(5)), () -> {});
 
     ChangeStatus change =
         fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);

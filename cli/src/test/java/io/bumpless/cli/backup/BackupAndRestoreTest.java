@@ -85,29 +85,36 @@ class BackupAndRestoreTest {
       assertThat(old.runCommand("backup", backup).assertExitCode(2).stderr()).contains("exists");
     }
 
-    try (InProcessCluster restored =
-        new InProcessCluster(root.resolve("new"), new ClusterSize(1, 1, 3))) {
-      assertDamageIsRefused(restored, backup.resolve("states"));
-      assertDamageIsRefused(restored, backup.resolve("manifest.json"));
-      restoreWithInterruption(restored, backup);
+    for (boolean isInterrupted : List.of(false, true)) {
+      try (InProcessCluster restored =
+          new InProcessCluster(root.resolve("new-" + isInterrupted), new ClusterSize(1, 1, 3))) {
+        assertDamageIsRefused(restored, backup.resolve("states"));
+        assertDamageIsRefused(restored, backup.resolve("manifest.json"));
+        if (isInterrupted) {
+          restoreWithInterruption(restored, backup);
+        } else {
+          restored.runForJson("restore", backup, "--timeout=60");
+        }
 
-      assertThat(exportFilter(restored)).isEqualTo(filterImage);
-      CycleResult first = restored.runCycles(1, "north").getFirst();
-      assertThat(
-              ByteBuffer.wrap(first.command().payload()).order(ByteOrder.LITTLE_ENDIAN).getLong())
-          .isEqualTo(savedCount + 1);
-      assertThat(
-              restored
-                  .runForJson("explain", "north", first.tick(), "--no-outputs")
-                  .at("/change/id")
-                  .asText())
-          .startsWith("restore-");
-      JsonNode restoredHistory = restored.runForJson("history", "second");
-      for (String key : new String[] {"comment", "submitted_by", "submitted_us", "state"}) {
-        assertThat(restoredHistory.get(key)).isNotNull().isEqualTo(history.get(key));
+        assertThat(exportFilter(restored)).isEqualTo(filterImage);
+        CycleResult first = restored.runCycles(1, "north").getFirst();
+        assertThat(
+                ByteBuffer.wrap(first.command().payload()).order(ByteOrder.LITTLE_ENDIAN).getLong())
+            .isEqualTo(savedCount + 1);
+        assertThat(
+                restored
+                    .runForJson("explain", "north", first.tick(), "--no-outputs")
+                    .at("/change/id")
+                    .asText())
+            .startsWith("restore-");
+        JsonNode restoredHistory = restored.runForJson("history", "second");
+        for (String key : new String[] {"comment", "submitted_by", "submitted_us", "state"}) {
+          assertThat(restoredHistory.get(key)).isNotNull().isEqualTo(history.get(key));
+        }
+        assertThat(restored.runForJson("safeguard").at("/safeguards/0").asText())
+            .isEqualTo("freeze");
+        assertThat(restored.runForJson("state", "list")).isEmpty();
       }
-      assertThat(restored.runForJson("safeguard").at("/safeguards/0").asText()).isEqualTo("freeze");
-      assertThat(restored.runForJson("state", "list")).isEmpty();
     }
   }
 
@@ -123,6 +130,7 @@ class BackupAndRestoreTest {
         () -> cluster.runCommand("history", "--timeout=60").stdout().contains("restore-"));
     thread.interrupt();
     int exitCode = command.get().exitCode();
+    assertThat(exitCode).isIn(0, 1, 3);
     assertThat(
             cluster
                 .runCommand("restore", copyWithoutSafeguards(backup), "--timeout=60")

@@ -77,6 +77,9 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
   }
 
   private void pollWorkers() {
+    if (!isLeader) {
+      return;
+    }
     Transport transport = host.getEnvironment().transport();
     for (String worker : transport.getNodeNames(NodeRole.WORKER)) {
       transport.send(worker, new WorkerCommand.Poll(0, true));
@@ -85,7 +88,7 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
 
   @Override
   public void handleMessage(String sender, Message message) {
-    assertThat(message).isInstanceOf(WorkerReport.class);
+    assertThat(message).isInstanceOf(WorkerReport.Status.class);
   }
 
   @Override
