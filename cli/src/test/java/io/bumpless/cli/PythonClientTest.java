@@ -113,6 +113,25 @@ class PythonClientTest {
     waitForAcceptedInput(Duration.ofSeconds(4));
   }
 
+  @Test
+  void keepsItsCredentialIfTheNewOneNamesAnotherSubstation() throws Exception {
+    startCluster();
+    runCommand("credential", "issue", "substation", "sub-2");
+    startClient(100 * TICK_COUNT);
+    waitForAcceptedInput(Duration.ZERO);
+
+    for (String name : List.of("key.pem", "certificate.pem")) {
+      Files.copy(
+          getClusterDirectory().getCredentialDirectory("sub-2").resolve(name),
+          getClusterDirectory().getCredentialDirectory("sub-1").resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    InProcessCluster.waitUntil(
+        () -> Files.readString(getErrorFile()).contains("does not authorize"));
+    waitForAcceptedInput(Duration.ofSeconds(4));
+  }
+
   private void startCluster() throws IOException {
     Path network = Files.writeString(temporaryDirectory.resolve("network.yaml"), NETWORK);
     runCommand("cluster", "start", "--managers=1", "--gateways=3", "--workers=1");

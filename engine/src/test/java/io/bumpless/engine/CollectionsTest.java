@@ -74,6 +74,35 @@ class CollectionsTest {
         });
   }
 
+  @Test
+  void smallerRingBufferStartsEmptyAndReportsTheDeletedTables() {
+    Instance running = createRingInstance(7);
+    Instance successor = createRingInstance(3);
+
+    assertThat(successor.findDroppedTables(running.getProfile().stateFormat()))
+        .containsOnlyKeys("ring", "ring.count.7");
+    try (State state = createState(running)) {
+      runStep(running, state, 0, createValue());
+      try (Migration migration = successor.startMigration(state);
+          State migrated = migration.runToCompletion()) {
+        runStep(successor, migrated, 1, createValue());
+      }
+    }
+    assertThat(successor.getLastFailure()).isNull();
+  }
+
+  /** Each step fails unless the buffer is empty, and then appends a record. */
+  private static Instance createRingInstance(long capacity) {
+    return createInstance(
+        setup -> {
+          RingBuffer ring = new RingBuffer(setup, "ring", 8, capacity);
+          return _ -> {
+            assertThat(ring.getSize()).isZero();
+            ring.append();
+          };
+        });
+  }
+
   private static void runSteps(Function<Setup, Component> factory) {
     Instance instance = createInstance(factory);
     try (State state = createState(instance)) {

@@ -1,11 +1,16 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +36,46 @@ class DegradedNodesTest {
         .contains(new Epoch(status.epoch(), status.activationTick()));
     assertThat(cluster.gateways.getFirst().assignment.groups())
         .isEqualTo(cluster.gateways.getLast().assignment.groups());
+  }
+
+  @Test
+  void pollsMaskPausesOnlyWhileEveryNodeOfTheRoleIsReady() {
+    assertThat(recordPauseMasking())
+        .containsOnly(entry("worker-1", true), entry("gateway-1", true));
+
+    cluster.crashNodes("worker-0");
+    assertThat(recordPauseMasking())
+        .containsOnly(entry("worker-1", false), entry("gateway-1", true));
+
+    cluster.startNodes("worker-0");
+    cluster.gateways.getFirst().isVoter = false;
+    assertThat(recordPauseMasking())
+        .containsOnly(entry("worker-1", true), entry("gateway-1", false));
+
+    cluster.workers.getFirst().transferring.add("filter-0");
+    assertThat(recordPauseMasking()).containsEntry("worker-1", false);
+  }
+
+  /** Runs for 2 s, and returns the flag of the last poll of one worker and one gateway. */
+  private Map<String, Boolean> recordPauseMasking() {
+    Map<String, Boolean> flagsByNode = new HashMap<>();
+    Runnable removeFilter =
+        cluster
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, receiver, message) -> {
+                  if (message instanceof WorkerCommand.Poll poll) {
+                    flagsByNode.put(receiver, poll.isPauseMasked());
+                  } else if (message instanceof GatewayCommand.Poll poll) {
+                    flagsByNode.put(receiver, poll.isPauseMasked());
+                  }
+                  return true;
+                });
+    cluster.runSeconds(2);
+    removeFilter.run();
+    flagsByNode.keySet().retainAll(List.of("worker-1", "gateway-1"));
+    return flagsByNode;
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Calendar;
+import java.util.Collections;
 import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.List;
@@ -141,6 +142,17 @@ final class DeterminismFixtures {
         List<List<Integer>> windows = new ArrayList<>(List.of(samples.subList(0, 1)));
         samples.clear();
         yield windows.toArray().length;
+      }
+      case "nestedContent" -> {
+        List<Integer> samples = new ArrayList<>(Collections.nCopies(10_000, 1));
+        List<List<Integer>> windows = new ArrayList<>();
+        for (int index = 0; index < 10_000; index++) {
+          windows.add(samples);
+        }
+        Collections.swap(windows, 0, 1);
+        windows.forEach(_ -> {});
+        windows.clear();
+        yield windows.size();
       }
       case "internalError" -> throw new InternalError("invalid input");
       case "outOfMemoryError" -> throw new OutOfMemoryError("queue is full");

@@ -34,6 +34,7 @@ class DeterminismTest {
         "storedClock | [2050, 2000]",
         "calendar | [2050, 2050, 2050]",
         "staleView | 1",
+        "nestedContent | 0",
         "locale | [1.5, I, Thu Jan 01 00:00:02 UTC 1970, 2]",
         "nan | [7ff8000000000000]"
       })

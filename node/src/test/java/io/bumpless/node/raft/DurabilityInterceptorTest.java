@@ -175,6 +175,11 @@ class DurabilityInterceptorTest {
         .containsSubsequence(
             groupDirectory + "/current",
             groupDirectory + "/tmp/snapshot-request/snapshot.1_9",
+            groupDirectory + "/tmp/snapshot-request",
+            groupDirectory.toString())
+        .containsSubsequence(
+            groupDirectory + "/tmp/snapshot-request/snapshot.1_9.md5",
+            groupDirectory + "/tmp/snapshot-request",
             groupDirectory.toString());
   }
 

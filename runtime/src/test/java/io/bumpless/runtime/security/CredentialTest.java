@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +77,17 @@ class CredentialTest {
     assertThatThrownBy(() -> credential.verifyCertificate(original))
         .hasMessageContaining("revoked");
     assertThatThrownBy(() -> other.verifyCertificate(original)).hasMessageContaining("revoked");
+  }
+
+  @Test
+  void revocationListIsValidOnAClientWithASlowClock() throws Exception {
+    Path listFile = root.resolve(RevocationList.FILE_NAME);
+    authority.revokeCertificate(original.getSerialNumber(), listFile);
+
+    try (InputStream input = Files.newInputStream(listFile)) {
+      X509CRL list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(input);
+      assertThat(list.getThisUpdate()).isBefore(Instant.now().minus(Duration.ofHours(23)));
+    }
   }
 
   @Test
