@@ -1,7 +1,9 @@
 """Checks which commands the client hands to the application. `scripts/test PythonClientTest` runs it."""
 
 import asyncio
+import struct
 import unittest
+import zlib
 from pathlib import Path
 from unittest import mock
 
@@ -65,7 +67,7 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
     async def test_reports_each_withheld_command(self) -> None:
         for tick in (CURRENT_TICK - 3, CURRENT_TICK + 3, CURRENT_TICK, CURRENT_TICK - 1):
             self.receive_command(tick)
-        self.receive_command(CURRENT_TICK, input_digest=1)
+        self.receive_command(CURRENT_TICK, wire.compute_input_digest(PAYLOAD))
         reasons = [call.args[1] for call in self.listener.handle_withheld_command.call_args_list]
         self.assertEqual(reasons, ["late", "early", "out_of_order", "duplicate"])
 
@@ -110,6 +112,20 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
             await self.client.serve_forever()
         self.assertIsInstance(raised.exception.exceptions[0], OSError)
 
+    async def test_refuses_an_input_if_another_payload_with_its_crc_was_sealed(self) -> None:
+        sent, other = (reading + struct.pack("<I", zlib.crc32(reading)) for reading in (b"1", b"2"))
+        for tick, sealed in enumerate((sent, other), CURRENT_TICK):
+            self.client.send_input(tick, sent)
+            flags = wire.HAS_INPUT | wire.HAS_COMMAND | wire.FAILED << 2 | wire.HAS_HASH
+            entry = struct.pack("<iqIBII8sqq", GROUP_ID, tick, DEADLINE_US, flags, *wire.compute_input_digest(sealed), 1, 0)
+            self.receive_reply(wire.RESULTS, self.client._session_id, entry)
+        self.assertEqual([call.args[1] for call in self.listener.handle_status.call_args_list], ["failed", "refused"])
+
+    async def test_accepts_an_input_whose_result_has_no_hash(self) -> None:
+        self.client.send_input(CURRENT_TICK, PAYLOAD)
+        self.receive_command(CURRENT_TICK, wire.compute_input_digest(PAYLOAD)._replace(sha256_prefix=None))
+        self.listener.handle_status.assert_called_once_with(CURRENT_TICK, "on_time")
+
     def set_clock(self, tick: int) -> None:
         self.enterContext(mock.patch("time.time_ns", return_value=tick * 10**9 // RATE_HZ))
 
@@ -123,7 +139,7 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
     def receive_reply(self, tag: int, *fields: object) -> None:
         self.client._handle_reply(mock.Mock(), wire.Reader(wire.encode_value((wire.REPLY, tag, *fields))))
 
-    def receive_command(self, tick: int, input_digest: int | None = None) -> None:
+    def receive_command(self, tick: int, input_digest: wire.InputDigest | None = None) -> None:
         output = wire.Output(wire.PRESENT, epoch=1, provenance=0, payload=b"open")
         self.client._handle_entry(wire.ResultEntry(GROUP_ID, tick, DEADLINE_US, input_digest, output))
 

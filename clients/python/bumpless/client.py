@@ -94,7 +94,7 @@ class _GuardedListener:
 class _Cycle:
     group_id: int | None
     deadline_us: int
-    sent_digest: int | None = None
+    sent_digest: wire.InputDigest | None = None
     entry: wire.ResultEntry | None = None
     is_command_on_time: bool = False
     status: str = ""
@@ -102,7 +102,7 @@ class _Cycle:
 
     def get_answer(self) -> str:
         if self.entry:
-            return "accepted" if self.entry.input_digest == self.sent_digest else "refused"
+            return "accepted" if wire.is_same_input(self.entry.input_digest, self.sent_digest) else "refused"
         # An input without a group never left this client.
         return "refused" if self.group_id is None else "unknown"
 
@@ -147,7 +147,8 @@ class SubstationClient:
         self._rate_hz = rate_hz
         self._deadline_us = int(deadline_ms * 1000)
         self._fail_safe_miss_count = fail_safe_miss_count
-        self._session_id = secrets.randbits(63)
+        self._instance_id = secrets.randbits(63)
+        self._session_id = wire.HASH_SESSION_PREFIX << 32 | secrets.randbits(32)
         # The group's identifier is also the handle, so a handle never changes its meaning.
         self._group_id: int | None = None
         self._gateways_by_group_id: dict[int, list[str]] = {}
@@ -179,7 +180,7 @@ class SubstationClient:
     async def serve_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for connection in self._connections.values():
-                tasks.create_task(connection.receive_replies(self._session_id, self._handle_reply))
+                tasks.create_task(connection.receive_replies(self._instance_id, self._handle_reply))
             tasks.create_task(self._follow_credential())
             tasks.create_task(self._watch_commands())
             tasks.create_task(self._listener.raise_first_error())
@@ -314,7 +315,8 @@ class SubstationClient:
         if not cycle or cycle.group_id != entry.handle:
             return
         first = cycle.entry or entry
-        if first.input_digest != entry.input_digest or (first.output and entry.output not in (None, first.output)):
+        is_same_input = wire.is_same_input(first.input_digest, entry.input_digest)
+        if not is_same_input or (first.output and entry.output not in (None, first.output)):
             cycle.conflict_count += 1
             if command := _get_command(entry):
                 self._listener.handle_withheld_command(command, "duplicate")

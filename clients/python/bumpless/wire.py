@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import io
 import struct
 import zlib
@@ -11,7 +12,8 @@ REPLY, REQUEST = 6, 7
 ATTACH, HEARTBEAT, INPUTS, LOCATE, READ_CYCLES, REPORT_LATE = 0, 2, 3, 4, 6, 7
 LOCATIONS, REJECTED, RESULTS, SESSION_STATUS = 2, 3, 4, 5
 PRESENT, ABSENT, FAILED = 0, 1, 2
-HAS_INPUT, HAS_COMMAND = 1, 2
+HAS_INPUT, HAS_COMMAND, HAS_HASH = 1, 2, 16
+HASH_SESSION_PREFIX = 0x48415348
 MAX_INPUT_BYTES = 64 * 1024
 
 
@@ -22,18 +24,32 @@ class Output(NamedTuple):
     payload: bytes
 
 
+class InputDigest(NamedTuple):
+    """`sha256_prefix` is None in a result that an earlier release logged."""
+
+    crc: int
+    length: int
+    sha256_prefix: bytes | None
+
+
 class ResultEntry(NamedTuple):
     """`input_digest` is None if no input was sealed; `output` is None while it is pending."""
 
     handle: int
     tick: int
     deadline_us: int
-    input_digest: int | None
+    input_digest: InputDigest | None
     output: Output | None
 
 
-def compute_input_digest(payload: bytes) -> int:
-    return len(payload) << 32 | zlib.crc32(payload)
+def compute_input_digest(payload: bytes) -> InputDigest:
+    return InputDigest(zlib.crc32(payload), len(payload), hashlib.sha256(payload).digest()[:8])
+
+
+def is_same_input(first: InputDigest | None, second: InputDigest | None) -> bool:
+    if first and second and None in (first.sha256_prefix, second.sha256_prefix):
+        return (first.crc, first.length) == (second.crc, second.length)
+    return first == second
 
 
 def encode_value(value: int | str | bytes | list | tuple) -> bytes:
@@ -81,10 +97,11 @@ def unpack_results(batch: bytes) -> Iterator[ResultEntry]:
     reader = Reader(batch)
     while reader.tell() < len(batch):
         handle, tick, deadline_us, flags = reader.read_struct("<iqIB")
-        input_digest = reader.read_struct("<Q")[0] if flags & HAS_INPUT else None
-        output = None
+        input_digest = output = None
+        if flags & HAS_INPUT:
+            input_digest = InputDigest(*reader.read_struct("<II"), reader.read(8) if flags & HAS_HASH else None)
         if flags & HAS_COMMAND:
-            kind = flags >> 2
+            kind = flags >> 2 & 3
             epoch, provenance = (0, 0) if kind == ABSENT else reader.read_struct("<qq")
             payload = reader.read(reader.read_struct("<i")[0]) if kind == PRESENT else b""
             output = Output(kind, epoch, provenance, payload)

@@ -17,7 +17,7 @@ public final class FormatVersions {
   public static final int MANAGER_LOG = 3;
 
   public static final int SEAL_LOG = 2;
-  public static final int RESULT_LOG = 2;
+  public static final int RESULT_LOG = 3;
   public static final int CYCLE_COUNTS = 1;
 
   /** The index of a worker's checkpoint file. */

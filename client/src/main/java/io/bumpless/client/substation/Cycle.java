@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,11 @@ final class Cycle {
   private byte @Nullable [] payload;
 
   private long sentDigest = CycleRecord.NO_INPUT;
+  private long sentHash = InputHasher.NO_HASH;
   private long sentUs;
   private boolean isAnswered;
   private long sealedDigest = CycleRecord.NO_INPUT;
+  private long sealedHash = InputHasher.NO_HASH;
   private @Nullable ValueKind commandKind;
   private @Nullable Command command;
   private CycleStatus status = CycleStatus.UNSENT;
@@ -52,16 +55,18 @@ final class Cycle {
   }
 
   /** Takes the application's input. Returns false if the cycle already has a different one. */
-  boolean setInput(byte[] input, long digest, long elapsedUs) {
+  boolean setInput(byte[] input, long digest, long hash, long elapsedUs) {
     if (!isSent()) {
       sentDigest = digest;
+      sentHash = hash;
       sentUs = elapsedUs;
       substation.guard.recordInput(tick);
     }
-    if (sentDigest == digest && !isAnswered) {
+    boolean isEqual = sentDigest == digest && sentHash == hash;
+    if (isEqual && !isAnswered) {
       payload = input;
     }
-    return sentDigest == digest;
+    return isEqual;
   }
 
   /** Sends an unanswered input to every gateway of its group, if the substation is located. */
@@ -89,9 +94,10 @@ final class Cycle {
     if (!isAnswered) {
       isAnswered = true;
       sealedDigest = record.inputDigest();
+      sealedHash = record.inputHash();
       payload = null;
     }
-    if (record.inputDigest() != sealedDigest || hasDifferentCommand(record)) {
+    if (!isSealed(record.inputDigest(), record.inputHash()) || hasDifferentCommand(record)) {
       conflictCount++;
       if (record.command().kind() == ValueKind.PRESENT) {
         substation.guard.reportDuplicate(copyCommand(record, elapsedUs));
@@ -158,7 +164,11 @@ final class Cycle {
   }
 
   private boolean isAccepted() {
-    return isSent() && sealedDigest == sentDigest;
+    return isSent() && isSealed(sentDigest, sentHash);
+  }
+
+  private boolean isSealed(long digest, long hash) {
+    return digest == sealedDigest && !InputHasher.areDifferent(hash, sealedHash);
   }
 
   private InputAnswer getAnswer() {

@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Environment;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class CycleTracker {
   private final NavigableMap<Long, TickCycles> changedTicks = new TreeMap<>();
 
   private final CRC32 crc = new CRC32();
+  private final InputHasher hasher = new InputHasher();
   private long newestAnsweredTick;
   private long newestDeadlineUs;
   private int cycleCount;
@@ -92,7 +94,8 @@ final class CycleTracker {
     long elapsedUs = environment.clock().getUnixUs() - cycles.startUs;
     boolean isDuplicate = cycle.isSent();
     long digest = CycleRecord.computeInputDigest(crc, payload, 0, payload.length);
-    if (!cycle.setInput(payload, digest, elapsedUs)) {
+    if (!cycle.setInput(
+        payload, digest, hasher.computeHash(payload, 0, payload.length), elapsedUs)) {
       return false;
     }
     cycle.transmitInput();

@@ -3,6 +3,7 @@ package io.bumpless.client.substation;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -40,7 +41,7 @@ public final class SubstationRole implements Role {
     this.environment = environment;
     this.options = options;
     this.listener = listener;
-    this.sessionId = environment.random().nextLong();
+    this.sessionId = InputHasher.createSessionId(environment.random().nextLong());
     this.routes = new RouteTable(environment, options, listener, sessionId);
     this.resolver = new CycleResolver(sessionId, environment.random());
     this.tracker = new CycleTracker(environment, options, listener, resolver);

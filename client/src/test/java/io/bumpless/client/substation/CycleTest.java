@@ -6,17 +6,18 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CycleTest {
   private static final long DEADLINE_US = 100_000;
   private static final long DIGEST = 42;
+  private static final long HASH = 43;
 
   private final List<String> events = new ArrayList<>();
   private final Substation substation =
@@ -76,7 +77,7 @@ class CycleTest {
   @Test
   void refusesAtDeadlineOnlyIfInputWasNeverTransmitted() {
     Cycle unlocated = new Cycle(substation, 1);
-    unlocated.setInput(new byte[1], DIGEST, 0);
+    unlocated.setInput(new byte[1], DIGEST, HASH, 0);
     unlocated.transmitInput();
     Cycle transmitted = sendInput(2);
 
@@ -129,30 +130,46 @@ class CycleTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 136: all payloads of one length that end in their CRC-32 have one digest")
   void refusesInputIfAnotherChecksummedPayloadWasSealed() {
-    Cycle cycle = new Cycle(substation, 1);
-    cycle.setInput(new byte[1], digestChecksummedPayload(1), 0);
-    receiveCommand(cycle, digestChecksummedPayload(2), 7, 10_000);
-
-    assertThat(cycle.finish().input()).isEqualTo(InputAnswer.REFUSED);
+    assertThat(answerChecksummedInput(1, 1)).isEqualTo(InputAnswer.ACCEPTED);
+    assertThat(answerChecksummedInput(1, 2)).isEqualTo(InputAnswer.REFUSED);
   }
 
-  private static long digestChecksummedPayload(int reading) {
+  @Test
+  void rejectsASecondInputWithTheSameCrc() {
+    assertThat(sendInput(1).setInput(new byte[1], DIGEST, HASH + 1, 0)).isFalse();
+  }
+
+  private InputAnswer answerChecksummedInput(int sentReading, int sealedReading) {
+    CycleRecord sent = describeChecksummedPayload(sentReading);
+    CycleRecord sealed = describeChecksummedPayload(sealedReading);
+    assertThat(sent.inputDigest()).isEqualTo(sealed.inputDigest());
+    Cycle cycle = new Cycle(substation, 1);
+    cycle.setInput(new byte[1], sent.inputDigest(), sent.inputHash(), 0);
+    cycle.handleRecord(route, sealed, 10_000, DEADLINE_US);
+    return cycle.finish().input();
+  }
+
+  private static CycleRecord describeChecksummedPayload(int reading) {
     CRC32 crc = new CRC32();
     crc.update(reading);
-    ByteBuffer payload =
+    byte[] payload =
         ByteBuffer.allocate(5)
             .order(ByteOrder.LITTLE_ENDIAN)
             .put((byte) reading)
-            .putInt((int) crc.getValue());
-    return CycleRecord.computeInputDigest(crc, payload.array(), 0, payload.limit());
+            .putInt((int) crc.getValue())
+            .array();
+    CycleRecord record = new CycleRecord();
+    record.setAnswer(
+        CycleRecord.computeInputDigest(crc, payload, 0, payload.length),
+        new InputHasher().computeHash(payload, 0, payload.length));
+    return record;
   }
 
   private Cycle sendInput(long tick) {
     substation.route = route;
     Cycle cycle = new Cycle(substation, tick);
-    cycle.setInput(new byte[1], DIGEST, 0);
+    cycle.setInput(new byte[1], DIGEST, HASH, 0);
     cycle.transmitInput();
     return cycle;
   }
@@ -161,7 +178,7 @@ class CycleTest {
     Value value = new Value();
     value.wrap(ValueKind.PRESENT, new byte[] {(byte) payload}, 0, 1);
     CycleRecord record = new CycleRecord();
-    record.setAnswer(sealedDigest);
+    record.setAnswer(sealedDigest, InputHasher.NO_HASH);
     record.setCommand(1, 0, value);
     cycle.handleRecord(route, record, elapsedUs, DEADLINE_US);
   }

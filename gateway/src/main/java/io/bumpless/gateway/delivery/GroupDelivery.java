@@ -6,6 +6,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.zip.CRC32;
@@ -33,6 +34,7 @@ final class GroupDelivery {
   private final int groupId;
   private final Value input = new Value();
   private final CRC32 crc = new CRC32();
+  private final InputHasher hasher = new InputHasher();
   private final Set<String> substationNames = new HashSet<>();
   private long cutTick;
 
@@ -240,7 +242,11 @@ final class GroupDelivery {
           input.kind() == ValueKind.PRESENT
               ? CycleRecord.computeInputDigest(crc, input.array(), input.offset(), input.length())
               : CycleRecord.NO_INPUT;
-      pending.acceptedCount += pending.hasInput(index) ? 1 : 0;
+      if (pending.hasInput(index)) {
+        pending.inputHashes[index] =
+            hasher.computeHash(input.array(), input.offset(), input.length());
+        pending.acceptedCount++;
+      }
     }
     for (int index = 0; index < pending.absentLinks.length; index++) {
       pending.absentLinks[index] = (byte) (sealed.isLinkPresent(index) ? 0 : 1);

@@ -17,6 +17,9 @@ final class PendingTick {
   /** Per substation of the revision; see {@link CycleRecord#inputDigest}. */
   final long[] inputDigests;
 
+  /** Per substation of the revision; see {@link CycleRecord#inputHash}. */
+  final long[] inputHashes;
+
   /** Per delayed link of the revision: 1 if it was sealed absent. */
   final byte[] absentLinks;
 
@@ -39,6 +42,7 @@ final class PendingTick {
     this.endTick = endTick;
     this.revision = revision;
     this.inputDigests = new long[revision.substations().size()];
+    this.inputHashes = new long[inputDigests.length];
     this.absentLinks = new byte[revision.delayedLinks().size()];
     this.missingCommandCount = inputDigests.length;
   }
@@ -49,7 +53,7 @@ final class PendingTick {
 
   /** Estimates the heap size, with the tick's entry in a map. */
   long estimateSizeBytes() {
-    return OVERHEAD_BYTES + (long) Long.BYTES * inputDigests.length + absentLinks.length;
+    return OVERHEAD_BYTES + 2L * Long.BYTES * inputDigests.length + absentLinks.length;
   }
 
   boolean isRange() {

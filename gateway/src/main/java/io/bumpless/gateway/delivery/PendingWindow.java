@@ -240,7 +240,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     }
     for (int index = 0; index < pending.inputDigests.length; index++) {
       if (isAccepted == (pending.inputDigests[index] != CycleRecord.NO_INPUT)) {
-        record.setAnswer(pending.inputDigests[index]);
+        record.setAnswer(pending.inputDigests[index], pending.inputHashes[index]);
         sendRecord(pending, pending.tick, index);
       }
     }
@@ -350,7 +350,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
    * missing.
    */
   private long readRecord(PendingTick pending, long tick, int index) {
-    record.setAnswer(pending.inputDigests[index]);
+    record.setAnswer(pending.inputDigests[index], pending.inputHashes[index]);
     return Math.min(
         pending.endTick, feeds.getFeeds(pending.revision).readCommand(index, tick, record));
   }

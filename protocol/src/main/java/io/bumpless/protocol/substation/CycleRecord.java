@@ -8,8 +8,8 @@ import java.util.zip.CRC32;
 /**
  * A reusable view of what a gateway knows of one cycle: which input was sealed and, unless it is
  * pending, the command. Connections and the result log share its packed form: a flags byte; the
- * input digest if an input was sealed; the epoch and provenance of a present or failed command; the
- * length and payload of a present one.
+ * input digest and hash if an input was sealed; the epoch and provenance of a present or failed
+ * command; the length and payload of a present one.
  */
 public final class CycleRecord {
 
@@ -19,10 +19,13 @@ public final class CycleRecord {
   private static final int HAS_INPUT = 1;
   private static final int HAS_COMMAND = 2;
   private static final int KIND_SHIFT = 2;
+  private static final int KIND_MASK = 3;
+  private static final int HAS_HASH = 16;
   private static final ValueKind[] KINDS = ValueKind.values();
 
   private final Value command = new Value();
   private long inputDigest;
+  private long inputHash;
   private boolean isPending;
   private long epoch;
   private long provenance;
@@ -45,12 +48,21 @@ public final class CycleRecord {
   }
 
   /** Makes this an answer whose command is pending. */
-  public void setAnswer(long inputDigest) {
+  public void setAnswer(long inputDigest, long inputHash) {
     this.inputDigest = inputDigest;
+    this.inputHash = inputHash;
     isPending = true;
     epoch = 0;
     provenance = 0;
     command.setMarker(ValueKind.ABSENT);
+  }
+
+  /** Makes this a view of {@code source} that has {@code inputDigest} and no hash. */
+  public void copyWithoutHash(CycleRecord source, long inputDigest) {
+    setAnswer(inputDigest, InputHasher.NO_HASH);
+    if (!source.isPending) {
+      setCommand(source.epoch, source.provenance, source.command);
+    }
   }
 
   /** Adds the command to the answer, without copying its payload. */
@@ -62,11 +74,15 @@ public final class CycleRecord {
   }
 
   public void writeTo(BatchBuffer batch) {
-    ByteBuffer buffer = batch.reserveBytes(1 + 3 * Long.BYTES);
+    ByteBuffer buffer = batch.reserveBytes(1 + 4 * Long.BYTES);
     int commandFlags = isPending ? 0 : HAS_COMMAND | (command.kind().ordinal() << KIND_SHIFT);
-    buffer.put((byte) (commandFlags | (inputDigest == NO_INPUT ? 0 : HAS_INPUT)));
+    int hashFlag = inputHash == InputHasher.NO_HASH ? 0 : HAS_HASH;
+    buffer.put((byte) (commandFlags | hashFlag | (inputDigest == NO_INPUT ? 0 : HAS_INPUT)));
     if (inputDigest != NO_INPUT) {
       buffer.putLong(inputDigest);
+    }
+    if (hashFlag != 0) {
+      buffer.putLong(inputHash);
     }
     if (command.kind() != ValueKind.ABSENT) {
       buffer.putLong(epoch).putLong(provenance);
@@ -79,10 +95,12 @@ public final class CycleRecord {
   /** Makes this a view of the next record of {@code batch}. */
   public void readFrom(ByteBuffer batch) {
     int flags = batch.get();
-    setAnswer((flags & HAS_INPUT) == 0 ? NO_INPUT : batch.getLong());
+    setAnswer(
+        (flags & HAS_INPUT) == 0 ? NO_INPUT : batch.getLong(),
+        (flags & HAS_HASH) == 0 ? InputHasher.NO_HASH : batch.getLong());
     isPending = (flags & HAS_COMMAND) == 0;
     if (!isPending) {
-      command.setMarker(KINDS[flags >> KIND_SHIFT]);
+      command.setMarker(KINDS[(flags >> KIND_SHIFT) & KIND_MASK]);
     }
     if (command.kind() != ValueKind.ABSENT) {
       epoch = batch.getLong();
@@ -96,6 +114,11 @@ public final class CycleRecord {
   /** Returns the digest of the sealed input, or {@link #NO_INPUT}. */
   public long inputDigest() {
     return inputDigest;
+  }
+
+  /** Returns the hash of the sealed input, or {@link InputHasher#NO_HASH}. */
+  public long inputHash() {
+    return inputHash;
   }
 
   /** Returns true if the command is not known yet. */

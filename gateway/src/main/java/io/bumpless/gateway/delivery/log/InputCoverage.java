@@ -6,6 +6,7 @@ import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.protocol.substation.TickRanges;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -46,19 +47,22 @@ final class InputCoverage {
 
   private static boolean hasAcceptedInputs(SealRecord sealed, ResultBlock block, long tick) {
     Set<Long> digests = new HashSet<>(List.of(CycleRecord.NO_INPUT));
+    Set<Long> hashes = new HashSet<>(List.of(InputHasher.NO_HASH));
     CRC32 crc = new CRC32();
+    InputHasher hasher = new InputHasher();
     Value input = new Value();
     for (int streamId : sealed.streamIds()) {
       sealed.readInput(streamId, input);
       digests.add(
           CycleRecord.computeInputDigest(crc, input.array(), input.offset(), input.length()));
+      hashes.add(hasher.computeHash(input.array(), input.offset(), input.length()));
     }
     ByteBuffer results =
         BatchBuffer.wrap(block.getResults(tick)).position(block.delayedLinks().size());
     CycleRecord cycle = new CycleRecord();
     while (results.hasRemaining()) {
       cycle.readFrom(results);
-      if (!digests.contains(cycle.inputDigest())) {
+      if (!digests.contains(cycle.inputDigest()) || !hashes.contains(cycle.inputHash())) {
         return false;
       }
     }

@@ -9,6 +9,7 @@ import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.protocol.substation.ResultEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -113,7 +114,9 @@ final class BlockReplies {
       record.readFrom(records);
       (record.inputDigest() == CycleRecord.NO_INPUT ? absentInputs : presentInputs).add(substation);
       if (substation.equals(request.substation())) {
-        record.writeTo(requestedRecord);
+        CycleRecord unhashed = new CycleRecord();
+        unhashed.copyWithoutHash(record, record.inputDigest());
+        unhashed.writeTo(requestedRecord);
       }
     }
     return new SubstationReply.LoggedCycle(
@@ -146,7 +149,7 @@ final class BlockReplies {
     if (records.hasRemaining()) {
       target.readFrom(records);
     } else {
-      target.setAnswer(CycleRecord.NO_INPUT);
+      target.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
       target.setCommand(0, 0, new Value());
     }
   }

@@ -26,15 +26,18 @@ final class ResultQueries {
   private final Transport transport;
   private final ResultLog log;
   private final HostedGroups groups;
+  private final UnhashedAnswers unhashedAnswers;
   private final Map<String, Integer> runningCountsByClient = new HashMap<>();
   private final BatchBuffer pendingCycles = new BatchBuffer();
   private final Set<String> historyClients = new HashSet<>();
   private int runningCount;
 
-  ResultQueries(Transport transport, ResultLog log, HostedGroups groups) {
+  ResultQueries(
+      Transport transport, ResultLog log, HostedGroups groups, UnhashedAnswers unhashedAnswers) {
     this.transport = transport;
     this.log = log;
     this.groups = groups;
+    this.unhashedAnswers = unhashedAnswers;
   }
 
   void readCycles(String client, SubstationRequest.ReadCycles request)
@@ -152,6 +155,11 @@ final class ResultQueries {
   }
 
   private void sendReply(String client, SubstationReply reply) {
-    transport.send(client, Transport.TrafficClass.BULK, reply);
+    transport.send(
+        client,
+        Transport.TrafficClass.BULK,
+        reply instanceof SubstationReply.Results results
+            ? unhashedAnswers.adaptResults(client, results)
+            : reply);
   }
 }

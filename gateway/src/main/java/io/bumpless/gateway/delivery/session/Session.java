@@ -19,6 +19,7 @@ final class Session {
   int idleSeconds;
 
   private final Transport transport;
+  private final UnhashedAnswers unhashedAnswers;
   private final BatchBuffer results = new BatchBuffer();
   private long newestTick = -1;
 
@@ -28,7 +29,8 @@ final class Session {
    */
   private boolean hadShortQueue;
 
-  Session(Transport transport, String client, long sessionId) {
+  Session(Transport transport, UnhashedAnswers unhashedAnswers, String client, long sessionId) {
+    this.unhashedAnswers = unhashedAnswers;
     this.transport = transport;
     this.client = client;
     this.sessionId = sessionId;
@@ -43,7 +45,12 @@ final class Session {
       newestTick = tick;
       hadShortQueue = isWritable();
     }
-    ResultEntry.writeEntry(results, handle, tick, deadlineUs, record);
+    ResultEntry.writeEntry(
+        results,
+        handle,
+        tick,
+        deadlineUs,
+        unhashedAnswers.adaptRecord(client, sessionId, handle, tick, record));
     if (results.getSizeBytes() >= MAX_BATCH_BYTES) {
       flush();
     }

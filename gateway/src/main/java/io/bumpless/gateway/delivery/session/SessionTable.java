@@ -21,6 +21,8 @@ public final class SessionTable {
 
   record Receiver(Session session, int groupId, int handle) {}
 
+  final UnhashedAnswers unhashedAnswers = new UnhashedAnswers();
+
   private final Transport transport;
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
   private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
@@ -83,7 +85,7 @@ public final class SessionTable {
       throw new RequestRejectedException(
           "the gateway has reached its limit of " + MAX_SESSION_COUNT + " sessions");
     }
-    Session session = new Session(transport, client, request.sessionId());
+    Session session = new Session(transport, unhashedAnswers, client, request.sessionId());
     session.generation = request.generation();
     sessionsByClient.put(client, session);
     try {

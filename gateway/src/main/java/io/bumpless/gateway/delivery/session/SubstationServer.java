@@ -33,7 +33,7 @@ public final class SubstationServer {
     this.transport = transport;
     this.sessions = sessions;
     this.groups = groups;
-    this.queries = new ResultQueries(transport, log, groups);
+    this.queries = new ResultQueries(transport, log, groups, sessions.unhashedAnswers);
   }
 
   /** Takes the directory of {@code assignment}, and tells the clients if a location changed. */
@@ -136,6 +136,7 @@ public final class SubstationServer {
     while (session != null && batch.hasRemaining() && units < maxUnits) {
       readInput(batch);
       units += 1 + input.payload().length() / RateLimiter.BYTES_PER_UNIT;
+      sessions.unhashedAnswers.recordInput(client, inputs.sessionId(), input);
       Binding binding = session.bindingsByHandle.get(input.handle());
       if (binding == null) {
         hasUnboundHandle = true;

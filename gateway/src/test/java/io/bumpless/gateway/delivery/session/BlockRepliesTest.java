@@ -23,7 +23,7 @@ class BlockRepliesTest {
     Value command = new Value();
     command.wrap(ValueKind.PRESENT, new byte[2000], 0, 2000);
     CycleRecord record = new CycleRecord();
-    record.setAnswer(1);
+    record.setAnswer(1, 2);
     record.setCommand(1, 0, command);
     BatchBuffer records = new BatchBuffer();
     bindings.forEach(_ -> record.writeTo(records));

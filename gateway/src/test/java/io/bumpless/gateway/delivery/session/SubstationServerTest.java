@@ -15,16 +15,20 @@ import io.bumpless.protocol.SubstationRequest.Binding;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.InputEntry;
+import io.bumpless.protocol.substation.InputHasher;
+import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +38,8 @@ class SubstationServerTest {
   private final List<Message> replies = new ArrayList<>();
   private final List<String> submittedSubstations = new ArrayList<>();
   private final Transport transport = new RecordingTransport();
+  private final SessionTable sessions = new SessionTable(transport);
+  private final CycleRecord sealedRecord = new CycleRecord();
   private SubstationServer server;
   private int maxQueuedCount = Integer.MAX_VALUE;
 
@@ -55,8 +61,7 @@ class SubstationServerTest {
             environments.getFirst(),
             new ResultRetention(Duration.ofHours(1), 1 << 20),
             Runnable::run);
-    server =
-        new SubstationServer(transport, new SessionTable(transport), log, new RecordingGroups());
+    server = new SubstationServer(transport, sessions, log, new RecordingGroups());
     for (String substation : List.of("a", "b")) {
       server.handleRequest(
           substation,
@@ -160,9 +165,9 @@ class SubstationServerTest {
   @Test
   void dropsResultsOnlyIfThoseOfAnEarlierTickFillTheQueue() {
     maxQueuedCount = 1;
-    Session session = new Session(transport, "a", SESSION_ID);
+    Session session = new Session(transport, new UnhashedAnswers(), "a", SESSION_ID);
     CycleRecord record = new CycleRecord();
-    record.setAnswer(CycleRecord.NO_INPUT);
+    record.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
     for (long tick : new long[] {1, 1, 1, 2}) {
       session.addResult(0, tick, 100_000, record);
       session.flush();
@@ -171,13 +176,57 @@ class SubstationServerTest {
     assertThat(replies).hasSize(3);
   }
 
+  @Test
+  void sessionWithoutHashesGetsAnotherCrcOnlyIfItsPayloadCollides() {
+    // Each payload is one byte and its CRC-32.
+    byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
+    long digest = CycleRecord.computeInputDigest(new CRC32(), sealed, 0, sealed.length);
+    sealedRecord.setAnswer(digest, new InputHasher().computeHash(sealed, 0, sealed.length));
+    server.handleRequest("a", createInputs(0, sealed));
+    server.handleRequest("b", createInputs(0, HexFormat.of().parseHex("02a18e0c3c")));
+
+    assertThat(readAnswers("a"))
+        .hasSize(2)
+        .allMatch(
+            record -> record.inputDigest() == digest && record.inputHash() == InputHasher.NO_HASH);
+    assertThat(readAnswers("b"))
+        .hasSize(2)
+        .allMatch(
+            record -> record.inputDigest() != digest && record.inputHash() == InputHasher.NO_HASH);
+  }
+
+  /** Returns the live and the queried answer that {@code client} gets for tick 1. */
+  private List<CycleRecord> readAnswers(String client) {
+    replies.clear();
+    Session session = sessions.touchSession(client, SESSION_ID);
+    session.addResult(0, 1, 100_000, sealedRecord);
+    session.flush();
+    server.handleRequest(
+        client,
+        new SubstationRequest.ReadCycles(SESSION_ID, 1, 2, List.of(new Binding(0, 1, client))));
+    List<CycleRecord> records = new ArrayList<>();
+    for (Message reply : replies) {
+      byte[] batch = ((SubstationReply.Results) reply).batch();
+      if (batch.length > 0) {
+        ResultEntry entry = new ResultEntry();
+        entry.readFrom(BatchBuffer.wrap(batch));
+        records.add(entry.record());
+      }
+    }
+    return records;
+  }
+
   private List<String> getRejections() {
     return replies.stream().map(reply -> ((SubstationReply.Rejected) reply).reason()).toList();
   }
 
   private static SubstationRequest.Inputs createInputs(int handle, int payloadBytes) {
+    return createInputs(handle, new byte[payloadBytes]);
+  }
+
+  private static SubstationRequest.Inputs createInputs(int handle, byte[] payload) {
     BatchBuffer batch = new BatchBuffer();
-    InputEntry.writeEntry(batch, handle, 1, new byte[payloadBytes]);
+    InputEntry.writeEntry(batch, handle, 1, payload);
     return new SubstationRequest.Inputs(SESSION_ID, batch.takeBytes());
   }
 
@@ -216,6 +265,8 @@ class SubstationServerTest {
 
     @Override
     public void writePendingCycles(
-        int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {}
+        int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {
+      ResultEntry.writeEntry(batch, 0, 1, 100_000, sealedRecord);
+    }
   }
 }
