@@ -5,7 +5,15 @@ were told "accepted" for 20 of 20 ticks.
 
 **Cause.** An answer names the sealed input by its length and CRC-32, and all such payloads have the same CRC-32.
 
-**Fix.** None yet. The digest is part of the substation protocol, which clients in other languages compute themselves, and of the result log. A fix
-needs a new version of both.
+**Fix.** A cycle record also has the first 8 bytes of the payload's SHA-256, in the result log too (format 3). A session requests them with a prefix in its
+identifier, as the Java and Python clients do. So the protocol keeps version 1, and clients and gateways can be upgraded in either order.
 
-**Test.** `CycleTest.refusesInputIfAnotherChecksummedPayloadWasSealed` is expected to fail.
+For any other session, the gateway remembers the hashes of the recent inputs, and inverts the CRC in the answer to one that collides.
+
+**Still open:** a client that requests no hashes is still told "accepted" if its colliding input reaches a gateway after that gateway's answer, or
+if it asks a gateway that has restarted since. The answer has no other field that such a client compares.
+
+**Cost.** One SHA-256 per input at the client and at each gateway, 8 bytes per logged input, and up to 8 MiB per gateway for sessions without hashes.
+
+**Test.** `CycleTest.refusesInputIfAnotherChecksummedPayloadWasSealed`, `SubstationServerTest.sessionWithoutHashesGetsAnotherCrcOnlyIfItsPayloadCollides`, and
+`test_client.py`. `SubstationServerTest.sessionWithoutHashesLearnsOfACollisionAfterItsAnswer` is expected to fail.

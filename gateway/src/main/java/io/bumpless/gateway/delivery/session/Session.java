@@ -12,6 +12,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class Session {
   private static final int MAX_BATCH_BYTES = 512 * 1024;
 
+  /** What is added to a long queue. With one more batch, that stays within its limit of 8 MiB. */
+  private static final int MAX_BURST_BYTES = 4 << 20;
+
   final String client;
   final long sessionId;
   final Int2ObjectHashMap<SubstationRequest.Binding> bindingsByHandle = new Int2ObjectHashMap<>();
@@ -20,8 +23,10 @@ final class Session {
 
   private final Transport transport;
   private final UnhashedAnswers unhashedAnswers;
+  private final DeferredResults deferredResults;
   private final BatchBuffer results = new BatchBuffer();
   private long newestTick = -1;
+  private long burstBytes;
 
   /**
    * Whether the queue was short at the first result of {@link #newestTick}. The results of one tick
@@ -29,7 +34,13 @@ final class Session {
    */
   private boolean hadShortQueue;
 
-  Session(Transport transport, UnhashedAnswers unhashedAnswers, String client, long sessionId) {
+  Session(
+      Transport transport,
+      UnhashedAnswers unhashedAnswers,
+      DeferredResults deferredResults,
+      String client,
+      long sessionId) {
+    this.deferredResults = deferredResults;
     this.unhashedAnswers = unhashedAnswers;
     this.transport = transport;
     this.client = client;
@@ -59,12 +70,21 @@ final class Session {
   /** Sends the batch, or drops it if the client is slow; the client then reads the result log. */
   void flush() {
     byte[] batch = results.takeBytes();
-    if (batch.length > 0 && (hadShortQueue || isWritable())) {
-      transport.send(client, new SubstationReply.Results(sessionId, batch));
+    boolean isWritable = isWritable();
+    if (batch.length == 0 || !(hadShortQueue || isWritable)) {
+      return;
+    }
+    burstBytes = isWritable ? 0 : burstBytes + batch.length;
+    var reply = new SubstationReply.Results(sessionId, batch);
+    if (burstBytes > MAX_BURST_BYTES) {
+      deferredResults.addBatch(client, reply);
+    } else {
+      transport.send(client, reply);
     }
   }
 
   private boolean isWritable() {
-    return transport.isWritable(client, Transport.TrafficClass.CYCLE);
+    return !deferredResults.hasBatches(client)
+        && transport.isWritable(client, Transport.TrafficClass.CYCLE);
   }
 }

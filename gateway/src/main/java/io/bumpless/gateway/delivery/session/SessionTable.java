@@ -2,6 +2,7 @@ package io.bumpless.gateway.delivery.session;
 
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,12 +25,14 @@ public final class SessionTable {
   final UnhashedAnswers unhashedAnswers = new UnhashedAnswers();
 
   private final Transport transport;
+  private final DeferredResults deferredResults;
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
   private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
   private final List<Session> unflushedSessions = new ArrayList<>();
   private long version;
 
-  public SessionTable(Transport transport) {
+  public SessionTable(Transport transport, Scheduler scheduler) {
+    deferredResults = new DeferredResults(transport, scheduler);
     this.transport = transport;
   }
 
@@ -85,7 +88,8 @@ public final class SessionTable {
       throw new RequestRejectedException(
           "the gateway has reached its limit of " + MAX_SESSION_COUNT + " sessions");
     }
-    Session session = new Session(transport, unhashedAnswers, client, request.sessionId());
+    Session session =
+        new Session(transport, unhashedAnswers, deferredResults, client, request.sessionId());
     session.generation = request.generation();
     sessionsByClient.put(client, session);
     try {

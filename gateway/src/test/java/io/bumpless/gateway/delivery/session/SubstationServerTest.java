@@ -7,6 +7,7 @@ import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.gateway.delivery.log.ResultRetention;
 import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SubstationReply;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubstationServerTest {
   private static final long SESSION_ID = 7;
@@ -38,15 +40,15 @@ class SubstationServerTest {
   private final List<Message> replies = new ArrayList<>();
   private final List<String> submittedSubstations = new ArrayList<>();
   private final Transport transport = new RecordingTransport();
-  private final SessionTable sessions = new SessionTable(transport);
+  private final Simulation simulation = new Simulation(1);
   private final CycleRecord sealedRecord = new CycleRecord();
+  private SessionTable sessions;
   private SubstationServer server;
   private int maxQueuedCount = Integer.MAX_VALUE;
 
   @BeforeEach
   void attachSubstations() {
     List<Environment> environments = new ArrayList<>();
-    Simulation simulation = new Simulation(1);
     simulation
         .addNode(
             "gateway",
@@ -56,6 +58,7 @@ class SubstationServerTest {
             })
         .start();
     simulation.runFor(Duration.ofMillis(1));
+    sessions = new SessionTable(transport, environments.getFirst().scheduler());
     var log =
         new ResultLog(
             environments.getFirst(),
@@ -165,7 +168,7 @@ class SubstationServerTest {
   @Test
   void dropsResultsOnlyIfThoseOfAnEarlierTickFillTheQueue() {
     maxQueuedCount = 1;
-    Session session = new Session(transport, new UnhashedAnswers(), "a", SESSION_ID);
+    Session session = sessions.touchSession("a", SESSION_ID);
     CycleRecord record = new CycleRecord();
     record.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
     for (long tick : new long[] {1, 1, 1, 2}) {
@@ -174,6 +177,40 @@ class SubstationServerTest {
     }
 
     assertThat(replies).hasSize(3);
+  }
+
+  @Test
+  void sendsALargeTickAsTheClientReadsAndDropsItOtherwise() {
+    maxQueuedCount = 1;
+    addLargeTick(1);
+    int receivedCount = 0;
+    for (int count = 0; count < 30; count++) {
+      assertThat(replies).hasSizeLessThan(8);
+      receivedCount += readReplies();
+    }
+    assertThat(receivedCount).isEqualTo(20);
+
+    addLargeTick(2);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(readReplies() + readReplies()).isLessThan(8);
+  }
+
+  /** Adds 20 commands of 1 MiB, which take one batch each. */
+  private void addLargeTick(long tick) {
+    Value command = new Value();
+    command.wrap(ValueKind.PRESENT, new byte[1 << 20], 0, 1 << 20);
+    sealedRecord.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
+    sealedRecord.setCommand(1, 1, command);
+    for (int handle = 0; handle < 20; handle++) {
+      sessions.touchSession("a", SESSION_ID).addResult(handle, tick, 100_000, sealedRecord);
+    }
+  }
+
+  private int readReplies() {
+    int count = replies.size();
+    replies.clear();
+    simulation.runFor(Duration.ofMillis(2));
+    return count;
   }
 
   @Test
@@ -193,6 +230,21 @@ class SubstationServerTest {
         .hasSize(2)
         .allMatch(
             record -> record.inputDigest() != digest && record.inputHash() == InputHasher.NO_HASH);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 136: an answer without a hash cannot exclude an input that is sent later")
+  void sessionWithoutHashesLearnsOfACollisionAfterItsAnswer() {
+    byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
+    byte[] late = HexFormat.of().parseHex("02a18e0c3c");
+    sealedRecord.setAnswer(
+        CycleRecord.computeInputDigest(new CRC32(), sealed, 0, sealed.length),
+        new InputHasher().computeHash(sealed, 0, sealed.length));
+    CycleRecord firstAnswer = readAnswers("b").getFirst();
+    server.handleRequest("b", createInputs(0, late));
+
+    assertThat(firstAnswer.inputDigest())
+        .isNotEqualTo(CycleRecord.computeInputDigest(new CRC32(), late, 0, late.length));
   }
 
   /** Returns the live and the queried answer that {@code client} gets for tick 1. */
