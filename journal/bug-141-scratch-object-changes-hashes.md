@@ -5,7 +5,14 @@ steps.
 
 **Cause.** An identity hash counts the earlier allocations of its class in the step.
 
-**Fix.** None yet. One hash for all objects of a class would cure it, but makes each lookup linear, and would exhaust the budget of components that
-run today.
+**Fix.** In a step, objects are counted for each chain of constructor and factory calls (`AllocationSites`). Scratch objects then shift no hash that
+another place in the code draws, and have the same hashes whichever step allocates them.
 
-**Test.** `DeterminismTest.lazyScratchObjectChangesNoOtherHash` is expected to fail.
+Two other ways were rejected. One hash for all objects of a class makes each lookup linear, and would exhaust the budget of components that run today. Numbering
+objects at their first `hashCode` call makes the hashes of a reused array of objects depend on which of them earlier steps looked up.
+
+**Still open:** in a pool that grows over several steps, an object's hash depends on how many the pool already had. Only one hash per class would cure that.
+
+**Cost.** Two calls around each such call. Objects that a step allocates have other hashes than in earlier releases, so a `HashSet` of them has another order.
+
+**Test.** `DeterminismTest.lazyScratchObjectChangesNoOtherHash`; `growthOfAScratchPoolChangesNoHash` is expected to fail.

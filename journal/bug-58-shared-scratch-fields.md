@@ -4,17 +4,18 @@
 
 **Cause.** Live steps, rehearsals and shadow runs shared one `ComponentType` object, and one class loader, on different threads.
 
-**Fix.** Each component object has its own type object. If `StaticScratch` finds a static field that is evidently no constant, it also has its own
-copy of the author's classes.
+**Fix.** Each component object has its own type object. Unless `StaticScratch` shows that the author's static fields are only read, it also has its own
+copy of the author's classes. That analysis follows each field's value through the operand stack, fields, calls and lambdas. A JDK method counts as a writer
+unless `ReadOnlyCalls` lists it, and so does storing the value in an array or collection. A library is copied if it writes a static field without synchronization.
 
-A model that tested the fix found two regressions. An empty constant array counted as scratch space, and each copy then ran its static initializers in its first live step,
-which took 0.5 s for 20 components. Those initializers also ran repeatedly against one shared library, whose counter changed a command. Fewer fields count now, copies are
-initialized when they are loaded, and libraries with static state are copied too.
+**Failed attempts.** The first version looked only at how a field is initialized, so an overwritten array literal stayed shared, as did a library's scratch space,
+which a model that audited the promises found. A model that tested it found two regressions. An empty constant array counted as scratch space, and each copy then ran its static
+initializers in its first live step, which took 0.5 s for 20 components. Those initializers also ran repeatedly against one shared library, whose counter
+changed a command. So copies are initialized when they are loaded, and include the libraries whose static fields they write.
 
-**Still open:** a static field that is initialized like a constant, by an array literal or by the author's own method, stays shared even if steps
-overwrite its content. Bytecode does not show that without an escape analysis. A class loader for every component would cure it, but each of 2,400
-components would then be compiled separately, and each swap would start in the interpreter. That was not measured.
+Applying the strict rule to libraries would copy EJML and Commons Math for every component. There, only a known write counts.
 
-**Cost.** Fields of the type, and static scratch space, take memory once per component. Copied classes start uncompiled.
+**Cost.** Fields of the type, and copied classes with all their constants, take memory once per component. Copied classes start uncompiled. The analysis
+of a type that uses EJML took about 1 s on a busy machine, once per JAR and worker.
 
-**Test.** `ScratchIsolationTest`; `componentsShareNoOverwrittenConstant` is expected to fail.
+**Test.** `ScratchIsolationTest` and `StaticScratchTest`.

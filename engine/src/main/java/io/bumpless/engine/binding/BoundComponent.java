@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.RetainedMemory;
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.ComponentDefinition;
@@ -217,6 +218,7 @@ public final class BoundComponent {
   /** Fields are scratch space by contract, so a new object computes the same outputs. */
   private void recreateComponent(LeakDetector.Leak leak) {
     SortedMap<String, Double> metrics = readMetrics();
+    ComponentType previousType = type;
     if (leak == LeakDetector.Leak.STATIC_FIELDS) {
       type = ComponentCode.reloadType(type);
     }
@@ -230,6 +232,9 @@ public final class BoundComponent {
               declarations = repeated;
               return created;
             });
+    if (leak == LeakDetector.Leak.STATIC_FIELDS) {
+      RetainedMemory.releaseStaticFields(previousType);
+    }
     leakDetector = new LeakDetector();
   }
 

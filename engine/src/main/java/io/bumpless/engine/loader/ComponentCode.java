@@ -123,10 +123,10 @@ public final class ComponentCode {
       return new CheckedType(type, () -> loader);
     }
     Predicate<String> isShared = code.createSharingPredicate();
-    List<String> ownNames = classNames.stream().filter(code::isOwnClass).toList();
+    List<String> copiedNames = classNames.stream().filter(isShared.negate()).toList();
     return new CheckedType(
         type,
-        () -> initializeClasses(loadClasses(loader.createCopy(isShared), classNames), ownNames));
+        () -> initializeClasses(loadClasses(loader.createCopy(isShared), classNames), copiedNames));
   }
 
   /** No rehearsal runs these copies, so their first live step would otherwise initialize them. */

@@ -2,7 +2,9 @@ package io.bumpless.engine.loader;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
@@ -15,6 +17,14 @@ import java.util.Set;
 /** Finds the backward branches of a method. Every loop has one, or an exception handler. */
 final class ControlFlow {
   private final Set<Label> precedingLabels = new HashSet<>();
+
+  static List<Instruction> listInstructions(MethodModel method) {
+    return method.code().stream()
+        .flatMap(CodeModel::elementStream)
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
+        .toList();
+  }
 
   static boolean hasLoop(CodeModel code) {
     ControlFlow flow = new ControlFlow();

@@ -4,12 +4,16 @@ import java.nio.DoubleBuffer;
 import java.nio.FloatBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.text.DateFormat;
+import java.text.SimpleDateFormat;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Calendar;
+import java.util.Date;
 import java.util.Locale;
 import java.util.MissingResourceException;
 import java.util.Objects;
@@ -66,6 +70,15 @@ public final class DeterministicCalls {
   public static Calendar setCalendarTime(Calendar calendar) {
     calendar.setTimeInMillis(currentTimeMillis());
     return calendar;
+  }
+
+  /** Makes two-digit years mean 1950 to 2049. The JDK derives that range from the real clock. */
+  @SuppressWarnings("JavaUtilDate")
+  public static DateFormat fixCentury(DateFormat format) {
+    if (format instanceof SimpleDateFormat simple) {
+      simple.set2DigitYearStart(Date.from(Instant.parse("1950-01-01T00:00:00Z")));
+    }
+    return format;
   }
 
   public static long drawSeed() {

@@ -26,12 +26,13 @@ final class InstrumentingClassLoader extends ClassLoader {
   private final @Nullable InstrumentingClassLoader libraryLoader;
   private final Predicate<String> isLibraryClass;
   private final ClassFile classFile;
+  private final boolean isCopy;
 
   private final Map<String, byte[]> instrumentedClasses;
   private final Queue<Class<?>> initializedClasses = new ConcurrentLinkedQueue<>();
 
   InstrumentingClassLoader(CodeArchive archive) {
-    this(archive, new ConcurrentHashMap<>(), null, _ -> false);
+    this(archive, new ConcurrentHashMap<>(), null, _ -> false, false);
     DeterministicCalls.setProcessDefaults();
     IdentityHashes.assignCalendarHashes();
   }
@@ -40,8 +41,10 @@ final class InstrumentingClassLoader extends ClassLoader {
       CodeArchive archive,
       Map<String, byte[]> instrumentedClasses,
       @Nullable InstrumentingClassLoader libraryLoader,
-      Predicate<String> isLibraryClass) {
+      Predicate<String> isLibraryClass,
+      boolean isCopy) {
     super(Meter.class.getClassLoader());
+    this.isCopy = isCopy;
     this.libraryLoader = libraryLoader;
     this.isLibraryClass = isLibraryClass;
     this.archive = archive;
@@ -66,14 +69,19 @@ final class InstrumentingClassLoader extends ClassLoader {
 
   /** Returns a loader of the same classes, whose static fields start anew. */
   InstrumentingClassLoader createCopy() {
-    return new InstrumentingClassLoader(archive, instrumentedClasses, null, _ -> false);
+    return new InstrumentingClassLoader(archive, instrumentedClasses, null, _ -> false, true);
   }
 
   /**
    * Like the other overload, but this loader supplies the classes that {@code isShared} accepts.
    */
   InstrumentingClassLoader createCopy(Predicate<String> isShared) {
-    return new InstrumentingClassLoader(archive, instrumentedClasses, this, isShared);
+    return new InstrumentingClassLoader(archive, instrumentedClasses, this, isShared, true);
+  }
+
+  /** Returns true if the classes that this loader defines belong to one component object. */
+  boolean isCopy() {
+    return isCopy;
   }
 
   /** Returns the loader that supplies the shared classes of a copy. */

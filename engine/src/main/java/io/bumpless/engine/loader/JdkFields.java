@@ -18,8 +18,26 @@ final class JdkFields {
   private static final MethodHandle SWAP_INT =
       bindMethod(
           "compareAndSwapInt", boolean.class, Object.class, long.class, int.class, int.class);
+  private static final MethodHandle GET_STATIC_OFFSET =
+      bindMethod("staticFieldOffset", long.class, Field.class);
+  private static final MethodHandle GET_STATIC_BASE =
+      bindMethod("staticFieldBase", Object.class, Field.class);
+  private static final MethodHandle PUT_OBJECT =
+      bindMethod("putObject", void.class, Object.class, long.class, Object.class);
 
   private JdkFields() {}
+
+  /** Sets the static reference field {@code field} to null, even if it is final. */
+  static void clearStaticField(Field field) {
+    try {
+      PUT_OBJECT.invokeExact(
+          (Object) GET_STATIC_BASE.invokeExact(field),
+          (long) GET_STATIC_OFFSET.invokeExact(field),
+          (Object) null);
+    } catch (Throwable e) {
+      throw toError(field, e);
+    }
+  }
 
   /** Returns a function that reads the reference field {@code field} of an object. */
   static UnaryOperator<Object> createReader(Field field) {

@@ -80,6 +80,8 @@ final class JdkSubstitutions {
           new Rule(
               "util.(Gregorian)?Calendar.getInstance", convertResult(CALLS, "setCalendarTime")),
           new Rule("util.GregorianCalendar.<init>\\([L)]", passNewObject("setCalendarTime")),
+          new Rule("text.SimpleDateFormat.<init>", passNewObject("fixCentury")),
+          new Rule("text.(Simple)?DateFormat.get\\w*Instance", convertResult(CALLS, "fixCentury")),
           new Rule(
               "time.Clock.tick(Millis|Seconds|Minutes)",
               (code, call) ->

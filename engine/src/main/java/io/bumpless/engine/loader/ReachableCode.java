@@ -3,6 +3,7 @@ package io.bumpless.engine.loader;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -14,10 +15,12 @@ import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,16 +39,17 @@ final class ReachableCode {
   private static final int MAX_REPORTED_VIOLATIONS = 5;
 
   private final CodeArchive archive;
+  private final String rootClass;
   private final String authorDomain;
   private final Map<String, ClassModel> classes = new LinkedHashMap<>();
   private final Set<String> visitedMethods = new HashSet<>();
   private final Deque<MethodModel> pendingMethods = new ArrayDeque<>();
   private final Set<String> violations = new LinkedHashSet<>();
-  private boolean hasStaticScratch;
-  private boolean hasLibraryState;
+  private final List<MethodModel> scannedMethods = new ArrayList<>();
 
   private ReachableCode(CodeArchive archive, String rootClass) {
     this.archive = archive;
+    this.rootClass = rootClass;
     authorDomain = getDomain(rootClass);
   }
 
@@ -74,21 +78,62 @@ final class ReachableCode {
     return new LinkedHashSet<>(classes.keySet());
   }
 
-  boolean isOwnClass(String className) {
+  private boolean isOwnClass(String className) {
     return getDomain(className).equals(authorDomain);
   }
 
-  /** Returns true if the author's own code keeps scratch space in a static field. */
+  /**
+   * Returns true if a static field of the author's own code is not provably constant, or if a
+   * library writes one without synchronization.
+   */
   boolean hasStaticScratch() {
-    return hasStaticScratch;
+    return findStaticUse(this::isOwnClass, false) != StaticScratch.Use.READ
+        || findStaticUse(model -> !isOwnClass(model) && !isSynchronized(model), false)
+            == StaticScratch.Use.WRITE;
+  }
+
+  private boolean isOwnClass(ClassModel model) {
+    return isOwnClass(model.thisClass().asInternalName());
+  }
+
+  private static boolean isSynchronized(ClassModel model) {
+    return model.fields().stream()
+            .anyMatch(
+                field ->
+                    field.flags().has(AccessFlag.VOLATILE)
+                        || field.fieldType().stringValue().startsWith("Ljava/util/concurrent/"))
+        || model.methods().stream()
+            .anyMatch(
+                method ->
+                    method.flags().has(AccessFlag.SYNCHRONIZED)
+                        || method.code().stream()
+                            .flatMap(CodeModel::elementStream)
+                            .anyMatch(MonitorInstruction.class::isInstance));
+  }
+
+  private StaticScratch.Use findStaticUse(
+      Predicate<ClassModel> isTracked, boolean includesOwnInitializers) {
+    if (classes.values().stream().noneMatch(isTracked)) {
+      return StaticScratch.Use.READ;
+    }
+    CallTargets targets = new CallTargets(classes);
+    scannedMethods.forEach(targets::addLambdas);
+    List<MethodReference> roots =
+        new ArrayList<>(List.of(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V")));
+    for (String name : classes.keySet()) {
+      if (includesOwnInitializers && isOwnClass(name)) {
+        roots.add(new MethodReference(name, ConstantDescs.CLASS_INIT_NAME, "()V"));
+      }
+    }
+    return new StaticScratch(classes, targets, isTracked).findUse(rootClass, roots);
   }
 
   /**
    * Returns a test for the classes that copies of the author's code can share. Those are its
-   * libraries, unless one of them has static state or refers to that code.
+   * libraries, unless that code writes their static fields or one of them refers to it.
    */
   Predicate<String> createSharingPredicate() {
-    if (hasLibraryState) {
+    if (findStaticUse(model -> !isOwnClass(model), true) == StaticScratch.Use.WRITE) {
       return _ -> false;
     }
     String domain = authorDomain;
@@ -125,10 +170,7 @@ final class ReachableCode {
     if (method.code().isEmpty()) {
       return;
     }
-    if (StaticScratch.isAssignedBy(method, this::addClass)) {
-      hasStaticScratch |= isOwnClass(caller.owner());
-      hasLibraryState |= !isOwnClass(caller.owner());
-    }
+    scannedMethods.add(method);
     boolean followsTrue = false;
     for (CodeElement element : method.code().get()) {
       if (element instanceof MonitorInstruction) {

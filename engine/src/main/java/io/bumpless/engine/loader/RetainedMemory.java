@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -74,17 +75,35 @@ public final class RetainedMemory {
   private long measureStaticFields(@Nullable ClassLoader source) {
     long sizeBytes = 0;
     if (source instanceof InstrumentingClassLoader owner) {
-      for (Class<?> type : owner.getInitializedClasses()) {
-        for (Field field : listFields(type)) {
-          if (Modifier.isStatic(field.getModifiers())
-              && !field.getType().isPrimitive()
-              && field.trySetAccessible()) {
-            sizeBytes += measureObject(readField(field, type));
-          }
-        }
+      for (Field field : listStaticReferences(owner)) {
+        sizeBytes += measureObject(readField(field, field.getDeclaringClass()));
       }
     }
     return sizeBytes;
+  }
+
+  /**
+   * Clears the static fields of the classes that only {@code discardedType} has used. Until a full
+   * collection unloads those classes, every young one would copy what the fields refer to.
+   */
+  public static void releaseStaticFields(Object discardedType) {
+    if (discardedType.getClass().getClassLoader() instanceof InstrumentingClassLoader owner
+        && owner.isCopy()) {
+      listStaticReferences(owner).stream()
+          .filter(field -> !field.getDeclaringClass().isRecord())
+          .forEach(JdkFields::clearStaticField);
+    }
+  }
+
+  private static List<Field> listStaticReferences(InstrumentingClassLoader owner) {
+    return owner.getInitializedClasses().stream()
+        .flatMap(type -> Arrays.stream(listFields(type)))
+        .filter(
+            field ->
+                Modifier.isStatic(field.getModifiers())
+                    && !field.getType().isPrimitive()
+                    && field.trySetAccessible())
+        .toList();
   }
 
   public int getObjectCount() {

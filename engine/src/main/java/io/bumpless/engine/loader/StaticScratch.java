@@ -1,103 +1,350 @@
 package io.bumpless.engine.loader;
 
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.engine.loader.CallTargets.Lambda;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc.Kind;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes static fields that are not constants: those that are assigned outside a class
- * initializer, and those that it sets to a new array or object which it then does not fill.
+ * Finds out whether code can modify a static field, or an object that it refers to. It follows the
+ * field's value through all reachable methods, until no {@link Taint} grows.
  */
-final class StaticScratch {
-  private static final Pattern IMMUTABLE_TYPES =
-      Pattern.compile("[BCDFIJSZ]|Ljava/(math/\\w+|lang/(String|Object)|util/(Locale|UUID));");
-  private static final Pattern JDK_FACTORIES =
-      Pattern.compile("allocate|wrap|order|as\\w+Buffer|matcher|get\\w*Instance|new\\w+");
+final class StaticScratch implements TaintInterpreter.Effects {
+  /** What the code does with the static fields, in ascending order. */
+  enum Use {
+    READ,
 
-  private StaticScratch() {}
+    /** A value goes where it is not followed, such as into a collection. */
+    ESCAPE,
 
-  /**
-   * Returns true if {@code method}, which has code, assigns such a field. {@code classFinder}
-   * returns a class of its archive, or null.
-   */
-  static boolean isAssignedBy(
-      MethodModel method, Function<String, @Nullable ClassModel> classFinder) {
-    boolean isInitializer = method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
-    Set<String> unfilledFields = new HashSet<>();
-    boolean followsAllocation = false;
-    boolean followsZero = false;
-    boolean followsFactory = false;
-    for (CodeElement element : method.code().orElseThrow()) {
-      if (element instanceof FieldInstruction field) {
-        if (field.opcode() == Opcode.GETSTATIC) {
-          unfilledFields.remove(field.name().stringValue());
-        } else if (field.opcode() == Opcode.PUTSTATIC && !isInitializer && !followsFactory) {
-          return true;
-        } else if (field.opcode() == Opcode.PUTSTATIC
-            && followsAllocation
-            && !isImmutable(field.typeSymbol(), classFinder)) {
-          unfilledFields.add(field.name().stringValue());
+    WRITE
+  }
+
+  /** A method is interpreted once for each combination of the taints of its operands. */
+  private record Invocation(MethodReference method, List<Taint> operands) {}
+
+  private record Capture(Lambda lambda, int index) {}
+
+  private final Map<String, ClassModel> classes;
+  private final CallTargets targets;
+  private final TypeMutability mutability;
+  private final Predicate<ClassModel> isTracked;
+  private final List<Invocation> invocations = new ArrayList<>();
+  private final Map<Invocation, Taint> results = new HashMap<>();
+  private final Map<Capture, Taint> capturedTaints = new HashMap<>();
+  private final Set<Invocation> callbacks = new HashSet<>();
+  private final Set<String> instantiatedClasses = new HashSet<>();
+  private final Set<Lambda> runningLambdas = new HashSet<>();
+
+  /** By name and type: the fields of other objects that are assigned a tainted value. */
+  private final Map<String, Taint> fieldTaints = new HashMap<>();
+
+  private @Nullable MethodModel currentMethod;
+  private Use use = Use.READ;
+  private boolean hasChanged;
+
+  /** Follows the static fields of those {@code classes} that {@code isTracked} accepts. */
+  StaticScratch(
+      Map<String, ClassModel> classes, CallTargets targets, Predicate<ClassModel> isTracked) {
+    this.classes = classes;
+    this.targets = targets;
+    this.isTracked = isTracked;
+    mutability = new TypeMutability(classes);
+  }
+
+  /** Returns the use by an object of {@code rootClass}, and by the parameterless {@code roots}. */
+  Use findUse(String rootClass, List<MethodReference> roots) {
+    createObject(rootClass);
+    roots.forEach(root -> targets.findMethod(root).ifPresent(this::addCallback));
+    do {
+      hasChanged = false;
+      for (int index = 0; index < invocations.size() && use != Use.WRITE; index++) {
+        interpretInvocation(invocations.get(index));
+      }
+    } while (hasChanged && use != Use.WRITE);
+    return use;
+  }
+
+  private void interpretInvocation(Invocation invocation) {
+    MethodModel method = targets.findMethod(invocation.method).orElseThrow();
+    currentMethod = method;
+    List<ClassDesc> types = new ArrayList<>(method.methodTypeSymbol().parameterList());
+    if (!method.flags().has(AccessFlag.STATIC)) {
+      types.addFirst(invocation.method.getOwnerType());
+    }
+    Map<Integer, Taint> parameters = new HashMap<>();
+    for (int index = 0, slot = 0; index < types.size(); index++) {
+      Taint taint = castValue(invocation.operands.get(index), types.get(index));
+      if (taint != Taint.NONE) {
+        parameters.put(slot, taint);
+      }
+      slot += TypeKind.from(types.get(index)).slotSize();
+    }
+    Taint result = TaintInterpreter.interpretCode(method.code().orElseThrow(), parameters, this);
+    result = mutability.limitTaint(result, method.methodTypeSymbol().returnType());
+    mergeTaint(results, invocation, result);
+    reportUse(callbacks.contains(invocation) ? result : Taint.NONE, Use.ESCAPE);
+  }
+
+  @Override
+  public Taint readField(FieldInstruction access, Taint receiver) {
+    FieldModel field = findField(access);
+    boolean isShared =
+        access.opcode() == Opcode.GETSTATIC ? isTracked(field) : receiver != Taint.NONE;
+    if (isShared) {
+      return field == null ? Taint.DEEP : mutability.getFieldTaint(field);
+    }
+    return fieldTaints.getOrDefault(access.name() + ":" + access.type(), Taint.NONE);
+  }
+
+  @Override
+  public void writeField(FieldInstruction access, Taint receiver, Taint value) {
+    boolean isAssignment =
+        access.opcode() == Opcode.PUTSTATIC
+            && isTracked(findField(access))
+            && !isLazyConstant(access);
+    reportUse(isAssignment ? Taint.DEEP : receiver, Use.WRITE);
+    mergeTaint(fieldTaints, access.name() + ":" + access.type(), value);
+  }
+
+  @Override
+  public void writeElement(Taint array, Taint value) {
+    reportUse(array, Use.WRITE);
+    reportUse(value, Use.ESCAPE);
+  }
+
+  @Override
+  public Taint castValue(Taint value, ClassDesc type) {
+    // The JDK returns enum constants too.
+    ClassModel model = classes.get(MethodReference.getInternalName(type));
+    boolean isConstant =
+        model != null && model.flags().has(AccessFlag.ENUM) && isTracked.test(model);
+    return mutability.limitTaint(isConstant ? Taint.DEEP : value, type);
+  }
+
+  @Override
+  public void createObject(String className) {
+    if (instantiatedClasses.add(className)) {
+      // Commons Math prints with a static NumberFormat. An explicit call is still followed.
+      targets.findCallbacks(className).stream()
+          .filter(
+              method ->
+                  !className.startsWith("org/apache/commons/math3/")
+                      || !method.methodName().equalsString("toString"))
+          .forEach(this::addCallback);
+    }
+  }
+
+  @Override
+  public Taint callMethod(InvokeInstruction call, List<Taint> operands) {
+    boolean isVirtual =
+        call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKEINTERFACE;
+    return callTargets(MethodReference.of(call), isVirtual, operands);
+  }
+
+  @Override
+  public Taint callDynamic(InvokeDynamicInstruction call, List<Taint> operands) {
+    // The other bootstrap methods concatenate strings, match patterns and compare records.
+    Lambda lambda = Lambda.of(call).orElse(null);
+    if (lambda != null) {
+      reportUse(callLambda(lambda, operands, List.of()), Use.ESCAPE);
+      for (int index = 0; index < operands.size(); index++) {
+        mergeTaint(capturedTaints, new Capture(lambda, index), operands.get(index));
+      }
+    }
+    return Taint.NONE;
+  }
+
+  private Taint callTargets(MethodReference callee, boolean isVirtual, List<Taint> operands) {
+    Taint result = Taint.NONE;
+    boolean isTainted = operands.stream().anyMatch(taint -> taint != Taint.NONE);
+    for (MethodReference target : targets.findTargets(callee, isVirtual)) {
+      MethodModel method = targets.findMethod(target).orElse(null);
+      if (method != null && method.code().isPresent()) {
+        result = result.merge(addInvocation(new Invocation(target, List.copyOf(operands))));
+      } else if (method == null && isTainted) {
+        result = result.merge(callSharedMethod(target, operands));
+      }
+    }
+    if (isVirtual && isTainted) {
+      for (Lambda lambda : targets.findLambdas(callee.owner(), callee.name())) {
+        List<Taint> captured = new ArrayList<>();
+        for (int index = 0; index < lambda.capturedCount(); index++) {
+          captured.add(
+              operands
+                  .getFirst()
+                  .merge(capturedTaints.getOrDefault(new Capture(lambda, index), Taint.NONE)));
+        }
+        result = result.merge(callLambda(lambda, captured, operands.subList(1, operands.size())));
+      }
+    }
+    return castValue(result, MethodTypeDesc.ofDescriptor(callee.descriptor()).returnType());
+  }
+
+  /** The operands after {@code captured} and {@code arguments} are not tainted. */
+  private Taint callLambda(Lambda lambda, List<Taint> captured, List<Taint> arguments) {
+    if (!runningLambdas.add(lambda)) {
+      return Taint.NONE;
+    }
+    MethodReference callee = MethodReference.of(lambda.implementation());
+    Kind kind = lambda.implementation().kind();
+    List<Taint> operands = new ArrayList<>(captured);
+    operands.addAll(arguments);
+    MethodTypeDesc type = lambda.implementation().invocationType();
+    operands.addAll(
+        Collections.nCopies(Math.max(0, type.parameterCount() - operands.size()), Taint.NONE));
+    operands.subList(type.parameterCount(), operands.size()).clear();
+    for (int index = 0; index < operands.size(); index++) {
+      operands.set(index, mutability.limitTaint(operands.get(index), type.parameterType(index)));
+    }
+    if (kind == Kind.CONSTRUCTOR) {
+      createObject(callee.owner());
+      operands.addFirst(Taint.NONE);
+    }
+    Taint result =
+        callTargets(callee, kind == Kind.VIRTUAL || kind == Kind.INTERFACE_VIRTUAL, operands);
+    runningLambdas.remove(lambda);
+    return result;
+  }
+
+  /** Applies a method of the JDK or the SDK to {@code operands}, of which one is tainted. */
+  private Taint callSharedMethod(MethodReference callee, List<Taint> operands) {
+    List<ClassDesc> types = MethodTypeDesc.ofDescriptor(callee.descriptor()).parameterList();
+    int firstIndex = operands.size() - types.size();
+    if (firstIndex == 1
+        && targets.listFunctionalMethods(callee.owner()).stream()
+            .anyMatch(method -> method.getName().equals(callee.name()))) {
+      // The other targets have the code, unless the JDK has composed this function.
+      return operands.stream().skip(1).reduce(Taint.NONE, Taint::merge);
+    }
+    Taint data = firstIndex == 0 ? Taint.NONE : operands.getFirst();
+    if (!ReadOnlyCalls.readsReceiver(callee)) {
+      // A Random is thread-safe, and EJML has one for an option that its solvers can reach.
+      reportUse(data, callee.owner().equals("java/util/Random") ? Use.ESCAPE : Use.WRITE);
+    }
+    for (int index = 0; index < types.size(); index++) {
+      Taint argument = operands.get(firstIndex + index);
+      if (targets
+          .listFunctionalMethods(MethodReference.getInternalName(types.get(index)))
+          .isEmpty()) {
+        data = data.merge(argument);
+        if (argument != Taint.NONE && !ReadOnlyCalls.readsArgument(callee, index, argument)) {
+          reportUse(argument, ReadOnlyCalls.writesArgument(callee, index) ? Use.WRITE : Use.ESCAPE);
         }
       }
-      if (element instanceof Instruction instruction) {
-        followsAllocation =
-            isAllocation(instruction)
-                && !(followsZero && !(instruction instanceof InvokeInstruction));
-        followsZero = instruction.opcode() == Opcode.ICONST_0;
-        followsFactory = isOwnFactory(instruction);
+    }
+    for (int index = 0; index < types.size(); index++) {
+      callFunction(types.get(index), operands.get(firstIndex + index), data);
+    }
+    if (firstIndex == 1) {
+      // A default method, such as Comparator.reversed, wraps its receiver.
+      callFunction(callee.getOwnerType(), operands.getFirst(), Taint.NONE);
+    }
+    return ReadOnlyCalls.returnsCopy(callee) ? data.getElementTaint() : data;
+  }
+
+  /** If {@code type} is a functional interface, passes it the elements of {@code data}. */
+  private void callFunction(ClassDesc type, Taint function, Taint data) {
+    String owner = MethodReference.getInternalName(type);
+    for (Method method : targets.listFunctionalMethods(owner)) {
+      List<Taint> operands = new ArrayList<>(List.of(function));
+      operands.addAll(Collections.nCopies(method.getParameterCount(), data.getElementTaint()));
+      String descriptor =
+          MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+              .descriptorString();
+      Taint result =
+          callTargets(new MethodReference(owner, method.getName(), descriptor), true, operands);
+      // The result of a call on tainted data is tainted anyway.
+      reportUse(data == Taint.DEEP ? Taint.NONE : result, Use.ESCAPE);
+    }
+  }
+
+  private void addCallback(MethodModel method) {
+    if (method.code().isPresent()) {
+      int count =
+          method.methodTypeSymbol().parameterCount()
+              + (method.flags().has(AccessFlag.STATIC) ? 0 : 1);
+      Invocation invocation =
+          new Invocation(MethodReference.of(method), Collections.nCopies(count, Taint.NONE));
+      hasChanged |= callbacks.add(invocation);
+      addInvocation(invocation);
+    }
+  }
+
+  private Taint addInvocation(Invocation invocation) {
+    if (results.putIfAbsent(invocation, Taint.NONE) == null) {
+      invocations.add(invocation);
+    }
+    return results.getOrDefault(invocation, Taint.NONE);
+  }
+
+  private <K> void mergeTaint(Map<K, Taint> taints, K key, Taint taint) {
+    if (taint.compareTo(taints.getOrDefault(key, Taint.NONE)) > 0) {
+      taints.put(key, taint);
+      hasChanged = true;
+    }
+  }
+
+  private void reportUse(Taint taint, Use found) {
+    if (taint != Taint.NONE && found.compareTo(use) > 0) {
+      use = found;
+    }
+  }
+
+  private @Nullable FieldModel findField(FieldInstruction access) {
+    return targets
+        .findField(access.owner().asInternalName(), access.name().stringValue())
+        .orElse(null);
+  }
+
+  private boolean isTracked(@Nullable FieldModel field) {
+    return field != null && isTracked.test(field.parent().orElseThrow());
+  }
+
+  /**
+   * Returns true if the current method assigns the field only as {@code if (F == null) F = f();}.
+   */
+  private boolean isLazyConstant(FieldInstruction assignment) {
+    List<Instruction> code = ControlFlow.listInstructions(requireNonNull(currentMethod));
+    for (int index = 0; index < code.size(); index++) {
+      if (isAccess(code.get(index), Opcode.PUTSTATIC, assignment)
+          && !(index >= 3
+              && isAccess(code.get(index - 3), Opcode.GETSTATIC, assignment)
+              && code.get(index - 2).opcode() == Opcode.IFNONNULL
+              && code.get(index - 1) instanceof InvokeInstruction factory
+              && factory.opcode() == Opcode.INVOKESTATIC)) {
+        return false;
       }
     }
-    return !unfilledFields.isEmpty();
+    return true;
   }
 
-  private static boolean isImmutable(
-      ClassDesc type, Function<String, @Nullable ClassModel> classFinder) {
-    ClassModel model = classFinder.apply(MethodReference.getInternalName(type));
-    if (model == null) {
-      return IMMUTABLE_TYPES.matcher(type.descriptorString()).matches();
-    }
-    return model.flags().has(AccessFlag.ENUM)
-        || (!model.flags().has(AccessFlag.ABSTRACT)
-            && model.fields().stream()
-                .filter(field -> !field.flags().has(AccessFlag.STATIC))
-                .allMatch(
-                    field ->
-                        field.flags().has(AccessFlag.FINAL)
-                            && IMMUTABLE_TYPES.matcher(field.fieldType()).matches()));
-  }
-
-  private static boolean isAllocation(Instruction instruction) {
-    if (instruction instanceof InvokeInstruction call) {
-      MethodReference callee = MethodReference.of(call);
-      // A constructor that takes an object is given its content.
-      return (callee.isConstructor()
-              && call.typeSymbol().parameterList().stream().allMatch(ClassDesc::isPrimitive))
-          || (CallPolicy.isJdkClass(callee.owner())
-              && JDK_FACTORIES.matcher(callee.name()).matches());
-    }
-    Opcode opcode = instruction.opcode();
-    return opcode == Opcode.NEWARRAY
-        || opcode == Opcode.ANEWARRAY
-        || opcode == Opcode.MULTIANEWARRAY;
-  }
-
-  /** A constant that is computed on first use comes from such a call. */
-  private static boolean isOwnFactory(Instruction instruction) {
-    return instruction instanceof InvokeInstruction call
-        && call.opcode() == Opcode.INVOKESTATIC
-        && call.typeSymbol().parameterCount() == 0
-        && !CallPolicy.isJdkClass(call.owner().asInternalName());
+  private static boolean isAccess(Instruction instruction, Opcode opcode, FieldInstruction other) {
+    return instruction instanceof FieldInstruction access
+        && access.opcode() == opcode
+        && access.field().equals(other.field());
   }
 }

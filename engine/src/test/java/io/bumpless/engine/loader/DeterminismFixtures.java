@@ -9,6 +9,8 @@ import io.bumpless.sdk.WritableBytes;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.text.DateFormat;
+import java.text.SimpleDateFormat;
 import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -130,6 +132,10 @@ final class DeterminismFixtures {
               Instant.now(),
               LocalTime.now(ZoneOffset.ofHours(1)),
               Calendar.getInstance().getTimeInMillis());
+      case "century" ->
+          Stream.of(new SimpleDateFormat("yy"), DateFormat.getInstance())
+              .map(format -> ((SimpleDateFormat) format).get2DigitYearStart().toInstant())
+              .toList();
       case "storedClock" ->
           List.of(STORED_CLOCK.millis(), Clock.tickSeconds(ZoneOffset.UTC).millis());
       case "calendar" ->
@@ -250,6 +256,7 @@ final class DeterminismFixtures {
   /** Allocates a scratch object in its first step, and outputs the hash of another object. */
   public static final class LazyScratchType implements ComponentType {
     private Bus scratch;
+    private Bus[] scratchBuses;
 
     @Override
     public String getName() {
@@ -258,9 +265,54 @@ final class DeterminismFixtures {
 
     @Override
     public Component create(Setup setup) {
+      String origin = setup.getVersion();
+      Bus template = new Bus();
       return step -> {
-        scratch = scratch == null ? new Bus() : scratch;
-        step.getOutput().allocate(new Bus().hashCode() & 0xFFF);
+        if (scratch == null) {
+          scratchBuses = origin.equals("array") ? createBuses() : null;
+          scratch =
+              switch (origin) {
+                case "constructor" -> new Bus();
+                case "factory" -> createBus();
+                case "clone" -> template.copyAs(1);
+                default -> scratchBuses[1];
+              };
+        }
+        byte[] text =
+            Stream.of(scratch, new Bus(), createBus(), template.copyAs(2), createBuses()[1])
+                .map(Bus::hashCode)
+                .toList()
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
+        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+      };
+    }
+
+    private static Bus createBus() {
+      return new Bus();
+    }
+
+    private static Bus[] createBuses() {
+      return new Bus[] {createBus(), createBus()};
+    }
+  }
+
+  /** Uses as many scratch objects as the number of the tick, and outputs the last one's hash. */
+  public static final class PoolType implements ComponentType {
+    @Override
+    public String getName() {
+      return "pool";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      List<Bus> pool = new ArrayList<>();
+      return step -> {
+        while (pool.size() < step.getTick()) {
+          pool.add(new Bus());
+        }
+        byte[] text = Integer.toString(pool.getLast().hashCode()).getBytes(StandardCharsets.UTF_8);
+        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
       };
     }
   }

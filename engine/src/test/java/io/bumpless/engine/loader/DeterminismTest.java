@@ -33,6 +33,7 @@ class DeterminismTest {
         "clock | [2050, 2050000000, 1970-01-01T00:00:02.050Z, 01:00:02.050, 2050]",
         "storedClock | [2050, 2000]",
         "calendar | [2050, 2050, 2050]",
+        "century | [1950-01-01T00:00:00Z, 1950-01-01T00:00:00Z]",
         "staleView | 1",
         "nestedContent | 0",
         "locale | [1.5, I, Thu Jan 01 00:00:02 UTC 1970, 2]",
@@ -68,13 +69,25 @@ class DeterminismTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("Bug 141: an object's hash counts the earlier allocations of its class")
-  void lazyScratchObjectChangesNoOtherHash() {
+  @ParameterizedTest
+  @ValueSource(strings = {"constructor", "factory", "clone", "array"})
+  void lazyScratchObjectChangesNoOtherHash(String origin) {
     Instance instance =
-        TestJars.loadInstance(DeterminismFixtures.LazyScratchType.class, "lazy-scratch", "1");
+        TestJars.loadInstance(DeterminismFixtures.LazyScratchType.class, "lazy-scratch", origin);
 
-    assertThat(TestJars.runTextStep(instance, 1)).hasSameSizeAs(TestJars.runTextStep(instance, 1));
+    assertThat(TestJars.runTextStep(instance, 1))
+        .startsWith("[")
+        .isEqualTo(TestJars.runTextStep(instance, 1));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 141: an object's hash counts the step's earlier allocations at its site")
+  void growthOfAScratchPoolChangesNoHash() {
+    Instance running = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "1");
+    Instance restarted = running.createSibling();
+    TestJars.runTextStep(running, 1);
+
+    assertThat(TestJars.runTextStep(running, 2)).isEqualTo(TestJars.runTextStep(restarted, 2));
   }
 
   @Test

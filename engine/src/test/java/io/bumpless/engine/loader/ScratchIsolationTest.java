@@ -16,7 +16,6 @@ import java.util.ServiceLoader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rehearsal or shadow run creates and steps components while the live one is in a step. */
 class ScratchIsolationTest {
@@ -89,9 +88,36 @@ class ScratchIsolationTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 58: a static field that is initialized like a constant stays shared")
   void componentsShareNoOverwrittenConstant() throws IOException {
     componentsShareNoScratchSpace(StaticLiteral.class);
+  }
+
+  public static final class StaticLeak extends ScratchType {
+    private static final List<byte[]> HISTORY = new ArrayList<>();
+
+    @Override
+    byte[] getScratch() {
+      HISTORY.add(new byte[5 << 20]);
+      return HISTORY.getFirst();
+    }
+  }
+
+  @Test
+  void replacedClassesKeepNoLeakedMemoryReachable() throws IOException {
+    ComponentType type =
+        ComponentCode.loadJar(TestJars.createJar(StaticLeak.class, ScratchType.class))
+            .createType("scratch");
+    Instance instance =
+        Instance.createUninstrumented(type, TestJars.defineComponent("scratch", "1"));
+    Value output = new Value();
+    try (State state = instance.createState().runToCompletion()) {
+      for (int tick = 0; tick < 10; tick++) {
+        instance.step(state, tick, new Value[0], output);
+        assertThat(output.copyPayload()).containsExactly('1');
+      }
+    }
+
+    assertThat(new RetainedMemory(type.getClass().getClassLoader()).measureStaticFields()).isZero();
   }
 
   /** Has only constants, in forms that resemble scratch space. */

@@ -1,0 +1,403 @@
+package io.bumpless.engine.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Setup;
+import java.nio.ByteBuffer;
+import java.text.DecimalFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.apache.commons.math3.complex.Complex;
+import org.apache.commons.math3.distribution.NormalDistribution;
+import org.apache.commons.math3.fitting.PolynomialCurveFitter;
+import org.apache.commons.math3.linear.LUDecomposition;
+import org.apache.commons.math3.linear.MatrixUtils;
+import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
+import org.apache.commons.math3.transform.DftNormalization;
+import org.apache.commons.math3.transform.FastFourierTransformer;
+import org.apache.commons.math3.transform.TransformType;
+import org.ejml.data.DMatrixRMaj;
+import org.ejml.dense.row.CommonOps_DDRM;
+import org.ejml.simple.SimpleMatrix;
+import org.example.library.Buffers;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A class named Writes* modifies the content of a static field. One named Reads* does not. */
+class StaticScratchTest {
+  @ParameterizedTest
+  @MethodSource("listTypes")
+  void findsExactlyTheTypesThatWriteStaticContent(Class<?> type) {
+    ReachableCode code =
+        ReachableCode.analyzeClass(CodeArchive.openClassPath(), type.getName().replace('.', '/'));
+
+    assertThat(code.hasStaticScratch())
+        .as(type.getSimpleName())
+        .isEqualTo(type.getSimpleName().startsWith("Writes"));
+  }
+
+  static Stream<Class<?>> listTypes() {
+    return Arrays.stream(StaticScratchTest.class.getDeclaredClasses())
+        .filter(type -> type.getSuperclass() == Base.class);
+  }
+
+  abstract static class Base implements ComponentType {
+    double sum;
+
+    abstract void run();
+
+    @Override
+    public String getName() {
+      return "scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      return _ -> run();
+    }
+  }
+
+  static final class Holder {
+    double[] values = {1};
+
+    void clear() {
+      values[0] = 0;
+    }
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Singleton {
+    INSTANCE;
+
+    final double[] values = {1};
+  }
+
+  static final class Helpers {
+    private Helpers() {}
+
+    static double[] pass(double[] values) {
+      return values;
+    }
+
+    static void fill(double[] values) {
+      values[0] = 0;
+    }
+
+    static IntSupplier createCounter() {
+      int[] count = {0};
+      return () -> count[0]++;
+    }
+  }
+
+  public static final class WritesElement extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      VALUES[0] = 3;
+    }
+  }
+
+  public static final class WritesRow extends Base {
+    private static final double[][] ROWS = {{1}, {2}};
+
+    @Override
+    void run() {
+      for (double[] row : ROWS) {
+        row[0]++;
+      }
+    }
+  }
+
+  public static final class WritesHelper extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      Helpers.fill(Helpers.pass(VALUES));
+    }
+  }
+
+  public static final class WritesField extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      Holder holder = new Holder();
+      holder.values = VALUES;
+      holder.clear();
+    }
+  }
+
+  public static final class WritesObject extends Base {
+    private static final Holder HOLDER = new Holder();
+
+    @Override
+    void run() {
+      HOLDER.clear();
+    }
+  }
+
+  public static final class WritesFill extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      Arrays.fill(VALUES, 0);
+    }
+  }
+
+  public static final class WritesCopyTarget extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      System.arraycopy(new double[2], 0, VALUES, 0, 2);
+    }
+  }
+
+  public static final class WritesCollection extends Base {
+    private static final List<Integer> VALUES = new ArrayList<>(List.of(1));
+
+    @Override
+    void run() {
+      VALUES.set(0, 2);
+    }
+  }
+
+  public static final class WritesView extends Base {
+    private static final Map<Integer, Integer> VALUES = new HashMap<>(Map.of(1, 2));
+
+    @Override
+    void run() {
+      VALUES.keySet().clear();
+    }
+  }
+
+  public static final class WritesMapValue extends Base {
+    private static final Map<Integer, int[]> ROWS = Map.of(1, new int[1]);
+
+    @Override
+    void run() {
+      ROWS.get(1)[0]++;
+    }
+  }
+
+  public static final class WritesCallback extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1]);
+
+    @Override
+    void run() {
+      ROWS.forEach(row -> row[0]++);
+    }
+  }
+
+  public static final class WritesStored extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      List<double[]> rows = new ArrayList<>();
+      rows.add(VALUES);
+      rows.getFirst()[0]++;
+    }
+  }
+
+  public static final class WritesCaptured extends Base {
+    private static final IntSupplier COUNTER = Helpers.createCounter();
+
+    @Override
+    void run() {
+      sum += COUNTER.getAsInt();
+    }
+  }
+
+  public static final class WritesBuffer extends Base {
+    private static final ByteBuffer BUFFER = ByteBuffer.wrap(new byte[] {1});
+
+    @Override
+    void run() {
+      sum += BUFFER.get();
+    }
+  }
+
+  public static final class WritesFormat extends Base {
+    private static final DecimalFormat FORMAT = new DecimalFormat("0.0");
+
+    @Override
+    void run() {
+      sum += FORMAT.format(1.0).length();
+    }
+  }
+
+  public static final class WritesHandler extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      double[] target = new double[1];
+      try {
+        target = VALUES;
+        Helpers.pass(target);
+      } catch (IllegalStateException _) {
+        target[0]++;
+      }
+    }
+  }
+
+  public static final class WritesLoop extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      double[] target = new double[1];
+      for (int i = 0; i < 2; i++) {
+        target[0]++;
+        target = VALUES;
+      }
+    }
+  }
+
+  public static final class WritesEnumField extends Base {
+    @Override
+    void run() {
+      Singleton.valueOf("INSTANCE").values[0]++;
+    }
+  }
+
+  public static final class ReadsEmptyArray extends Base {
+    private static final double[] EMPTY = new double[0];
+
+    @Override
+    void run() {
+      Holder holder = new Holder();
+      holder.values = EMPTY;
+      new Holder().clear();
+    }
+  }
+
+  public static final class WritesInLibrary extends Base {
+    @Override
+    void run() {
+      sum += Buffers.getScratch()[0]++;
+    }
+  }
+
+  public static final class ReadsLoop extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      for (double value : VALUES) {
+        sum += value;
+      }
+      double[] own = new double[1];
+      own[0] = sum;
+    }
+  }
+
+  public static final class ReadsHelper extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      sum += Helpers.pass(VALUES)[0];
+      Helpers.fill(Helpers.pass(new double[1]));
+    }
+  }
+
+  public static final class ReadsCopy extends Base {
+    private static final double[] VALUES = {1, 2};
+
+    @Override
+    void run() {
+      double[] own = VALUES.clone();
+      System.arraycopy(VALUES, 0, own, 0, 2);
+      own[0] = Arrays.stream(VALUES).sum() + Arrays.binarySearch(VALUES, 1);
+    }
+  }
+
+  public static final class ReadsMap extends Base {
+    private static final Map<Integer, Double> LIMITS = new HashMap<>(Map.of(1, 2.0));
+
+    @Override
+    void run() {
+      for (var entry : LIMITS.entrySet()) {
+        sum += entry.getValue();
+      }
+      new HashMap<>(LIMITS).put(2, LIMITS.get(1));
+    }
+  }
+
+  public static final class ReadsStream extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1]);
+
+    @Override
+    void run() {
+      sum += ROWS.stream().mapToInt(row -> row[0]).sum();
+    }
+  }
+
+  public static final class ReadsObject extends Base {
+    private static final Holder HOLDER = new Holder();
+
+    @Override
+    void run() {
+      sum += HOLDER.values[0];
+      new Holder().clear();
+    }
+  }
+
+  public static final class ReadsComparator extends Base {
+    private static final Comparator<String> ORDER = Comparator.comparing(String::length);
+
+    @Override
+    void run() {
+      new ArrayList<>(List.of("a")).sort(ORDER);
+    }
+  }
+
+  public static final class ReadsEnum extends Base {
+    @Override
+    void run() {
+      for (Singleton each : Singleton.values()) {
+        sum += each.values[0] + each.ordinal();
+      }
+    }
+  }
+
+  public static final class ReadsEjml extends Base {
+    private static final DMatrixRMaj GAIN = CommonOps_DDRM.identity(2);
+
+    @Override
+    void run() {
+      DMatrixRMaj product = new DMatrixRMaj(2, 2);
+      CommonOps_DDRM.add(GAIN, GAIN, product);
+      sum += new SimpleMatrix(product).invert().get(0);
+    }
+  }
+
+  public static final class ReadsCommonsMath extends Base {
+    @Override
+    void run() {
+      sum +=
+          new LUDecomposition(MatrixUtils.createRealIdentityMatrix(2)).getDeterminant()
+              + new NormalDistribution().cumulativeProbability(1);
+      sum +=
+          new FastFourierTransformer(DftNormalization.STANDARD)
+              .transform(new double[2], TransformType.FORWARD)[0]
+              .add(Complex.I)
+              .abs();
+      sum += new DescriptiveStatistics(new double[1]).getPercentile(50);
+      sum += PolynomialCurveFitter.create(1).fit(List.of())[0];
+    }
+  }
+}
