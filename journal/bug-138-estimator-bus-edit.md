@@ -5,9 +5,13 @@ inserted bus also shifted the stale estimates of the others.
 
 **Cause.** No fixed table could shrink, and estimates are stored by row.
 
-**Fix.** `Setup.resetWhenShrunk` marks a table that starts anew when it shrinks. Both estimators and `RingBuffer` use it.
+**Fix.** `Setup.resetWhenShrunk` marks a table that starts anew when it shrinks. Both estimators and `RingBuffer` use it. No table is truncated, and one without
+the mark still cannot shrink. Refusing it for these too would bring back the revert that is rolled back. Their tables cannot instead be named after their size,
+because running components must keep their state format.
 
-**Still open:** the shift. It affects only values that are marked stale, which no stage uses. Storing bus numbers changes the state format of running
-components without a change that could migrate it.
+For the same reason, a record cannot grow by a bus number. The number takes 32 of its 128 bits, in a form that no plain estimate has, and the first step
+after a change moves each record to the row of its bus.
 
-**Test.** `EstimatorTest.acceptsACaseWithFewerBuses`; `staleEstimateFollowsItsBusToAnotherRow` is expected to fail.
+**Cost.** A stale estimate is rounded to 37 significant bits, about 1e-11 per unit. Good estimates are not. A case with fewer buses discards the stale ones.
+
+**Test.** `EstimatorTest.acceptsACaseWithFewerBuses`, `staleEstimateFollowsItsBusToAnotherRow` and `continuesFromTheStateOfAnEarlierRelease`.

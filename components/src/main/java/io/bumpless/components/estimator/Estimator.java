@@ -23,16 +23,13 @@ final class Estimator implements Component {
     readings = new Readings(model);
     Jacobian jacobian = Jacobian.fromModel(model);
     equations = setup.declareCache(goodBits -> new LeastSquares(jacobian, goodBits));
-    buses =
-        new BusVoltages(
-            setup.declareTable(
-                BusVoltages.TABLE_NAME, BusVoltages.VOLTAGE_BYTES, model.busCount()));
-    setup.resetWhenShrunk(BusVoltages.TABLE_NAME);
+    buses = new BusVoltages(setup, model, BusVoltages.VOLTAGE_BYTES);
     setup.setStateFormat(STATE_FORMAT);
   }
 
   @Override
   public void step(Step step) {
+    buses.alignRecords();
     readings.readInputs(step);
     LeastSquares solution = equations.get(readings.getGoodBits());
     solution.solveVoltages(readings.getWeightedValues());
@@ -42,9 +39,10 @@ final class Estimator implements Component {
           (solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE)
               | (solution.isAccurate() ? Quality.GOOD : Quality.SUSPECT);
       if (quality == Quality.GOOD) {
-        buses.storeEstimate(busIndex, solution);
+        buses.storeEstimate(frame, busIndex, solution, quality);
+      } else {
+        buses.repeatEstimate(frame, busIndex, quality);
       }
-      buses.writePhasor(frame, busIndex, quality);
     }
   }
 

@@ -12,10 +12,12 @@ import java.util.List;
 /**
  * The grid and the measurements that an estimator's parameters declare.
  *
+ * @param busNumbers in the row order of {@code mpc.bus}
  * @param measurements those of all inputs, in order
  * @param phasorCounts how many of them each input has
  */
-record MeasurementModel(int busCount, List<Measurement> measurements, List<Integer> phasorCounts) {
+record MeasurementModel(
+    List<Integer> busNumbers, List<Measurement> measurements, List<Integer> phasorCounts) {
 
   /** Reads the parameters, and declares the payload types. */
   static MeasurementModel readSetup(Setup setup) {
@@ -41,7 +43,13 @@ record MeasurementModel(int busCount, List<Measurement> measurements, List<Integ
       phasorCounts.add(names.length);
     }
     setup.setOutputType(PhasorFrame.TYPE);
-    return new MeasurementModel(grid.busIndexes().size(), measurements, phasorCounts);
+    Integer[] busNumbers = new Integer[grid.busIndexes().size()];
+    grid.busIndexes().forEach((number, index) -> busNumbers[index] = number);
+    return new MeasurementModel(List.of(busNumbers), measurements, phasorCounts);
+  }
+
+  int busCount() {
+    return busNumbers.size();
   }
 
   void writeSampleInput(int inputIndex, Output sample) {

@@ -40,15 +40,14 @@ final class RobustEstimator implements Component {
     Jacobian jacobian = Jacobian.fromModel(model);
     equations = setup.declareCache(goodBits -> new LeastSquares(jacobian, goodBits));
     reducedEquations = setup.declareCache(goodBits -> new LeastSquares(jacobian, goodBits));
-    buses =
-        new BusVoltages(setup.declareTable(BusVoltages.TABLE_NAME, RECORD_BYTES, model.busCount()));
+    buses = new BusVoltages(setup, model, RECORD_BYTES);
     rejectionCount = setup.declareMetric("rejected_measurements");
-    setup.resetWhenShrunk(BusVoltages.TABLE_NAME);
     setup.setStateFormat(STATE_FORMAT);
   }
 
   @Override
   public void step(Step step) {
+    buses.alignRecords();
     readings.readInputs(step);
     LeastSquares solution = equations.get(readings.getGoodBits());
     solution.solveVoltages(readings.getWeightedValues());
@@ -65,7 +64,7 @@ final class RobustEstimator implements Component {
     int quality = solution.isAccurate() && !hasBadData(solution) ? Quality.GOOD : Quality.SUSPECT;
     WritableBytes frame = readings.allocateOutput(step);
     for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
-      buses.writePhasor(frame, busIndex, quality | updateBus(busIndex, solution));
+      updateBus(frame, busIndex, solution, quality);
     }
   }
 
@@ -79,18 +78,19 @@ final class RobustEstimator implements Component {
     BusVoltages.planMigration(plan);
   }
 
-  /** Stores or ages the estimate of one bus, and returns its quality. */
-  private int updateBus(int busIndex, LeastSquares solution) {
+  /** Stores or ages the estimate of one bus, and outputs it. */
+  private void updateBus(WritableBytes frame, int busIndex, LeastSquares solution, int quality) {
     long ageTicks =
         solution.isObservable(busIndex) ? 0 : buses.table().getLong(busIndex, AGE_OFFSET) + 1;
     buses.table().setLong(busIndex, AGE_OFFSET, ageTicks);
     if (ageTicks > 0) {
-      return ageTicks > holdTicks ? Quality.MISSING : Quality.STALE;
+      buses.repeatEstimate(
+          frame, busIndex, quality | (ageTicks > holdTicks ? Quality.MISSING : Quality.STALE));
+    } else if (solution.isAccurate()) {
+      buses.storeEstimate(frame, busIndex, solution, quality);
+    } else {
+      buses.repeatEstimate(frame, busIndex, quality);
     }
-    if (solution.isAccurate()) {
-      buses.storeEstimate(busIndex, solution);
-    }
-    return Quality.GOOD;
   }
 
   /** Compares with the Wilson-Hilferty approximation of the chi-square quantile. */

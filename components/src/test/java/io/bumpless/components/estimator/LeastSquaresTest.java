@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ejml.data.Complex_F64;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,9 @@ class LeastSquaresTest {
         Stream.generate(() -> createMeasurement(random)).limit(128).toList();
     LeastSquares equations =
         new LeastSquares(
-            Jacobian.fromModel(new MeasurementModel(BUS_COUNT, measurements, List.of())),
+            Jacobian.fromModel(
+                new MeasurementModel(
+                    IntStream.range(0, BUS_COUNT).boxed().toList(), measurements, List.of())),
             random.longs(2).toArray());
 
     double[] sensitivities = equations.computeSensitivities().fractions();

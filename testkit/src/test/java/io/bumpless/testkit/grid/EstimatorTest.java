@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Table;
 import io.bumpless.testkit.ComponentHarness;
 import io.bumpless.testkit.Payloads;
 import io.bumpless.testkit.TestDefinition;
@@ -13,8 +17,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EstimatorTest {
   private static final double TOLERANCE_PU = 1e-8;
@@ -164,19 +168,59 @@ class EstimatorTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("Bug 138: the last estimates are stored by row, and not by bus number")
-  void staleEstimateFollowsItsBusToAnotherRow() {
-    TestDefinition definition = defineFeeder("state-estimator", 0.1, "V2");
+  @ParameterizedTest
+  @CsvSource({
+    "state-estimator, 9 1; 1 1; 2 1; 3 1, 2",
+    "state-estimator, 9 1; 3 1; 1 1; 2 1, 3",
+    "state-estimator-2, 9 1; 1 1; 2 1; 3 1, 2",
+    "state-estimator-2, 2 1; 1 1; 3 1, 0"
+  })
+  void staleEstimateFollowsItsBusToAnotherRow(String typeName, String buses, int expectedRow) {
+    TestDefinition definition = defineFeeder(typeName, 0.1, "V2");
     try (ComponentHarness harness = new ComponentHarness(definition)) {
-      harness.step(Payloads.encodeDoubles(50, 0, 0.7, 0, GOOD));
+      harness.step(Payloads.encodeDoubles(50, 0, 0.7, -0.1, GOOD));
       harness.swapTo(
           definition.setParameter(
-              "case", "mpc.bus = [9 1; 1 1; 2 1; 3 1];\nmpc.branch = [1 2 0 0.1 0 0 0 0 0 0 1];"));
+              "case", "mpc.bus = [" + buses + "];\nmpc.branch = [1 2 0 0.1 0 0 0 0 0 0 1];"));
 
-      byte[] estimate = harness.step(Payloads.encodeDoubles(50, 0, 0, 0, MISSING));
+      double[] estimate =
+          Payloads.decodeDoubles(harness.step(Payloads.encodeDoubles(50, 0, 0, 0, MISSING)));
 
-      assertThat(Payloads.decodeDoubles(estimate)[8]).isCloseTo(0.7, within(TOLERANCE_PU));
+      for (int row = 0; 2 + 3 * row < estimate.length; row++) {
+        assertThat(estimate[2 + 3 * row]).isCloseTo(row == expectedRow ? 0.7 : 0, within(1e-11));
+        assertThat(estimate[3 + 3 * row]).isCloseTo(row == expectedRow ? -0.1 : 0, within(1e-11));
+      }
+    }
+  }
+
+  /** Stores 0.7 - 0.1i for the second of three buses, as the estimators of earlier releases did. */
+  private static final class UntaggedEstimatorType implements ComponentType {
+    @Override
+    public String getName() {
+      return "state-estimator";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      Table buses = setup.declareTable("buses", 2 * Double.BYTES, 3);
+      setup.setStateFormat("estimate/1");
+      return _ -> {
+        buses.setDouble(1, 0, 0.7);
+        buses.setDouble(1, Double.BYTES, -0.1);
+      };
+    }
+  }
+
+  @Test
+  void continuesFromTheStateOfAnEarlierRelease() {
+    try (ComponentHarness harness =
+        new ComponentHarness(TestDefinition.of(new UntaggedEstimatorType()))) {
+      harness.step(new byte[0]);
+      harness.swapTo(defineFeeder("state-estimator", 0.1, "V2"));
+
+      assertThat(Payloads.decodeDoubles(harness.step(Payloads.encodeDoubles(50, 0, 0, 0, MISSING))))
+          .containsExactly(
+              new double[] {50, 0, 0, 0, STALE, 0.7, -0.1, STALE, 0, 0, STALE}, within(1e-11));
     }
   }
 
