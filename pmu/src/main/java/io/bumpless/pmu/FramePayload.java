@@ -87,13 +87,15 @@ public final class FramePayload {
   public byte[] encodeFrame(DataFrame frame) {
     List<Number> values = new ArrayList<>();
     int[] stationIndexes = findStations(frame);
+    boolean followsGoodStation = false;
     for (int index = 0; index < layout.size(); index++) {
       DataFrame.Station station =
           stationIndexes[index] < 0 ? ABSENT_STATION : frame.stations().get(stationIndexes[index]);
       int quality = getQuality(frame.timeQuality(), station.status());
       values.add(quality);
       // An aggregator reads one quality per row, so it would take these values for good.
-      boolean isHidden = quality != 0 && values.getFirst().intValue() == 0;
+      boolean isHidden = quality != 0 && followsGoodStation;
+      followsGoodStation |= quality == 0;
       addValues(layout.get(index), isHidden ? ABSENT_STATION : station, values);
     }
     byte[] payload = new byte[values.size() * Double.BYTES];

@@ -88,6 +88,9 @@ class FramePayloadTest {
 
     assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
         .isEqualTo(parseNumbers("0 50 0 0 1 1 NaN NaN NaN NaN"));
+    frame = new DataFrame(1, 0, 0, 0, List.of(offline, good, offline));
+    assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
+        .isEqualTo(parseNumbers("1 50 0 0 1 0 50 0 0 1 1 NaN NaN NaN NaN"));
   }
 
   private static DataFrame decodeFrame(
