@@ -2,11 +2,38 @@
 
 from __future__ import annotations
 
+import base64
+import io
 import logging
+import re
 import ssl
 from pathlib import Path
 
 logger = logging.getLogger("bumpless")
+DER_SEQUENCE = 0x30
+
+
+def _split_der(content: bytes) -> list[tuple[int, bytes]]:
+    """Return the tag and content of each DER element in `content`."""
+    elements, stream = [], io.BytesIO(content)
+    while header := stream.read(2):
+        tag, length = header
+        if length & 0x80:
+            length = int.from_bytes(stream.read(length & 0x7F))
+        elements.append((tag, stream.read(length)))
+    return elements
+
+
+def parse_revoked_serials(pem: bytes) -> set[int]:
+    """Return the serial numbers in the X.509 revocation lists of `pem`, which OpenSSL has parsed."""
+    serials = set()
+    for text in re.findall(rb"-----BEGIN X509 CRL-----(.*?)-----END", pem, re.DOTALL):
+        signed_list = _split_der(base64.b64decode(text))[0][1]
+        fields = _split_der(_split_der(signed_list)[0][1])
+        # The first two sequences are the signature algorithm and the issuer.
+        for entries in [content for tag, content in fields if tag == DER_SEQUENCE][2:]:
+            serials.update(int.from_bytes(_split_der(entry)[0][1]) for _, entry in _split_der(entries))
+    return serials
 
 
 class Credential:
@@ -15,9 +42,13 @@ class Credential:
         self._files.append(directory.absolute().parent / "revocations.pem")
         self._contents = self._read_files()
         self.context = self._create_context()
+        # Those of every adopted list, so that an older or deleted file revokes no less.
+        self.revoked_serials = self._candidate_serials = parse_revoked_serials(self._contents[-1] or b"")
         self.candidate: ssl.SSLContext | None = None
 
     def adopt_candidate(self) -> None:
+        if self.candidate:
+            self.revoked_serials |= self._candidate_serials
         self.context, self.candidate = self.candidate or self.context, None
 
     def reload_files(self) -> None:
@@ -25,8 +56,10 @@ class Credential:
         try:
             if (contents := self._read_files()) != self._contents:
                 self._contents, self.candidate = contents, None
-                self.candidate = self._create_context()
-        except OSError as error:
+                context = self._create_context()
+                self._candidate_serials = parse_revoked_serials(contents[-1] or b"")
+                self.candidate = context
+        except (OSError, ValueError, IndexError) as error:
             logger.warning("keeping the previous credential: %r", error)
 
     def _read_files(self) -> list[bytes | None]:

@@ -92,6 +92,10 @@ class PythonClientTest {
         () ->
             Files.readString(getErrorFile())
                 .contains("certificate verify failed: certificate revoked"));
+
+    Files.delete(
+        getClusterDirectory().getCredentialDirectory("sub-1").resolveSibling("revocations.pem"));
+    InProcessCluster.waitUntil(() -> Files.readString(getErrorFile()).contains("is revoked"));
   }
 
   @Test
