@@ -249,4 +249,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 153: a comma in a manager's data directory gave a misleading error](bug-153-comma-in-data-directory.md)
 - [Bug 154: a rollout waited for ever in a region without commands](bug-154-rollout-waits-without-commands.md)
 - [Bug 155: a change during a partial stall stops the whole group](bug-155-change-stops-partly-stalled-group.md)
+- [Bug 163: the Python client forgot revocations](bug-163-python-forgets-revocations.md)
+- [Bug 164: two-digit years depended on the real clock](bug-164-two-digit-years.md)
 - [Bug 165: A torn write is taken for a flipped bit, and a flipped length for a torn write](bug-165-torn-write-or-flipped-bit.md)
