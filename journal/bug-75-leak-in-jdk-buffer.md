@@ -10,4 +10,6 @@ have failed steps that run today.
 A first version counted the work of every JDK call. A model that tested it found that `Math.hypot` then caused checks of a large constant map, which
 made a quarter of the cycles late.
 
+A model that tested the workers then leaked lists that `Stream.toList` creates. Each element of a stream of objects now counts towards the next check too.
+
 **Test.** `DeterminismTest.releasesALeakInsideAJdkBuffer`, and `InstrumentationTest.arithmeticCountsAsNoAllocation`.

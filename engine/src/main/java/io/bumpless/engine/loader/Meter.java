@@ -208,6 +208,11 @@ public final class Meter {
     }
   }
 
+  /** Counts what the JDK may have allocated towards the next leak check, and towards no limit. */
+  static void recordUnchargedAllocation(int sizeBytes) {
+    getCurrent().nestedBytes += sizeBytes;
+  }
+
   static void recordGrowth(int sizeBytes) {
     Meter meter = getCurrent();
     long previousBytes = meter.grownBytes;

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 public final class MeteredStreams {
   private static final int ITERATIONS_PER_ELEMENT = 16;
 
+  /** A boxed number, and its place in the collection that a terminal operation may create. */
+  private static final int ELEMENT_BYTES = 24;
+
   private MeteredStreams() {}
 
   public static <T> Stream<T> wrap(Stream<T> stream) {
@@ -23,6 +26,7 @@ public final class MeteredStreams {
         .filter(
             element -> {
               CallMeter.chargeCopy(element);
+              Meter.recordUnchargedAllocation(ELEMENT_BYTES);
               return chargeElement();
             });
   }

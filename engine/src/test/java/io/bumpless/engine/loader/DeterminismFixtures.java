@@ -235,7 +235,7 @@ final class DeterminismFixtures {
     }
   }
 
-  /** Appends 256 KiB to a buffer in each step, and outputs one byte for each MiB in it. */
+  /** Makes the JDK retain about 256 KiB in each step, and outputs one byte for each MiB. */
   public static final class BufferLeakType implements ComponentType {
     @Override
     public String getName() {
@@ -244,6 +244,13 @@ final class DeterminismFixtures {
 
     @Override
     public Component create(Setup setup) {
+      if (setup.getVersion().equals("stream")) {
+        List<List<Double>> history = new ArrayList<>();
+        return step -> {
+          history.add(IntStream.range(0, 10_000).asDoubleStream().boxed().toList());
+          step.getOutput().allocate(history.size() / 4);
+        };
+      }
       byte[] block = new byte[256 << 10];
       ByteArrayOutputStream buffer = new ByteArrayOutputStream();
       return step -> {

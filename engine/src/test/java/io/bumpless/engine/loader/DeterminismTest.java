@@ -60,10 +60,11 @@ class DeterminismTest {
     assertThat(evaluateExpression(expression, 41)).contains(expectedMessage);
   }
 
-  @Test
-  void releasesALeakInsideAJdkBuffer() {
+  @ParameterizedTest
+  @ValueSource(strings = {"buffer", "stream"})
+  void releasesALeakInsideAJdkBuffer(String allocator) {
     Instance instance =
-        TestJars.loadInstance(DeterminismFixtures.BufferLeakType.class, "buffer-leak", "1");
+        TestJars.loadInstance(DeterminismFixtures.BufferLeakType.class, "buffer-leak", allocator);
     for (int tick = 0; tick < 300; tick++) {
       assertThat(TestJars.runTextStep(instance, tick).length()).as("retained MiB").isLessThan(32);
     }

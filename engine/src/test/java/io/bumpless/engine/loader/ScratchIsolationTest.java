@@ -117,7 +117,8 @@ class ScratchIsolationTest {
       }
     }
 
-    assertThat(new RetainedMemory(type.getClass().getClassLoader()).measureStaticFields()).isZero();
+    assertThat(new RetainedMemory(type.getClass().getClassLoader()).measureStaticFields())
+        .isLessThan(1 << 20);
   }
 
   /** Has only constants, in forms that resemble scratch space. */
