@@ -3,7 +3,6 @@ package io.bumpless.engine.loader;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -87,53 +86,68 @@ final class ReachableCode {
    * library writes one without synchronization.
    */
   boolean hasStaticScratch() {
-    return findStaticUse(this::isOwnClass, false) != StaticScratch.Use.READ
-        || findStaticUse(model -> !isOwnClass(model) && !isSynchronized(model), false)
+    return analyzeSteps(this::isOwnClass, _ -> true) != StaticScratch.Use.READ
+        || hasLibraryScratch();
+  }
+
+  private boolean hasLibraryScratch() {
+    return !classes.values().stream().allMatch(this::isOwnClass)
+        && analyzeSteps(
+                model -> !isOwnClass(model) && !hasConcurrentField(model),
+                method -> !isSynchronized(method))
             == StaticScratch.Use.WRITE;
+  }
+
+  /** Each copy of the author's classes would repeat such a write. */
+  private boolean initializesLibraryState() {
+    List<MethodReference> initializers =
+        classes.keySet().stream()
+            .filter(this::isOwnClass)
+            .map(name -> new MethodReference(name, ConstantDescs.CLASS_INIT_NAME, "()V"))
+            .toList();
+    return createAnalysis(model -> !isOwnClass(model), _ -> true).findUse(initializers)
+        == StaticScratch.Use.WRITE;
+  }
+
+  private StaticScratch.Use analyzeSteps(
+      Predicate<ClassModel> isTracked, Predicate<MethodModel> isFollowed) {
+    StaticScratch analysis = createAnalysis(isTracked, isFollowed);
+    analysis.createObject(rootClass);
+    return analysis.findUse(
+        List.of(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V")));
+  }
+
+  private StaticScratch createAnalysis(
+      Predicate<ClassModel> isTracked, Predicate<MethodModel> isFollowed) {
+    CallTargets targets = new CallTargets(classes);
+    scannedMethods.forEach(targets::addLambdas);
+    return new StaticScratch(classes, targets, isTracked, isFollowed);
   }
 
   private boolean isOwnClass(ClassModel model) {
     return isOwnClass(model.thisClass().asInternalName());
   }
 
-  private static boolean isSynchronized(ClassModel model) {
+  private static boolean hasConcurrentField(ClassModel model) {
     return model.fields().stream()
-            .anyMatch(
-                field ->
-                    field.flags().has(AccessFlag.VOLATILE)
-                        || field.fieldType().stringValue().startsWith("Ljava/util/concurrent/"))
-        || model.methods().stream()
-            .anyMatch(
-                method ->
-                    method.flags().has(AccessFlag.SYNCHRONIZED)
-                        || method.code().stream()
-                            .flatMap(CodeModel::elementStream)
-                            .anyMatch(MonitorInstruction.class::isInstance));
+        .anyMatch(
+            field ->
+                field.flags().has(AccessFlag.VOLATILE)
+                    || field.fieldType().stringValue().startsWith("Ljava/util/concurrent/"));
   }
 
-  private StaticScratch.Use findStaticUse(
-      Predicate<ClassModel> isTracked, boolean includesOwnInitializers) {
-    if (classes.values().stream().noneMatch(isTracked)) {
-      return StaticScratch.Use.READ;
-    }
-    CallTargets targets = new CallTargets(classes);
-    scannedMethods.forEach(targets::addLambdas);
-    List<MethodReference> roots =
-        new ArrayList<>(List.of(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V")));
-    for (String name : classes.keySet()) {
-      if (includesOwnInitializers && isOwnClass(name)) {
-        roots.add(new MethodReference(name, ConstantDescs.CLASS_INIT_NAME, "()V"));
-      }
-    }
-    return new StaticScratch(classes, targets, isTracked).findUse(rootClass, roots);
+  private static boolean isSynchronized(MethodModel method) {
+    return method.flags().has(AccessFlag.SYNCHRONIZED)
+        || ControlFlow.listInstructions(method).stream()
+            .anyMatch(MonitorInstruction.class::isInstance);
   }
 
   /**
    * Returns a test for the classes that copies of the author's code can share. Those are its
-   * libraries, unless that code writes their static fields or one of them refers to it.
+   * libraries, unless they have scratch space, its initializers write to them, or they refer to it.
    */
   Predicate<String> createSharingPredicate() {
-    if (findStaticUse(model -> !isOwnClass(model), true) == StaticScratch.Use.WRITE) {
+    if (hasLibraryScratch() || initializesLibraryState()) {
       return _ -> false;
     }
     String domain = authorDomain;

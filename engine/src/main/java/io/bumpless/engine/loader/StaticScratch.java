@@ -52,6 +52,7 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private final CallTargets targets;
   private final TypeMutability mutability;
   private final Predicate<ClassModel> isTracked;
+  private final Predicate<MethodModel> isFollowed;
   private final List<Invocation> invocations = new ArrayList<>();
   private final Map<Invocation, Taint> results = new HashMap<>();
   private final Map<Capture, Taint> capturedTaints = new HashMap<>();
@@ -66,18 +67,27 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private Use use = Use.READ;
   private boolean hasChanged;
 
-  /** Follows the static fields of those {@code classes} that {@code isTracked} accepts. */
+  /**
+   * Follows the static fields of those {@code classes} that {@code isTracked} accepts, through the
+   * methods that {@code isFollowed} accepts.
+   */
   StaticScratch(
-      Map<String, ClassModel> classes, CallTargets targets, Predicate<ClassModel> isTracked) {
+      Map<String, ClassModel> classes,
+      CallTargets targets,
+      Predicate<ClassModel> isTracked,
+      Predicate<MethodModel> isFollowed) {
     this.classes = classes;
     this.targets = targets;
     this.isTracked = isTracked;
+    this.isFollowed = isFollowed;
     mutability = new TypeMutability(classes);
   }
 
-  /** Returns the use by an object of {@code rootClass}, and by the parameterless {@code roots}. */
-  Use findUse(String rootClass, List<MethodReference> roots) {
-    createObject(rootClass);
+  /**
+   * Returns the use by {@code roots}, and by the objects that were {@linkplain #createObject
+   * created}.
+   */
+  Use findUse(List<MethodReference> roots) {
     roots.forEach(root -> targets.findMethod(root).ifPresent(this::addCallback));
     do {
       hasChanged = false;
@@ -90,6 +100,9 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   private void interpretInvocation(Invocation invocation) {
     MethodModel method = targets.findMethod(invocation.method).orElseThrow();
+    if (!isFollowed.test(method)) {
+      return;
+    }
     currentMethod = method;
     List<ClassDesc> types = new ArrayList<>(method.methodTypeSymbol().parameterList());
     if (!method.flags().has(AccessFlag.STATIC)) {

@@ -13,8 +13,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.apache.commons.math3.analysis.integration.IterativeLegendreGaussIntegrator;
 import org.apache.commons.math3.complex.Complex;
 import org.apache.commons.math3.distribution.NormalDistribution;
 import org.apache.commons.math3.fitting.PolynomialCurveFitter;
@@ -291,6 +294,15 @@ class StaticScratchTest {
     }
   }
 
+  public static final class WritesQueue extends Base {
+    private static final Queue<Long> QUEUE = new PriorityQueue<>(Comparator.reverseOrder());
+
+    @Override
+    void run() {
+      QUEUE.add(1L);
+    }
+  }
+
   public static final class ReadsLoop extends Base {
     private static final double[] VALUES = {1, 2};
 
@@ -397,6 +409,8 @@ class StaticScratchTest {
               .add(Complex.I)
               .abs();
       sum += new DescriptiveStatistics(new double[1]).getPercentile(50);
+      // It caches its rules in a static field, under a lock.
+      sum += new IterativeLegendreGaussIntegrator(3, 1e-3, 1e-3).integrate(100, x -> x, 0, 1);
       sum += PolynomialCurveFitter.create(1).fit(List.of())[0];
     }
   }
