@@ -91,11 +91,17 @@ final class ReachableCode {
   }
 
   private boolean hasLibraryScratch() {
-    return !classes.values().stream().allMatch(this::isOwnClass)
-        && analyzeSteps(
-                model -> !isOwnClass(model) && !hasConcurrentField(model),
-                method -> !isSynchronized(method))
-            == StaticScratch.Use.WRITE;
+    if (classes.values().stream().allMatch(this::isOwnClass)) {
+      return false;
+    }
+    Set<ClassModel> threadSafeClasses =
+        classes.values().stream()
+            .filter(model -> !isOwnClass(model) && isThreadSafe(model))
+            .collect(Collectors.toSet());
+    return analyzeSteps(
+            model -> !isOwnClass(model) && !threadSafeClasses.contains(model),
+            method -> !threadSafeClasses.contains(method.parent().orElseThrow()))
+        == StaticScratch.Use.WRITE;
   }
 
   /** Each copy of the author's classes would repeat such a write. */
@@ -128,12 +134,14 @@ final class ReachableCode {
     return isOwnClass(model.thisClass().asInternalName());
   }
 
-  private static boolean hasConcurrentField(ClassModel model) {
-    return model.fields().stream()
-        .anyMatch(
-            field ->
-                field.flags().has(AccessFlag.VOLATILE)
-                    || field.fieldType().stringValue().startsWith("Ljava/util/concurrent/"));
+  /** Returns true if the class's author has evidently provided for several threads. */
+  private static boolean isThreadSafe(ClassModel model) {
+    return model.methods().stream().anyMatch(ReachableCode::isSynchronized)
+        || model.fields().stream()
+            .anyMatch(
+                field ->
+                    field.flags().has(AccessFlag.VOLATILE)
+                        || field.fieldType().stringValue().startsWith("Ljava/util/concurrent/"));
   }
 
   private static boolean isSynchronized(MethodModel method) {

@@ -409,7 +409,7 @@ class StaticScratchTest {
               .add(Complex.I)
               .abs();
       sum += new DescriptiveStatistics(new double[1]).getPercentile(50);
-      // It caches its rules in a static field, under a lock.
+      // It caches its rules in a static field, in a class that has a lock.
       sum += new IterativeLegendreGaussIntegrator(3, 1e-3, 1e-3).integrate(100, x -> x, 0, 1);
       sum += PolynomialCurveFitter.create(1).fit(List.of())[0];
     }
