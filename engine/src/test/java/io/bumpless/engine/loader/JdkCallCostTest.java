@@ -45,7 +45,7 @@ class JdkCallCostTest {
             "sort", "fill", "clone",
         "checksum", "bitRange", "listSort", "contains", "linkedGet", "recordHash", "containsAll",
             "inherited",
-        "collisions"
+        "collisions", "insert", "window"
       })
   void keepsResultOfSmallCallAndAbortsLargeCall(String fixture) throws Exception {
     assertThat(callWithBudget(fixture, SMALL_SIZE))

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -64,6 +65,9 @@ public final class JdkCallFixtures implements BiFunction<String, Integer, Object
       case "concatenation" -> applyRepeatedly(size, "a", value -> value + value);
       case "append" ->
           applyRepeatedly(size, new StringBuilder("a"), value -> value.append(value)).toString();
+      case "insert" ->
+          applyRepeatedly(size, new StringBuilder("a"), value -> value.insert(0, value)).toString();
+      case "window" -> Stream.of(1, 2).gather(Gatherers.windowFixed(size)).toList();
       case "replace" -> applyRepeatedly(size / 2, "aa", value -> value.replace("a", value));
       case "replaceAll" -> applyRepeatedly(size / 2, "aa", value -> value.replaceAll("[a]", value));
       case "matches" -> text.matches(BACKTRACKING_REGEX);
