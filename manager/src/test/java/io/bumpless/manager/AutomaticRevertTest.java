@@ -61,11 +61,11 @@ class AutomaticRevertTest {
   }
 
   @Test
-  void safeguardRevertsOnlyForAChangedComponent() {
+  void safeguardIgnoresAComponentThatReadsNoChangedOne() {
     enableSafeguard(Safeguard.AUTO_REVERT);
     applyUpgrade(0);
 
-    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.reportProblem("control-1", ProblemKind.FAILING, 2);
     cluster.runSeconds(3);
     assertThat(getRunningVersion()).isEqualTo("2");
 
@@ -75,6 +75,35 @@ class AutomaticRevertTest {
     cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
     cluster.runSeconds(3);
     assertThat(getRunningVersion()).isEqualTo("1");
+  }
+
+  @Test
+  void failingConsumerRevertsOnlyTheLastChangeOfItsProducer() {
+    enableSafeguard(Safeguard.AUTO_REVERT);
+    applyUpgrade(0);
+    cluster.network.getComponent("filter-0").params.put("gain", "3");
+    cluster.applyChange("setting");
+
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(10);
+
+    assertThat(cluster.getChange("setting-revert-1").state()).isEqualTo(ChangeState.APPLIED);
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void ignoresAConsumerThatFailedBeforeTheChangeOrWasEditedAfterIt() {
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(1);
+    applyUpgrade(30_000);
+    cluster.runSeconds(3);
+    cluster.network.getComponent("control-0").version = "2";
+    cluster.applyChange("unwatched");
+
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
   }
 
   @Test

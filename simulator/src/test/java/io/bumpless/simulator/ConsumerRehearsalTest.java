@@ -43,6 +43,31 @@ class ConsumerRehearsalTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, ROLLED_BACK", "32, APPLIED"})
+  void checksAnIndirectConsumer(int newBytes, ChangeState expected) {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.applyNetwork(createChain(24));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change = fixture.applyNetwork(createChain(newBytes));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
+    assertThat(change.reason().contains("consumer on worker-"))
+        .isEqualTo(expected == ChangeState.ROLLED_BACK);
+  }
+
+  private static Network createChain(int producerBytes) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        List.of(
+            createComponent("consumer", "relay", 24, 8),
+            createComponent("relay", "producer", 0, FixedSizeType.INPUT_SIZE),
+            createComponent("producer", "north", 0, producerBytes)));
+  }
+
   private static Network createNetwork(int producerBytes) {
     return new Network(
         NetworkGenerator.TIMING,

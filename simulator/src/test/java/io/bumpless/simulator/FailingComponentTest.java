@@ -41,9 +41,23 @@ class FailingComponentTest {
   private final SavedStateFixture fixture = createCluster();
 
   @Test
-  @ExpectedToFail("Bug 8: a converter that throws after the commit leaves its component failing")
+  @ExpectedToFail("Bug 8: steps fail from a failed migration until its automatic revert")
+  void failsNoCycleWhenAMigrationFailsAfterTheCommit() {
+    failMigration(createNetwork(1, 0));
+
+    assertThat(fixture.feed.getResults().values()).noneMatch(result -> result.hasFailed());
+  }
+
+  @Test
   void keepsCommandingWhenAMigrationFailsAfterTheCommit() {
-    failMigration();
+    failMigration(createNetwork(1, 0));
+
+    List<ChangeStatus> changes = fixture.callLeader(service -> service.listChanges(0, 10));
+    ChangeStatus revert = changes.getLast();
+    assertThat(revert.revertedId()).isEqualTo("change-2");
+    assertThat(revert.state()).isEqualTo(ChangeState.APPLIED);
+    assertThat(revert.comment()).contains("was not migrated");
+    assertThat(revert.activationTick() - changes.get(1).activationTick()).isLessThan(40);
 
     assertThat(listProblemKinds(fixture)).isEmpty();
   }
@@ -171,8 +185,13 @@ class FailingComponentTest {
     fixture.waitForNextCut();
   }
 
+  /** The first version refuses the automatic revert, so the state keeps its format. */
   private Network failMigration() {
-    fixture.applyNetwork(createNetwork(1, 0));
+    return failMigration(createNetwork(1, Map.of("limit_tick", "0", "is_first", "true"), SHA256));
+  }
+
+  private Network failMigration(Network first) {
+    fixture.applyNetwork(first);
     long limitTick = getCurrentTick() + 100;
     Network network = createNetwork(2, limitTick);
     ChangeStatus change =
@@ -227,6 +246,10 @@ class FailingComponentTest {
   }
 
   private static Network createNetwork(int version, long limitTick, String sha256) {
+    return createNetwork(version, Map.of("limit_tick", Long.toString(limitTick)), sha256);
+  }
+
+  private static Network createNetwork(int version, Map<String, String> params, String sha256) {
     ComponentDefinition definition =
         new ComponentDefinition(
             SavedStateFixture.COMPONENT,
@@ -236,7 +259,7 @@ class FailingComponentTest {
             List.of("north"),
             List.of(),
             200,
-            new TreeMap<>(Map.of("limit_tick", Long.toString(limitTick))),
+            new TreeMap<>(params),
             ComponentDefinition.FailedInputPolicy.FAIL,
             false);
     return new Network(

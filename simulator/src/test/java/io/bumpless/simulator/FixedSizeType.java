@@ -8,6 +8,9 @@ import io.bumpless.sdk.Setup;
 public final class FixedSizeType implements ComponentType {
   static final String NAME = "fixed-size";
 
+  /** With this {@code output_bytes}, the output has the size of the input. */
+  static final int INPUT_SIZE = 0;
+
   @Override
   public String getName() {
     return NAME;
@@ -19,7 +22,8 @@ public final class FixedSizeType implements ComponentType {
     int outputBytes = (int) setup.getParameters().getLong("output_bytes", 0, 64);
     return step -> {
       long value = inputBytes == 0 ? 0 : step.getInput(0).getLong(inputBytes - Long.BYTES);
-      step.getOutput().allocate(outputBytes).setLong(0, value);
+      int sizeBytes = outputBytes == INPUT_SIZE ? step.getInput(0).getSizeBytes() : outputBytes;
+      step.getOutput().allocate(sizeBytes).setLong(0, value);
     };
   }
 }

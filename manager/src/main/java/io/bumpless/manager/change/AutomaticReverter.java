@@ -3,25 +3,31 @@ package io.bumpless.manager.change;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RevertRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Reverts a change if a component that it defined shows a defect within its automatic revert
- * period.
+ * Reverts a change if a component that it defined, or a consumer of one, shows a defect within its
+ * automatic revert period. A change whose migration has failed is reverted without such a period.
  */
 public final class AutomaticReverter {
   /** A revert that a fault rolls back is submitted again, up to this count. */
@@ -39,28 +45,97 @@ public final class AutomaticReverter {
    * @return by change id, a defect that began within that change's period
    */
   public Map<String, String> revertDefects() {
-    Map<String, String> defectsByChange = new HashMap<>();
-    if (context.getState().getChanges().getRevertible().stream()
-        .allMatch(change -> change.submission().autoRevertMs() == 0)) {
-      return defectsByChange;
+    Observation observation = context.monitor().observe();
+    boolean isWatching =
+        context.getState().getChanges().getRevertible().stream()
+            .anyMatch(change -> change.submission().autoRevertMs() > 0);
+    if (!isWatching
+        && observation.workers().values().stream()
+            .allMatch(status -> status.replicas().unmigratedFormats().isEmpty())) {
+      return Map.of();
     }
-    Set<String> revertedIds = new HashSet<>();
+    Deployment deployment = context.getState().getDesired().deployment();
+    DefectDetector detector = new DefectDetector(deployment, observation);
     Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange = new HashMap<>();
-    for (DefectDetector.Defect defect :
-        new DefectDetector(
-                context.getState().getDesired().deployment(), context.monitor().observe())
-            .findDefects()) {
-      List<Change> candidates = findWatchingChanges(defect, editsByChange);
-      candidates.forEach(
-          change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
-      // If this revert fails, or the defect outlasts it, the next candidate follows.
-      candidates.stream()
-          .filter(change -> !hasFailedRevert(change))
-          .findFirst()
-          .filter(change -> revertedIds.add(change.getId()))
-          .ifPresent(change -> proposeRevert(change, defect));
+    Map<DefectDetector.Defect, List<Change>> candidatesByDefect = new LinkedHashMap<>();
+    for (DefectDetector.Defect defect : detector.findFailedMigrations()) {
+      findMigratingChange(defect, editsByChange)
+          .ifPresent(change -> candidatesByDefect.put(defect, List.of(change)));
     }
+    if (isWatching) {
+      for (DefectDetector.Defect defect : detector.findDefects()) {
+        List<Change> watching = findWatchingChanges(defect, editsByChange);
+        if (!watching.isEmpty()) {
+          candidatesByDefect.merge(
+              defect,
+              watching,
+              (first, more) -> Stream.concat(first.stream(), more.stream()).toList());
+        }
+      }
+      NetworkGraph graph = null;
+      for (DefectDetector.Defect defect : detector.findSustainedFailures()) {
+        graph = graph == null ? new NetworkGraph(deployment.network()) : graph;
+        findProducerChange(defect, graph)
+            .ifPresent(change -> candidatesByDefect.putIfAbsent(defect, List.of(change)));
+      }
+    }
+    Map<String, String> defectsByChange = new HashMap<>();
+    Set<String> revertedIds = new HashSet<>();
+    candidatesByDefect.forEach(
+        (defect, candidates) -> {
+          candidates.forEach(
+              change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
+          // If this revert fails, or the defect outlasts it, the next candidate follows.
+          candidates.stream()
+              .filter(change -> !hasFailedRevert(change))
+              .findFirst()
+              .filter(change -> revertedIds.add(change.getId()))
+              .ifPresent(change -> proposeRevert(change, defect));
+        });
     return defectsByChange;
+  }
+
+  /**
+   * Returns the change whose migration has failed after its commit. A restore has no version to
+   * return to, and reverting an automatic revert could alternate between two versions.
+   */
+  private Optional<Change> findMigratingChange(
+      DefectDetector.Defect defect,
+      Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
+    return context.getState().getChanges().getRevertible().stream()
+        .filter(
+            change ->
+                change.result().epoch().number() == defect.revisionEpoch()
+                    && !change.isAutomaticRevert())
+        .findFirst()
+        .filter(
+            change ->
+                findEditInEffect(change, defect, editsByChange)
+                    .filter(edit -> edit.before() != null)
+                    .isPresent());
+  }
+
+  /**
+   * Returns the last change that redefined the failing component or anything upstream of it before
+   * {@code defect} began, if that change is watched. Earlier ones have run without the defect.
+   */
+  private Optional<Change> findProducerChange(DefectDetector.Defect defect, NetworkGraph graph) {
+    ChangeQueue changes = context.getState().getChanges();
+    List<String> names = new ArrayList<>(defect.component().definition().delayedInputs());
+    names.add(defect.component().name());
+    Set<String> producers = graph.findUpstream(names);
+    return changes.getRevertible().stream()
+        .filter(
+            change ->
+                change.result().epoch().activationTick() <= defect.firstTick()
+                    && requireNonNull(changes.findDiff(change.getId())).components().stream()
+                        .anyMatch(
+                            edit -> edit.changesDefinition() && producers.contains(edit.name())))
+        .max(Comparator.comparingLong(change -> change.result().epoch().activationTick()))
+        .filter(
+            change ->
+                isInPeriod(change, defect.firstTick())
+                    && changes.findEffectiveRevert(change.getId()).isEmpty());
   }
 
   /**
@@ -70,19 +145,23 @@ public final class AutomaticReverter {
   private List<Change> findWatchingChanges(
       DefectDetector.Defect defect,
       Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
-    List<Change> candidates = new ArrayList<>();
-    for (Change change : context.getState().getChanges().getRevertible().reversed()) {
-      if (isInPeriod(change, defect.firstTick())) {
-        NetworkDiff.ComponentEdit edit =
+    return context.getState().getChanges().getRevertible().reversed().stream()
+        .filter(
+            change ->
+                isInPeriod(change, defect.firstTick())
+                    && findEditInEffect(change, defect, editsByChange).isPresent())
+        .toList();
+  }
+
+  private Optional<NetworkDiff.ComponentEdit> findEditInEffect(
+      Change change,
+      DefectDetector.Defect defect,
+      Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
+    return Optional.ofNullable(
             editsByChange
                 .computeIfAbsent(change.getId(), this::indexRemainingEdits)
-                .get(defect.component().name());
-        if (edit != null && edit.isInEffect(defect.component())) {
-          candidates.add(change);
-        }
-      }
-    }
-    return candidates;
+                .get(defect.component().name()))
+        .filter(edit -> edit.isInEffect(defect.component()));
   }
 
   private Map<String, NetworkDiff.ComponentEdit> indexRemainingEdits(String changeId) {

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tells a defect of a component's version from a fault of a machine: a defect shows on most
@@ -21,14 +21,19 @@ import java.util.function.Consumer;
 final class DefectDetector {
 
   /** Shorter overruns are usual while new code is being compiled. */
-  private static final long MIN_OVERRUN_PERIOD_NS = 1_000_000_000;
+  private static final long MIN_SUSTAINED_NS = 1_000_000_000;
 
   /** What is wrong with the running version of a component, from {@code firstTick} on. */
-  record Defect(ComponentSpec component, long firstTick, String description) {}
+  record Defect(ComponentSpec component, long revisionEpoch, long firstTick, String description) {}
 
   private record Symptom(int streamId, StepStatistics.ProblemKind kind) {}
 
-  private record Report(String worker, StepStatistics.Problem problem, long lastTick) {}
+  private record Report(
+      String worker, StepStatistics.Problem problem, long lastTick, boolean isUnmigrated) {
+    boolean isOngoingFailure() {
+      return lastTick == Long.MAX_VALUE && problem.kind() == StepStatistics.ProblemKind.FAILING;
+    }
+  }
 
   private final Deployment deployment;
   private final Observation observation;
@@ -38,32 +43,52 @@ final class DefectDetector {
     this.observation = observation;
   }
 
+  /** Returns the first defect of each kind and component, also if it has ended. */
   List<Defect> findDefects() {
-    Map<Symptom, List<Report>> reportsBySymptom = new LinkedHashMap<>();
-    Consumer<Report> addReport =
-        report -> {
-          if (isRelevant(report.worker(), report.problem())) {
-            reportsBySymptom
-                .computeIfAbsent(
-                    new Symptom(report.problem().streamId(), report.problem().kind()),
-                    _ -> new ArrayList<>())
-                .add(report);
-          }
-        };
+    List<Defect> defects = findResolvedFailures();
+    defects.addAll(findMajorityDefects(listReports()));
+    return defects;
+  }
+
+  /** Returns the components whose steps fail because their state has its predecessor's format. */
+  List<Defect> findFailedMigrations() {
+    return findMajorityDefects(
+        listReports().filter(report -> report.isOngoingFailure() && report.isUnmigrated()));
+  }
+
+  /** Returns the components whose steps have failed for a sustained period, and still do. */
+  List<Defect> findSustainedFailures() {
+    return findMajorityDefects(
+        listReports().filter(report -> report.isOngoingFailure() && isSustained(report.problem())));
+  }
+
+  private Stream<Report> listReports() {
+    List<Report> reports = new ArrayList<>();
     observation
         .workers()
         .forEach(
             (worker, status) -> {
               for (StepStatistics.Problem problem : status.steps().endedProblems()) {
-                addReport.accept(new Report(worker, problem, problem.lastTick()));
+                reports.add(new Report(worker, problem, problem.lastTick(), false));
               }
               for (StepStatistics.Problem problem : status.steps().problems()) {
-                addReport.accept(new Report(worker, problem, Long.MAX_VALUE));
+                boolean isUnmigrated =
+                    status.replicas().unmigratedFormats().containsKey(problem.streamId());
+                reports.add(new Report(worker, problem, Long.MAX_VALUE, isUnmigrated));
               }
             });
-    List<Defect> defects = findResolvedFailures();
-    reportsBySymptom.forEach(
-        (symptom, reports) -> findDefect(symptom, reports).ifPresent(defects::add));
+    return reports.stream().filter(report -> isRelevant(report.worker(), report.problem()));
+  }
+
+  private List<Defect> findMajorityDefects(Stream<Report> reports) {
+    List<Defect> defects = new ArrayList<>();
+    reports
+        .collect(
+            Collectors.groupingBy(
+                report -> new Symptom(report.problem().streamId(), report.problem().kind()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .forEach((symptom, matching) -> findDefect(symptom, matching).ifPresent(defects::add));
     return defects;
   }
 
@@ -94,7 +119,8 @@ final class DefectDetector {
                     replicaCount,
                     first.firstTick(),
                     first.detail().lines().findFirst().orElse(""));
-        return Optional.of(new Defect(component.spec(), first.firstTick(), description));
+        return Optional.of(
+            new Defect(component.spec(), first.revisionEpoch(), first.firstTick(), description));
       }
     }
     return Optional.empty();
@@ -113,6 +139,7 @@ final class DefectDetector {
           defects.add(
               new Defect(
                   component.spec(),
+                  failure.lastEpoch(),
                   failure.firstTick(),
                   "the replicas of %s diverge or exhaust their workers from tick %d"
                       .formatted(component.spec().name(), failure.firstTick())));
@@ -131,14 +158,18 @@ final class DefectDetector {
     }
     return switch (problem.kind()) {
       case FAILING -> true;
-      case OVERRUNNING -> {
-        long tickNs = 1000 * deployment.network().timing().getStartUs(1);
-        // Steps that are longer than a tick build a backlog, which any further wait would extend.
-        boolean isSustained =
-            problem.stepTimeNs() > tickNs
-                || (problem.lastTick() - problem.firstTick() + 1) * tickNs >= MIN_OVERRUN_PERIOD_NS;
-        yield isSustained && problem.isSignificant(1000 * component.spec().definition().wcetUs());
-      }
+      // Steps that are longer than a tick build a backlog, which any further wait would extend.
+      case OVERRUNNING ->
+          (problem.stepTimeNs() > getTickNs() || isSustained(problem))
+              && problem.isSignificant(1000 * component.spec().definition().wcetUs());
     };
+  }
+
+  private boolean isSustained(StepStatistics.Problem problem) {
+    return (problem.lastTick() - problem.firstTick() + 1) * getTickNs() >= MIN_SUSTAINED_NS;
+  }
+
+  private long getTickNs() {
+    return 1000 * deployment.network().timing().getStartUs(1);
   }
 }

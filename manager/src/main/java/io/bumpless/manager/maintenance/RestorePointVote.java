@@ -2,6 +2,7 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Hosting;
 import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerAssignment.Revision;
@@ -55,6 +56,7 @@ final class RestorePointVote {
         deployment.isFailedAt(component, stateTick)
             || component.trust().hasFailureBetween(component.cutTick(), Long.MAX_VALUE);
     return SnapshotVote.findQuorumValue(component.hosting(), digestsByHost)
+        .filter(_ -> isAgreed())
         .or(
             () ->
                 digestsByHost.values().stream()
@@ -71,6 +73,18 @@ final class RestorePointVote {
             && (digestsByHost.size() >= Replication.MIN_VOTING_REPLICA_COUNT
                 || stateTick <= component.cutTick())
             && findDigest().isEmpty());
+  }
+
+  /** Two replicas cannot outvote each other, so each that runs must have voted for one digest. */
+  private boolean isAgreed() {
+    Hosting hosting = component.hosting();
+    return SnapshotVote.isAgreed(hosting, digestsByHost)
+        && (!hosting.createRoute(false, 0).hasUnvotedReplicas()
+            || hosting.hosts().stream()
+                .allMatch(
+                    host ->
+                        digestsByHost.containsKey(host)
+                            || !evidence.observation.isCaughtUp(host, component.streamId())));
   }
 
   private boolean isDisputed() {

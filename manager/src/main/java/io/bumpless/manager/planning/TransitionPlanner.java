@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,7 +98,9 @@ final class TransitionPlanner {
     List<Integer> rehearsedIds =
         request.desired().findRestore(changeId).isPresent()
             ? List.of()
-            : findRehearsedNames().stream().map(streamIds::get).toList();
+            : graph.findDownstream(request.profiles().keySet()).stream()
+                .map(streamIds::get)
+                .toList();
     PlanReporter reporter = new PlanReporter(request, edits);
     long timeoutUs =
         BASE_TIMEOUT_US + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
@@ -123,13 +124,6 @@ final class TransitionPlanner {
             placed.admission(),
             ChangeValidator.checkPayloadTypes(request.network(), profiles));
     return new Plan(report, report.refusals().isEmpty() ? transition : null);
-  }
-
-  /** Returns the edited components, those between them, and their direct consumers. */
-  private Set<String> findRehearsedNames() {
-    Set<String> names = new LinkedHashSet<>(graph.findBetween(request.profiles().keySet()));
-    request.profiles().keySet().forEach(name -> names.addAll(graph.getConsumers(name)));
-    return names;
   }
 
   /** A region has the name of its oldest group. */

@@ -3,6 +3,7 @@ package io.bumpless.manager.state;
 import io.bumpless.model.Since;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,43 @@ public record ComponentTrust(
         dispute,
         failures,
         isCollecting);
+  }
+
+  /**
+   * Marks the state losses in the trust of a format 2 resolution, which has only {@link
+   * #isStateLost} for them, and that only until the next cut.
+   */
+  ComponentTrust withStateLossesOf(ComponentTrust previous) {
+    boolean isNewLoss = isStateLost && !previous.isStateLost;
+    return withPlaceholderStates(
+        failure ->
+            (isNewLoss && failure.equals(failures.getLast()))
+                || previous.failures.stream()
+                    .anyMatch(
+                        known ->
+                            known.hasPlaceholderState()
+                                && known.firstTick() == failure.firstTick()
+                                && known.lastEpoch() >= failure.lastEpoch()));
+  }
+
+  ComponentTrust withPlaceholderStates(Predicate<WorkerAssignment.ForcedFailure> isPlaceholder) {
+    return new ComponentTrust(
+        cutDigest,
+        cutStateBytes,
+        wasPipelined,
+        isStateLost,
+        generation,
+        dispute,
+        failures.stream()
+            .map(
+                failure ->
+                    new WorkerAssignment.ForcedFailure(
+                        failure.firstTick(),
+                        failure.lastEpoch(),
+                        failure.outputs(),
+                        failure.hasPlaceholderState() || isPlaceholder.test(failure)))
+            .toList(),
+        isCollectingOutputs);
   }
 
   /** Drops the logged outputs that no replay from {@code cutTick} needs. */

@@ -33,7 +33,14 @@ public record DeployedComponent(
 
   DeployedComponent withTrust(ComponentTrust newTrust) {
     return new DeployedComponent(
-        streamId, spec, profile, hosting, creationEpoch, revisions, cutTick, newTrust);
+        streamId,
+        spec,
+        profile,
+        hosting,
+        creationEpoch,
+        revisions,
+        cutTick,
+        newTrust.withStateLossesOf(trust));
   }
 
   DeployedComponent withCut(LogEntry.Cut cut, List<Revision> retainedRevisions) {

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -18,7 +19,7 @@ import java.util.zip.InflaterInputStream;
 public final class VersionedCodec<T> {
   public static final VersionedCodec<LogEntry> ENTRY = new VersionedCodec<>(LogEntry.class);
   public static final VersionedCodec<ClusterState.Snapshot> SNAPSHOT =
-      new VersionedCodec<>(ClusterState.Snapshot.class);
+      new VersionedCodec<>(ClusterState.Snapshot.class, FormatTwoStateLosses::markLosses);
 
   public static final VersionedCodec<AuditRecord> AUDIT_RECORD =
       new VersionedCodec<>(AuditRecord.class);
@@ -26,7 +27,15 @@ public final class VersionedCodec<T> {
   private final Class<T> type;
   private final Codec<T> codec;
 
+  /** Completes a value of format 1 or 2. */
+  private final UnaryOperator<T> migration;
+
   private VersionedCodec(Class<T> type) {
+    this(type, UnaryOperator.identity());
+  }
+
+  private VersionedCodec(Class<T> type, UnaryOperator<T> migration) {
+    this.migration = migration;
     this.type = type;
     codec = Codec.of(type);
   }
@@ -66,7 +75,8 @@ public final class VersionedCodec<T> {
     }
     try (InflaterInputStream encoded =
         new InflaterInputStream(new ByteArrayInputStream(stored, 1, stored.length - 1))) {
-      return Codec.of(type, stored[0]).decode(encoded.readAllBytes());
+      T value = Codec.of(type, stored[0]).decode(encoded.readAllBytes());
+      return stored[0] < 3 ? migration.apply(value) : value;
     } catch (IOException e) {
       throw new MalformedDataException("the manager log is corrupt", e);
     }

@@ -76,9 +76,19 @@ public final class NetworkGraph {
 
   /** Returns {@code names} and every component on a path from one of them to another. */
   public Set<String> findBetween(Collection<String> names) {
-    Set<String> between = findReachable(names, this::getConsumers);
-    between.retainAll(findReachable(names, this::getInputs));
+    Set<String> between = findDownstream(names);
+    between.retainAll(findUpstream(names));
     return between;
+  }
+
+  /** Returns {@code names} and their direct and indirect consumers. */
+  public Set<String> findDownstream(Collection<String> names) {
+    return findReachable(names, this::getConsumers);
+  }
+
+  /** Returns {@code names} and their direct and indirect inputs. */
+  public Set<String> findUpstream(Collection<String> names) {
+    return findReachable(names, this::getInputs);
   }
 
   private static Set<String> findReachable(

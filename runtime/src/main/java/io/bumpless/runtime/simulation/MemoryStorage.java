@@ -34,6 +34,7 @@ public final class MemoryStorage implements Storage {
   private boolean isFull;
   private boolean isSyncFailing;
   private long syncCount;
+  private long faultyReadIndex = -1;
 
   /**
    * Returns the disk that a power loss at this moment could leave. It also serves as an old disk.
@@ -57,6 +58,11 @@ public final class MemoryStorage implements Storage {
   /** Makes every sync fail, until the next restart. */
   public void rejectSyncs() {
     isSyncFailing = true;
+  }
+
+  /** Inverts one bit in the result of the read that follows {@code readCount} further ones. */
+  public void corruptRead(long readCount) {
+    faultyReadIndex = readCount;
   }
 
   /** Inverts one bit of one file, if any file has content. */
@@ -126,6 +132,10 @@ public final class MemoryStorage implements Storage {
         throw new EOFException("the file ends at " + getSize());
       }
       content.read((int) position, target);
+      if (faultyReadIndex-- == 0) {
+        int lastIndex = target.position() - 1;
+        target.put(lastIndex, (byte) (target.get(lastIndex) ^ 1));
+      }
     }
 
     @Override

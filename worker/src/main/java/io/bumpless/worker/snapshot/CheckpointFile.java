@@ -45,6 +45,12 @@ public final class CheckpointFile {
 
   /** Returns the index of the file {@code name}, or null if it is corrupt. */
   static @Nullable Index readIndex(Storage storage, String name) throws IOException {
+    Index index = tryReadIndex(storage, name);
+    // A corrupt file is deleted, so a single faulty read must not decide.
+    return index != null ? index : tryReadIndex(storage, name);
+  }
+
+  private static @Nullable Index tryReadIndex(Storage storage, String name) throws IOException {
     try (StorageFile file = storage.open(name, Storage.AccessPattern.SEQUENTIAL)) {
       long footerPosition = file.getSize() - FOOTER_BYTES;
       if (footerPosition < 0) {
@@ -168,6 +174,20 @@ public final class CheckpointFile {
 
     @Override
     public boolean read(long offset, byte[] target, int targetOffset, int length)
+        throws IOException {
+      if (tryRead(offset, target, targetOffset, length)) {
+        return true;
+      }
+      // A corrupt image is deleted, so a single faulty read, or its buffer, must not decide.
+      close();
+      return tryRead(offset, target, targetOffset, length);
+    }
+
+    String getFileName() {
+      return name;
+    }
+
+    private boolean tryRead(long offset, byte[] target, int targetOffset, int length)
         throws IOException {
       if (file == null) {
         if (!storage.list(name).contains(name)) {

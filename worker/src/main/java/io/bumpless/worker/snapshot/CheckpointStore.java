@@ -113,9 +113,12 @@ public final class CheckpointStore {
     return isVerified;
   }
 
-  /** Revokes a snapshot that failed a read, unless it was deleted meanwhile. */
+  /** Revokes a snapshot that failed a read, unless it was deleted or replaced meanwhile. */
   public void revokeUnreadable(SnapshotImage image) {
-    if (getTicks(image.getStreamId()).contains(image.getTick())) {
+    Stored stored = getSnapshots(image.getStreamId()).get(image.getTick());
+    if (stored != null
+        && image instanceof CheckpointFile.Image read
+        && read.getFileName().equals(stored.fileName())) {
       LOGGER.warn(
           "Deleting an unreadable snapshot: streamId={} tick={}",
           image.getStreamId(),

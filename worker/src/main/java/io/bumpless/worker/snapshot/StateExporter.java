@@ -37,6 +37,7 @@ final class StateExporter {
 
   private final class Export implements ExportSource.Listener {
     final long id;
+    final int streamId;
     long stateTick;
     long sizeBytes;
     long crc32c;
@@ -47,8 +48,9 @@ final class StateExporter {
     /** The newest request that waits for the tick and the size. */
     @Nullable Consumer<StateResult> pendingRequest;
 
-    Export(long id) {
+    Export(long id, int streamId) {
       this.id = id;
+      this.streamId = streamId;
     }
 
     @Override
@@ -91,7 +93,14 @@ final class StateExporter {
   }
 
   void openExport(long exportId, int streamId, Consumer<StateResult> onResult) {
-    if (!exports.containsKey(exportId)) {
+    Export known = exports.get(exportId);
+    if (known != null && known.streamId != streamId) {
+      onResult.accept(
+          new StateResult.Refused(
+              "export " + exportId + " holds the state of another component; use a new id"));
+      return;
+    }
+    if (known == null) {
       LongSummaryStatistics openSizes =
           exports.values().stream()
               .filter(open -> open.failure == null)
@@ -105,7 +114,7 @@ final class StateExporter {
                         openSizes.getCount(), openSizes.getSum(), IDLE_TIMEOUT.toMinutes())));
         return;
       }
-      Export export = new Export(exportId);
+      Export export = new Export(exportId, streamId);
       exports.put(exportId, export);
       source.startCopy(streamId, SavedStateId.ofExport(exportId), export);
     }

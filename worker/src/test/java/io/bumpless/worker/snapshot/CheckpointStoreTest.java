@@ -1,18 +1,23 @@
 package io.bumpless.worker.snapshot;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two components have their snapshots of one tick in one file. */
 class CheckpointStoreTest {
@@ -58,9 +63,44 @@ class CheckpointStoreTest {
     assertThat(node.getStorage().list("")).isEmpty();
   }
 
+  @Test
+  void failedReadOfAReplacedSnapshotKeepsItsReplacement() throws IOException {
+    var selector = new TransferMessage.Selector(OTHER_STREAM_ID, TICK, TICK, null);
+    SnapshotImage replaced = requireNonNull(getStore().findImage(selector));
+    CheckpointFile.Writer file = new CheckpointFile.Writer(roles.getLast().environment);
+    file.startImage(OTHER_STREAM_ID, TICK, 1);
+    file.writeBlocks(new byte[1], 0, 1);
+    getStore().addFile(file.finish());
+
+    getStore().revokeUnreadable(replaced);
+
+    assertThat(getStore().getTicks(OTHER_STREAM_ID)).containsExactly(TICK);
+  }
+
+  /** The reads are those of the footer, the index and the two images. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void oneFaultyReadDeletesNoSnapshot(int faultyReadIndex) {
+    restartNode(faultyReadIndex);
+    Environment environment = roles.getLast().environment;
+
+    node.execute(
+        () -> getStore().verifySnapshots(new Pacer(environment.clock(), environment.scheduler())));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(getStore().isVerified()).isTrue();
+    assertThat(getStore().getTicks(REVOKED_STREAM_ID)).containsExactly(TICK);
+    assertThat(getStore().getTicks(OTHER_STREAM_ID)).containsExactly(TICK);
+  }
+
   private void restartNode() {
+    restartNode(-1);
+  }
+
+  private void restartNode(int faultyReadIndex) {
     simulation.runFor(Duration.ofSeconds(1));
     node.crash();
+    node.getStorage().corruptRead(faultyReadIndex);
     node.start();
     simulation.runFor(Duration.ofMillis(1));
   }

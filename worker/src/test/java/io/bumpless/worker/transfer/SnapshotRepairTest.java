@@ -12,6 +12,7 @@ import io.bumpless.worker.snapshot.ImageDigest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotRepairTest {
@@ -47,6 +48,25 @@ class SnapshotRepairTest {
     CheckpointStore reloaded = fixture.getRole(DESTINATION).store;
     reloaded.load();
     assertThat(reloaded.findImage(selector)).isNotNull();
+  }
+
+  @Test
+  void imageThatNoHolderHasDoesNotBlockItsGroup() throws IOException {
+    storeSnapshot("a", new byte[] {1, 2, 3});
+    TransferNode destination = fixture.getRole(DESTINATION);
+    SnapshotRepair repair =
+        new SnapshotRepair(
+            destination.environment, destination.store, destination.client, () -> {});
+    List<WorkerAssignment.StoredImage> group =
+        Stream.of(STREAM_ID - 1, STREAM_ID)
+            .map(streamId -> new TransferMessage.Selector(streamId, TICK, TICK, null))
+            .map(selector -> new WorkerAssignment.StoredImage(selector, SOURCES))
+            .toList();
+
+    fixture.simulation.getNode(DESTINATION).execute(() -> repair.copySnapshots(List.of(group)));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(destination.store.getTicks(STREAM_ID)).containsExactly(TICK);
   }
 
   private void storeSnapshot(String worker, byte[] bytes) throws IOException {
