@@ -1,19 +1,76 @@
 package io.bumpless.protocol;
 
 import io.bumpless.model.ValueKind;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The outputs that one component had at consecutive ticks from {@code firstTick} on. */
-public record RecordedOutputs(int streamId, long firstTick, List<Output> outputs) {
-  /** The output from the end of the previous one until before {@code endTick}. */
-  public record Output(long endTick, ValueKind kind, byte[] payload) {
-    public boolean hasSameValue(Output other) {
-      return kind == other.kind && Arrays.equals(payload, other.payload);
+/**
+ * The outputs that one component had at consecutive ticks from {@code firstTick} on.
+ *
+ * @param holders the workers that may have the payloads of its references
+ */
+public record RecordedOutputs(
+    int streamId, long firstTick, List<Output> outputs, List<String> holders) {
+
+  /**
+   * The output from the end of the previous one until before {@code endTick}.
+   *
+   * @param isReference true if {@code payload} is only the length and the CRC-32C of the payload
+   */
+  public record Output(long endTick, ValueKind kind, byte[] payload, boolean isReference) {
+    private static final int REFERENCE_BYTES = 2 * Integer.BYTES;
+
+    public Output(long endTick, ValueKind kind, byte[] payload) {
+      this(endTick, kind, payload, false);
     }
+
+    public boolean hasSameValue(Output other) {
+      return isReference == other.isReference
+          ? kind == other.kind && Arrays.equals(payload, other.payload)
+          : isReference
+              ? other.hasSameValue(this)
+              : payload.length > REFERENCE_BYTES && toReference().hasSameValue(other);
+    }
+
+    /** Returns a reference to this output, unless that would not be smaller. */
+    public Output toReference() {
+      if (payload.length <= REFERENCE_BYTES) {
+        return this;
+      }
+      CRC32C crc = new CRC32C();
+      crc.update(payload);
+      ByteBuffer digest = ByteBuffer.allocate(REFERENCE_BYTES);
+      digest.putInt(payload.length).putInt((int) crc.getValue());
+      return new Output(endTick, kind, digest.array(), true);
+    }
+
+    public Output withEndTick(long newEndTick) {
+      return new Output(newEndTick, kind, payload, isReference);
+    }
+  }
+
+  public RecordedOutputs withOutputs(List<Output> newOutputs) {
+    return new RecordedOutputs(streamId, firstTick, newOutputs, holders);
+  }
+
+  /** Returns the outputs after the last reference, or null if there are none. */
+  public @Nullable RecordedOutputs withoutReferences() {
+    int index = outputs.size();
+    while (index > 0 && !outputs.get(index - 1).isReference()) {
+      index--;
+    }
+    return index == outputs.size()
+        ? null
+        : new RecordedOutputs(
+            streamId,
+            index == 0 ? firstTick : outputs.get(index - 1).endTick(),
+            List.copyOf(outputs.subList(index, outputs.size())),
+            List.of());
   }
 
   public long getEndTick() {

@@ -38,6 +38,15 @@ final class DefectiveArtifact {
   /** Returns a definition of this type with the name and wiring of {@code original}. */
   static ComponentDefinition createDefinition(
       ComponentDefinition original, int version, DefectiveType.Defect defect, long defectTick) {
+    return createDefinition(original, version, defect, defectTick, Long.BYTES);
+  }
+
+  static ComponentDefinition createDefinition(
+      ComponentDefinition original,
+      int version,
+      DefectiveType.Defect defect,
+      long defectTick,
+      int outputBytes) {
     return new ComponentDefinition(
         original.name(),
         DefectiveType.NAME,
@@ -46,7 +55,14 @@ final class DefectiveArtifact {
         original.inputs(),
         original.delayedInputs(),
         original.wcetUs(),
-        new TreeMap<>(Map.of("defect", defect.name(), "defect_tick", Long.toString(defectTick))),
+        new TreeMap<>(
+            Map.of(
+                "defect",
+                defect.name(),
+                "defect_tick",
+                Long.toString(defectTick),
+                "output_bytes",
+                Integer.toString(outputBytes))),
         original.onFailedInput(),
         original.stepWhenAbsent());
   }

@@ -49,6 +49,7 @@ public final class DefectiveType implements ComponentType {
   public Component create(Setup setup) {
     Defect defect = setup.getParameters().getEnum("defect", Defect.NONE);
     long defectTick = setup.getParameters().getLong("defect_tick", 0, Long.MAX_VALUE);
+    int outputBytes = setup.getParameters().getInt("output_bytes", Long.BYTES, 1 << 20, Long.BYTES);
     long version = Long.parseLong(setup.getVersion());
     CrashPhase crashPhase = setup.getParameters().getEnum("crash_phase", CrashPhase.NONE);
     crashIf(crashPhase == CrashPhase.CONSTRUCTOR);
@@ -82,7 +83,7 @@ public final class DefectiveType implements ComponentType {
         outputOffset[0] = hashClockReadings();
       }
       step.getOutput()
-          .allocate(Long.BYTES)
+          .allocate(outputBytes)
           .setLong(
               0, active == Defect.DIVERGE_IN_OUTPUT ? hashClockReadings() : hash + outputOffset[0]);
     };

@@ -13,10 +13,14 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,6 +85,34 @@ final class FaultFixture {
 
   void startNodes(NodeRole role) {
     testbed.getNames(role).forEach(name -> simulation.getNode(name).start());
+  }
+
+  void restartNodes(List<String> names) {
+    for (String name : names) {
+      simulation.getNode(name).crash();
+      simulation.getNode(name).start();
+    }
+  }
+
+  void replaceDisk(String name) {
+    SimulatedNode node = simulation.getNode(name);
+    node.crash();
+    node.setStorage(new MemoryStorage());
+    node.start();
+  }
+
+  /** Runs until 2 ms before the start of {@code tick}, when the tick before it is delivered. */
+  void runUntilJustBefore(long tick) {
+    simulation.runFor(
+        Duration.of(
+            NetworkGenerator.TIMING.getStartUs(tick) - 2000 - simulation.getUnixUs(),
+            ChronoUnit.MICROS));
+  }
+
+  void waitForProblem(Problem.Kind kind) {
+    testbed.waitUntil(
+        () -> testbed.fetchStatus().problems().stream().anyMatch(problem -> problem.kind() == kind),
+        () -> "status has no problem of kind " + kind);
   }
 
   /**

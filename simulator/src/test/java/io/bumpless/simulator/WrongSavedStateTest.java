@@ -4,7 +4,6 @@ import static io.bumpless.simulator.Probes.createNetwork;
 import static io.bumpless.simulator.Probes.createProbe;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.protocol.SavedStateId;

@@ -85,6 +85,7 @@ public final class Worker implements Role {
   public void start() throws IOException {
     Scheduler scheduler = services.environment().scheduler();
     services.store().load();
+    services.outputRecorder().deleteSpilledOutputs();
     services.store().verifySnapshots(services.pacer());
     services.hub().start();
     services.pacer().start();
@@ -105,6 +106,10 @@ public final class Worker implements Role {
       case WorkerPeerMessage.FetchRehearsal request ->
           replicas.getExchange().handleFetch(sender, request);
       case WorkerPeerMessage.RehearsalOutputs outputs -> replicas.getExchange().addOutputs(outputs);
+      case WorkerPeerMessage.FetchOutput request ->
+          services.outputRecorder().handleFetch(sender, request);
+      case WorkerPeerMessage.FetchedOutput reply ->
+          services.outputFetcher().handleReply(sender, reply);
       default ->
           LOGGER.warn(
               "Ignoring {} from {}: it is not for a worker", message.getClass().getName(), sender);

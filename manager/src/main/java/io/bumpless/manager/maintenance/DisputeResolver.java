@@ -141,6 +141,12 @@ final class DisputeResolver {
             cause.component,
             Math.min(dispute.tick(), acceptedEndTick),
             Math.max(dispute.tick(), acceptedEndTick));
+    // Replicas differ again if only some of them get a referenced payload, and the dispute must
+    // end.
+    if (cause.component.trust().hasOutputReferences() && !cause.isHistoryAgreed()) {
+      resolution.updateTrust(cause.component, ComponentTrust::withoutOutputReferences);
+      outputs = outputs == null ? null : outputs.withoutReferences();
+    }
     WorkerAssignment.ForcedFailure failure =
         cause.chooseFailure(LongStream.of(acceptedEndTicks), resolution.reserveOutputs(outputs));
     resolution.updateTrust(cause.component, trust -> trust.withFailure(failure, false));

@@ -51,9 +51,14 @@ final class OutputVote {
       if ((isContested || tick >= deliveredEndTick) && !hosting.hasQuorum(copies::containsKey)) {
         break;
       }
-      merged.add(new Output(Math.min(winner.endTick(), endTick), winner.kind(), winner.payload()));
+      Output complete =
+          copies.values().stream().filter(copy -> !copy.isReference()).findFirst().orElse(winner);
+      merged.add(complete.withEndTick(Math.min(winner.endTick(), endTick)));
     }
-    return merged.isEmpty() ? null : new RecordedOutputs(component.streamId(), firstTick, merged);
+    return merged.isEmpty()
+        ? null
+        : new RecordedOutputs(
+            component.streamId(), firstTick, merged, List.copyOf(recordings.keySet()));
   }
 
   /** Returns the end of the last gap before {@code endTick} that no recording covers. */

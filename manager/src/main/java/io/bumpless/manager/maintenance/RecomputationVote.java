@@ -70,6 +70,11 @@ final class RecomputationVote {
     return hosting.createRoute(false, 0).hasUnvotedReplicas();
   }
 
+  /** Returns true if the replicas have recomputed equal outputs before the disputed tick. */
+  boolean isHistoryAgreed() {
+    return SnapshotVote.isAgreed(hosting, histories);
+  }
+
   boolean hasCrashed() {
     return !evidence.getCrashTicks(component).isEmpty();
   }
@@ -97,9 +102,7 @@ final class RecomputationVote {
     long recordedEndTick =
         outputs != null && outputs.firstTick() <= replayTick ? outputs.getEndTick() : 0;
     boolean isHistoryConfirmed =
-        hasCrashed()
-            || SnapshotVote.isAgreed(hosting, histories)
-            || recordedEndTick >= disputedTick;
+        hasCrashed() || isHistoryAgreed() || recordedEndTick >= disputedTick;
     long reproducibleTick = isHistoryConfirmed ? disputedTick : component.cutTick();
     long limitTick =
         component.trust().failures().stream()

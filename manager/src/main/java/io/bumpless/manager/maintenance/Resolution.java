@@ -20,10 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Resolution {
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
-  /** Keeps the entry within the size limit of the log. */
+  /** Bounds the payloads in one entry, which assignments repeat until the next cut. */
   private static final long MAX_OUTPUT_BYTES = 8 << 20;
-
-  private static final int OUTPUT_HEADER_BYTES = 16;
 
   /** What a resolution does. The simulator counts these. */
   public enum Kind {
@@ -55,15 +53,17 @@ public final class Resolution {
     return true;
   }
 
-  /** Returns {@code outputs}, or null if the entry has no capacity left for them. */
+  /** Returns {@code outputs}, with references for the oldest if the entry lacks the capacity. */
   @Nullable RecordedOutputs reserveOutputs(@Nullable RecordedOutputs outputs) {
-    if (outputs != null) {
-      outputBytes +=
-          outputs.outputs().stream()
-              .mapToLong(output -> OUTPUT_HEADER_BYTES + output.payload().length)
-              .sum();
+    if (outputs == null) {
+      return null;
     }
-    return outputBytes <= MAX_OUTPUT_BYTES ? outputs : null;
+    List<RecordedOutputs.Output> logged = new ArrayList<>();
+    for (RecordedOutputs.Output output : outputs.outputs().reversed()) {
+      outputBytes += output.payload().length;
+      logged.add(outputBytes <= MAX_OUTPUT_BYTES ? output : output.toReference());
+    }
+    return outputs.withOutputs(List.copyOf(logged.reversed()));
   }
 
   void setHosting(DeployedComponent component, Hosting hosting) {

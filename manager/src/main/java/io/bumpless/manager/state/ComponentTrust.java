@@ -1,9 +1,11 @@
 package io.bumpless.manager.state;
 
 import io.bumpless.model.Since;
+import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,36 +129,35 @@ public record ComponentTrust(
   }
 
   ComponentTrust withPlaceholderStates(Predicate<WorkerAssignment.ForcedFailure> isPlaceholder) {
-    return new ComponentTrust(
-        cutDigest,
-        cutStateBytes,
-        wasPipelined,
-        isStateLost,
-        generation,
-        dispute,
-        failures.stream()
-            .map(
-                failure ->
-                    new WorkerAssignment.ForcedFailure(
-                        failure.firstTick(),
-                        failure.lastEpoch(),
-                        failure.outputs(),
-                        failure.hasPlaceholderState() || isPlaceholder.test(failure)))
-            .toList(),
-        isCollectingOutputs);
+    return editFailures(
+        failure ->
+            new WorkerAssignment.ForcedFailure(
+                failure.firstTick(),
+                failure.lastEpoch(),
+                failure.outputs(),
+                failure.hasPlaceholderState() || isPlaceholder.test(failure)));
   }
 
   /** Drops the logged outputs that no replay from {@code cutTick} needs. */
   ComponentTrust withoutOutputsUpTo(long cutTick) {
-    return new ComponentTrust(
-        cutDigest,
-        cutStateBytes,
-        wasPipelined,
-        isStateLost,
-        generation,
-        dispute,
-        failures.stream().map(failure -> failure.withCut(cutTick)).toList(),
-        isCollectingOutputs);
+    return editFailures(failure -> failure.withCut(cutTick));
+  }
+
+  public boolean hasOutputReferences() {
+    return failures.stream()
+        .flatMap(failure -> Stream.ofNullable(failure.outputs()))
+        .flatMap(outputs -> outputs.outputs().stream())
+        .anyMatch(RecordedOutputs.Output::isReference);
+  }
+
+  public ComponentTrust withoutOutputReferences() {
+    return editFailures(
+        failure ->
+            new WorkerAssignment.ForcedFailure(
+                failure.firstTick(),
+                failure.lastEpoch(),
+                failure.outputs() == null ? null : failure.outputs().withoutReferences(),
+                failure.hasPlaceholderState()));
   }
 
   public ComponentTrust withFailure(WorkerAssignment.ForcedFailure failure, boolean losesState) {
@@ -175,6 +176,18 @@ public record ComponentTrust(
    * Makes the failures of the revision of {@code lastEpoch} cover that of {@code nextEpoch} too.
    */
   ComponentTrust extendFailures(long lastEpoch, long nextEpoch) {
+    return editFailures(
+        failure ->
+            failure.lastEpoch() == lastEpoch
+                ? new WorkerAssignment.ForcedFailure(
+                    failure.firstTick(),
+                    nextEpoch,
+                    failure.outputs(),
+                    failure.hasPlaceholderState())
+                : failure);
+  }
+
+  private ComponentTrust editFailures(UnaryOperator<WorkerAssignment.ForcedFailure> edit) {
     return new ComponentTrust(
         cutDigest,
         cutStateBytes,
@@ -182,17 +195,7 @@ public record ComponentTrust(
         isStateLost,
         generation,
         dispute,
-        failures.stream()
-            .map(
-                failure ->
-                    failure.lastEpoch() == lastEpoch
-                        ? new WorkerAssignment.ForcedFailure(
-                            failure.firstTick(),
-                            nextEpoch,
-                            failure.outputs(),
-                            failure.hasPlaceholderState())
-                        : failure)
-            .toList(),
+        failures.stream().map(edit).toList(),
         isCollectingOutputs);
   }
 }

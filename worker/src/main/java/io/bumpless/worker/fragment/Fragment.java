@@ -3,7 +3,6 @@ package io.bumpless.worker.fragment;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
-import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
@@ -37,6 +36,7 @@ public final class Fragment extends Job {
   private final long newestRevisionEpoch;
   private final long wcetUs;
   private final boolean stepsWhenAbsent;
+  private final Runnable onFetched = this::scheduleUnlessClosed;
   private WorkerAssignment.FragmentPlan plan;
   private FragmentInputs inputs;
   private @Nullable FragmentRecorder recorder;
@@ -196,7 +196,10 @@ public final class Fragment extends Job {
       return false;
     }
     long epoch = inputs.readFrames(nextTick);
-    if (!isValidEpoch(epoch) || (program == null && !compileProgram())) {
+    if (!isValidEpoch(epoch)
+        || (program == null && !compileProgram())
+        || !requireNonNull(program)
+            .loadLoggedOutputs(nextTick, services.outputFetcher(), onFetched)) {
       return false;
     }
     long rangeEndTick = inputs.getRangeEndTick();
@@ -303,6 +306,12 @@ public final class Fragment extends Job {
         : new FragmentRecorder(services, revisions, inputStreamIds, inputs.set);
   }
 
+  private void scheduleUnlessClosed() {
+    if (!isClosed) {
+      scheduleIfReady();
+    }
+  }
+
   private void scheduleIfReady() {
     if (recorder != null) {
       recorder.recordInputs(nextTick, replicas[0].getPlan().cutTick());
@@ -329,13 +338,8 @@ public final class Fragment extends Job {
     lastTick = checkpointTick >= nextTick ? checkpointTick : lastTick;
     for (Replica replica : replicas) {
       lastTick = Math.min(lastTick, replica.getImageRequests().getFirstTick());
-      for (RecordedOutputs logged : Program.listLoggedOutputs(replica)) {
-        RecordedOutputs.Output output = logged.findOutput(nextTick);
-        long outputEndTick = output == null ? logged.firstTick() : output.endTick();
-        lastTick = outputEndTick > nextTick ? Math.min(lastTick, outputEndTick - 1) : lastTick;
-      }
     }
-    return lastTick + 1;
+    return Math.min(lastTick + 1, requireNonNull(program).findLoggedRangeEndTick(nextTick));
   }
 
   private boolean compileProgram() {

@@ -9,12 +9,11 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Provenance;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.runtime.Clock;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.SubscriptionSet;
-import io.bumpless.worker.replica.Replica;
+import io.bumpless.worker.replica.OutputFetcher;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.scheduling.JobScheduler;
 import io.bumpless.worker.statistics.ReplicaStatistics;
@@ -46,7 +45,7 @@ final class Program implements Runnable {
       long identity,
       long wcetNs,
       long forcedFailureTick,
-      List<RecordedOutputs> loggedOutputs) {}
+      LoggedOutputs loggedOutputs) {}
 
   /**
    * What a step uses only while it runs. The programs of one thread share it, so that it stays in
@@ -117,7 +116,7 @@ final class Program implements Runnable {
               revision.getIdentity(),
               1000 * instance.getDefinition().wcetUs(),
               revision.getForcedFailureTick(),
-              listLoggedOutputs(revision.getReplica()));
+              new LoggedOutputs(revision.getReplica()));
       slotsByStream.put(revision.getReplica().getStreamId(), index);
     }
   }
@@ -131,6 +130,27 @@ final class Program implements Runnable {
     nextStepIndex = 0;
 
     hasComputed = false;
+  }
+
+  /**
+   * Returns true once the outputs that resolutions have fixed for {@code tick} are loaded. Until
+   * then, {@code onFetched} runs whenever one has arrived.
+   */
+  boolean loadLoggedOutputs(long tick, OutputFetcher fetcher, Runnable onFetched) {
+    boolean isLoaded = true;
+    for (Step step : steps) {
+      isLoaded &= step.loggedOutputs().loadOutput(tick, fetcher, onFetched);
+    }
+    return isLoaded;
+  }
+
+  /** Returns the end of the ticks from {@code tick} on in which no logged output changes. */
+  long findLoggedRangeEndTick(long tick) {
+    long endTick = Long.MAX_VALUE;
+    for (Step step : steps) {
+      endTick = Math.min(endTick, step.loggedOutputs().findRangeEndTick(tick));
+    }
+    return endTick;
   }
 
   void setSliceEndNs(long endNs) {
@@ -230,25 +250,13 @@ final class Program implements Runnable {
       hasComputed = true;
       clock.chargeCpu(step.wcetNs());
     }
-    for (int index = step.loggedOutputs().size() - 1; index >= 0; index--) {
-      RecordedOutputs.Output logged = step.loggedOutputs().get(index).findOutput(tick);
-      if (logged != null) {
-        output.wrap(logged.kind(), logged.payload(), 0, logged.payload().length);
-      }
-    }
+    step.loggedOutputs().replaceOutput(output);
     crc.reset();
     crc.update(output.array(), output.offset(), output.length());
     outputs.addValue(
         output,
         chainChecksum(checksum, (int) crc.getValue() + output.kind().ordinal()),
         provenance);
-  }
-
-  /** Returns the outputs that resolutions have fixed, oldest first. */
-  static List<RecordedOutputs> listLoggedOutputs(Replica replica) {
-    return replica.getPlan().failures().stream()
-        .flatMap(failure -> Stream.ofNullable(failure.outputs()))
-        .toList();
   }
 
   private static boolean isStepDue(ComponentDefinition definition, Value[] inputs) {

@@ -1,38 +1,51 @@
 package io.bumpless.worker.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.NodeRole;
-import io.bumpless.model.Value;
 import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.FrameLog;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Keeps, back to the cut, the outputs that a replay may be unable to compute again. A resolution
- * that fails their component logs them, so that its consumers lose no delivered tick.
+ * that fails their component logs them, so that its consumers lose no delivered tick. The newest
+ * are in memory. Older ones are in the {@link OutputSpill}, and are logged as references.
  */
 public final class OutputRecorder {
   private static final int MAX_TOTAL_BYTES = 32 << 20;
   private static final int MAX_STREAM_BYTES = 4 << 20;
 
   private final StreamHub hub;
-  private final Transport transport;
+  private final Environment environment;
+  private final OutputSpill spill;
   private final Map<Integer, Recording> recordingsByStream = new HashMap<>();
   private final Map<String, Boolean> isWorkerByNode = new HashMap<>();
   private final FrameBuilder builder = new FrameBuilder();
   private final Frame view = new Frame();
 
-  OutputRecorder(StreamHub hub, Transport transport) {
+  OutputRecorder(StreamHub hub, Environment environment) {
     this.hub = hub;
-    this.transport = transport;
+    this.environment = environment;
+    spill = new OutputSpill(environment);
+  }
+
+  /** Deletes what an earlier process has left on disk. Blocks on storage. */
+  public void deleteSpilledOutputs() throws IOException {
+    spill.deleteFiles();
   }
 
   /** Returns true if {@code streamId} is a component without a replica on {@code worker}. */
@@ -41,44 +54,47 @@ public final class OutputRecorder {
     return !publishers.isEmpty()
         && !publishers.contains(worker)
         && isWorkerByNode.computeIfAbsent(
-            publishers.getFirst(), node -> transport.getNodeNames(NodeRole.WORKER).contains(node));
+            publishers.getFirst(),
+            node -> environment.transport().getNodeNames(NodeRole.WORKER).contains(node));
   }
 
   /** Returns a writer for the stream's present generation. */
   public Writer openWriter(int streamId) {
     long generation = hub.getRoute(streamId).generation();
     return new Writer(
-        recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(generation)), generation);
+        recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation)),
+        generation);
   }
 
   /** Frees the recordings of the streams that the assignment no longer names. */
   public void discardUnassignedStreams() {
-    recordingsByStream.keySet().removeIf(streamId -> hub.getRoute(streamId).publishers().isEmpty());
+    for (int streamId : new TreeSet<>(recordingsByStream.keySet())) {
+      if (hub.getRoute(streamId).publishers().isEmpty()) {
+        requireNonNull(recordingsByStream.remove(streamId)).discardBefore(Long.MAX_VALUE);
+      }
+    }
   }
 
   public Optional<RecordedOutputs> copyOutputs(int streamId) {
-    Recording recording = recordingsByStream.get(streamId);
-    if (recording == null || recording.frames.getFrameCount() == 0) {
-      return Optional.empty();
-    }
-    FrameLog frames = recording.frames;
-    List<RecordedOutputs.Output> outputs = new ArrayList<>();
-    Value value = new Value();
-    for (long tick = frames.getFirstTick();
-        frames.readFrame(tick, view);
-        tick = view.getEndTick()) {
-      view.readValue(0, value);
-      outputs.add(new RecordedOutputs.Output(view.getEndTick(), value.kind(), value.copyPayload()));
-    }
-    return Optional.of(new RecordedOutputs(streamId, frames.getFirstTick(), outputs));
+    return Optional.ofNullable(recordingsByStream.get(streamId))
+        .flatMap(recording -> recording.copyOutputs(streamId, environment.nodeName()));
   }
 
-  private static final class Recording {
-    final FrameLog frames = new FrameLog();
-    long generation;
-
-    Recording(long generation) {
-      this.generation = generation;
+  public void handleFetch(String worker, WorkerPeerMessage.FetchOutput request) {
+    Consumer<byte[]> onPayload =
+        payload ->
+            environment
+                .transport()
+                .send(
+                    worker,
+                    Transport.TrafficClass.BULK,
+                    new WorkerPeerMessage.FetchedOutput(
+                        request.streamId(), request.tick(), payload));
+    Recording recording = recordingsByStream.get(request.streamId());
+    if (recording == null) {
+      onPayload.accept(new byte[0]);
+    } else {
+      recording.readPayload(request.tick(), request.reference(), onPayload);
     }
   }
 
@@ -118,17 +134,16 @@ public final class OutputRecorder {
         return false;
       }
       if (generation > recording.generation || tick > frames.getEndTick()) {
-        recording.generation = generation;
-        frames.restartAt(tick);
+        recording.restartAt(generation, tick);
       }
       return true;
     }
 
     private void appendSlot(Frame frame, int slot, long cutTick) {
-      frames.discardBefore(cutTick + 1);
+      recording.discardBefore(cutTick + 1);
       int maxBytes = Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingsByStream.size() + 1));
       while (frames.getSizeBytes() > maxBytes) {
-        frames.discardOldestFrame();
+        recording.spillOldestFrame();
       }
       builder.startFrame(frame.getTick(), frame.getEndTick(), frame.getEpoch(), 1);
       builder.copySlot(frame, slot);

@@ -1,0 +1,111 @@
+package io.bumpless.worker.replica;
+
+import io.bumpless.model.Value;
+import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.RecordedOutputs.Output;
+import io.bumpless.stream.Frame;
+import io.bumpless.stream.FrameLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The recorded outputs of one stream: the spilled ones, and then those in memory. */
+final class Recording {
+  final FrameLog frames = new FrameLog();
+  long generation;
+
+  private final OutputSpill spill;
+
+  /** By first tick. They end at the first tick of {@link #frames}. */
+  private final NavigableMap<Long, OutputSpill.Entry> spilled = new TreeMap<>();
+
+  /** By first tick, the outputs from before a restart that a resolution may reference. */
+  private final NavigableMap<Long, OutputSpill.Entry> collected = new TreeMap<>();
+
+  private boolean isCollected;
+
+  Recording(OutputSpill spill, long generation) {
+    this.spill = spill;
+    this.generation = generation;
+  }
+
+  /** Returns the outputs for a resolution, and keeps their payloads until the cut passes them. */
+  Optional<RecordedOutputs> copyOutputs(int streamId, String worker) {
+    if (frames.getFrameCount() == 0) {
+      return Optional.empty();
+    }
+    isCollected = true;
+    List<Output> outputs = new ArrayList<>();
+    spilled.values().forEach(entry -> outputs.add(entry.output()));
+    for (long tick = frames.getFirstTick();
+        tick < frames.getEndTick();
+        tick = outputs.getLast().endTick()) {
+      outputs.add(copyOutput(tick));
+    }
+    long firstTick = spilled.isEmpty() ? frames.getFirstTick() : spilled.firstKey();
+    return Optional.of(new RecordedOutputs(streamId, firstTick, outputs, List.of(worker)));
+  }
+
+  /** Passes the payload that {@code reference} stands for, or an empty one. */
+  void readPayload(long tick, Output reference, Consumer<byte[]> onPayload) {
+    for (NavigableMap<Long, OutputSpill.Entry> entries : List.of(collected, spilled)) {
+      Map.Entry<Long, OutputSpill.Entry> entry = entries.floorEntry(tick);
+      if (entry != null && entry.getValue().output().hasSameValue(reference)) {
+        spill.readPayload(entry.getValue(), onPayload);
+        return;
+      }
+    }
+    boolean isInMemory = tick >= frames.getFirstTick() && tick < frames.getEndTick();
+    onPayload.accept(isInMemory ? copyOutput(tick).payload() : new byte[0]);
+  }
+
+  void spillOldestFrame() {
+    spilled.put(frames.getFirstTick(), spill.addOutput(copyOutput(frames.getFirstTick())));
+    frames.discardOldestFrame();
+    if (spill.hasTooManyEntries()) {
+      spill.releaseEntry(spilled.pollFirstEntry().getValue());
+    }
+  }
+
+  /** Discards the outputs that end at or before {@code tick}. */
+  void discardBefore(long tick) {
+    frames.discardBefore(tick);
+    releaseEntries(spilled, tick);
+    releaseEntries(collected, tick);
+  }
+
+  void restartAt(long newGeneration, long tick) {
+    if (isCollected) {
+      while (frames.getFrameCount() > 0) {
+        spillOldestFrame();
+      }
+      spilled.forEach(
+          (firstTick, entry) ->
+              Optional.ofNullable(collected.putIfAbsent(firstTick, entry))
+                  .ifPresent(_ -> spill.releaseEntry(entry)));
+      spilled.clear();
+    }
+    releaseEntries(spilled, Long.MAX_VALUE);
+    isCollected = false;
+    generation = newGeneration;
+    frames.restartAt(tick);
+  }
+
+  private void releaseEntries(NavigableMap<Long, OutputSpill.Entry> entries, long endTick) {
+    while (!entries.isEmpty() && entries.firstEntry().getValue().output().endTick() <= endTick) {
+      spill.releaseEntry(entries.pollFirstEntry().getValue());
+    }
+  }
+
+  private Output copyOutput(long tick) {
+    Frame frame = new Frame();
+    Value value = new Value();
+    frames.readFrame(tick, frame);
+    frame.readValue(0, value);
+    return new Output(frame.getEndTick(), value.kind(), value.copyPayload());
+  }
+}
