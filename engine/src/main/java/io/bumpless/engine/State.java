@@ -57,6 +57,14 @@ public final class State implements AutoCloseable {
     return new Snapshot(header.encode(), tables.freeze(policy));
   }
 
+  /**
+   * Lets a running {@link Migration} convert the records that the last step wrote. Returns false if
+   * there is none.
+   */
+  public boolean migrateWrites() {
+    return tables.notifyObservers();
+  }
+
   /** Frees the memory once no snapshot, migration or rehearsal reads it. */
   @Override
   public void close() {

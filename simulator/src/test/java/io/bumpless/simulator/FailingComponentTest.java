@@ -30,7 +30,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A component whose steps fail keeps its state through plans and through a restore. */
@@ -124,10 +124,14 @@ class FailingComponentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reportsUnloadableCodeAndResumesAfterAChange(boolean isRemoval) throws IOException {
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void reportsUnloadableCodeAndResumesAfterAChange(boolean isRemoval, boolean hasCut)
+      throws IOException {
     fixture.applyNetwork(createNetwork(1, 0));
-    fixture.waitForNextCut();
+    if (hasCut) {
+      fixture.waitForNextCut();
+    }
+    assertThat(fixture.fetchStatus().regions().getFirst().cutTick() > 0).isEqualTo(hasCut);
     restartWorkersWithoutJar();
     fixture.waitUntil(
         () ->

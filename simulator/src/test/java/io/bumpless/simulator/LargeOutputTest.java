@@ -1,6 +1,5 @@
 package io.bumpless.simulator;
 
-import io.bumpless.simulator.SimulatedOperator.Activation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.ManagerSettings;
@@ -9,6 +8,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
+import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

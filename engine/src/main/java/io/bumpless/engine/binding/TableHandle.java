@@ -1,6 +1,7 @@
 package io.bumpless.engine.binding;
 
 import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.memory.GrowthGuard;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableLayout;
@@ -40,6 +41,7 @@ final class TableHandle implements Table {
           "table %s has %s of at most %s records; cannot add %s"
               .formatted(layout.name(), recordCount, layout.maxRecordCount(), addedRecordCount));
     }
+    GrowthGuard.SYSTEM.checkGrowth(addedRecordCount * recordBytes);
     // A migration must convert the new records, also those that stay zero.
     prepareWrite(table.getSizeBytes(), addedRecordCount * recordBytes);
     table.setRecordCount(recordCount + addedRecordCount);

@@ -129,12 +129,21 @@ public final class TableSet extends ReferenceCounted {
     dropReference();
   }
 
-  private void beginSharedStep() {
+  /** Lets the observers read the writes of the last step. Returns false if there was none. */
+  public boolean notifyObservers() {
+    if (!isShared || observers.isEmpty()) {
+      return false;
+    }
     for (int i = observers.size() - 1; i >= 0; i--) {
       if (!observers.get(i).observeWrites()) {
         observers.remove(i);
       }
     }
+    return true;
+  }
+
+  private void beginSharedStep() {
+    notifyObservers();
     for (int i = snapshots.size() - 1; i >= 0; i--) {
       if (!snapshots.get(i).tryAddReference()) {
         snapshots.remove(i);

@@ -170,6 +170,17 @@ public record Observation(
     return times[(times.length - 1) / 2];
   }
 
+  /**
+   * Returns true if every host of {@code component} fails to load its revision of {@code epoch}.
+   */
+  public boolean isUnloadable(DeployedComponent component, long epoch) {
+    return component.hosting().hosts().stream()
+        .allMatch(
+            host ->
+                listLoadFailures(host, component.streamId()).stream()
+                    .anyMatch(failure -> failure.epoch() == epoch));
+  }
+
   /** Returns the activated revisions of a component that {@code worker} cannot load. */
   public List<WorkerReport.Failure> listLoadFailures(String worker, int streamId) {
     WorkerReport.Status status = workers.get(worker);

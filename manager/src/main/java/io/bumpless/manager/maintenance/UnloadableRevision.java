@@ -26,11 +26,7 @@ record UnloadableRevision(long epoch, long firstTick) {
           Math.max(component.cutTick() + 1, deployment.getActivationTick(revision.epoch()));
       if (revision.equals(deployment.findRevisionAt(component, firstTick))
           && !deployment.isFailedAt(component, firstTick)
-          && component.hosting().hosts().stream()
-              .allMatch(
-                  host ->
-                      evidence.observation.listLoadFailures(host, component.streamId()).stream()
-                          .anyMatch(failure -> failure.epoch() == revision.epoch()))) {
+          && evidence.observation.isUnloadable(component, revision.epoch())) {
         return new UnloadableRevision(revision.epoch(), firstTick);
       }
     }

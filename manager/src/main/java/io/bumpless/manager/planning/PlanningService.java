@@ -2,7 +2,9 @@ package io.bumpless.manager.planning;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -48,7 +50,7 @@ public final class PlanningService {
             context,
             requestId,
             network,
-            replacedStateBytes,
+            addStatelessComponents(network, replacedStateBytes),
             inspection -> {
               inspections.remove(requestId);
               onInspection.accept(inspection);
@@ -148,6 +150,31 @@ public final class PlanningService {
                   onPreview.accept(
                       new ChangePreview(plan.report(), inspection.diff(), undoneEdits)));
         });
+  }
+
+  /**
+   * Adds the redefined components that have no state to pass on: none is stored yet, and no host
+   * can load the code that would compute one.
+   */
+  private Map<String, Long> addStatelessComponents(
+      Network network, Map<String, Long> replacedStateBytes) {
+    DesiredState desired = context.getState().getDesired();
+    Observation observation = context.monitor().observe();
+    Map<String, Long> sizesByName = new TreeMap<>(replacedStateBytes);
+    for (DeployedComponent component : desired.deployment().listRunningComponents()) {
+      ComponentSpec running = component.spec();
+      if (observation.isUnloadable(component, component.creationEpoch())
+          && desired.deployment().hasNoCheckpoint(component)
+          && !desired.savedStates().originsByStream().containsKey(component.streamId())
+          && network.components().stream()
+              .anyMatch(
+                  spec ->
+                      spec.name().equals(running.name())
+                          && !spec.definition().equals(running.definition()))) {
+        sizesByName.putIfAbsent(running.name(), 0L);
+      }
+    }
+    return sizesByName;
   }
 
   /** An unknown import or component is refused once the change is submitted. */

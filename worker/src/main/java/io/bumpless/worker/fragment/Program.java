@@ -19,7 +19,6 @@ import io.bumpless.worker.scheduling.JobScheduler;
 import io.bumpless.worker.statistics.ReplicaStatistics;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2IntHashMap;
@@ -76,6 +75,7 @@ final class Program implements Runnable {
   private long sliceEndNs;
 
   private boolean hasComputed;
+  private boolean hasOverrun;
   private boolean hasCrashed;
 
   /**
@@ -130,6 +130,7 @@ final class Program implements Runnable {
     nextStepIndex = 0;
 
     hasComputed = false;
+    hasOverrun = false;
   }
 
   /**
@@ -169,6 +170,11 @@ final class Program implements Runnable {
         runStep(step, tick, buffers);
         nowNs = clock.getMonotonicNs();
         durationsNs[nextStepIndex] = nowNs - startNs;
+        // A conversion can take far longer than its step, and must leave the event loop with it.
+        if (step.state().migrateWrites()) {
+          nowNs = clock.getMonotonicNs();
+        }
+        hasOverrun |= nowNs - startNs > JobScheduler.getOverrunNs(step.wcetNs());
       } while (++nextStepIndex < steps.length
           && steps[nextStepIndex].wcetNs() <= sliceEndNs - nowNs);
     } catch (VirtualMachineError e) {
@@ -200,8 +206,7 @@ final class Program implements Runnable {
   }
 
   boolean hasOverrun() {
-    return IntStream.range(0, nextStepIndex)
-        .anyMatch(index -> durationsNs[index] > JobScheduler.getOverrunNs(steps[index].wcetNs()));
+    return hasOverrun;
   }
 
   /** Records the complete tick's steps. Unlike they, it runs on the event loop. */

@@ -1,0 +1,96 @@
+package io.bumpless.engine.memory;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Keeps growing tables from exhausting the machine. Their pages are mapped on first use, so no
+ * allocation fails: the kernel would kill the process, with all its other components.
+ */
+public final class GrowthGuard {
+  public static final GrowthGuard SYSTEM = new GrowthGuard(Path.of("/"));
+
+  private static final long CHECK_INTERVAL_BYTES = 8 << 20;
+
+  /** Remains for the heap, the page cache and the growth until the next check. */
+  private static final long RESERVED_BYTES = 192 << 20;
+
+  private final Path root;
+  private final AtomicLong uncheckedBytes = new AtomicLong();
+
+  /** {@code root} contains {@code proc} and {@code sys}. */
+  GrowthGuard(Path root) {
+    this.root = root;
+  }
+
+  /**
+   * Must precede each growth of a table.
+   *
+   * @throws OutOfMemoryError if the machine, or a control group of this process, is nearly full
+   */
+  public void checkGrowth(long sizeBytes) {
+    if (uncheckedBytes.addAndGet(sizeBytes) < CHECK_INTERVAL_BYTES) {
+      return;
+    }
+    if (readAvailableBytes() - sizeBytes < RESERVED_BYTES) {
+      FreedMemory.release(Long.MAX_VALUE);
+      long availableBytes = readAvailableBytes();
+      if (availableBytes - sizeBytes < RESERVED_BYTES) {
+        throw new OutOfMemoryError(
+            "a table cannot grow by sizeBytes=%d: the machine has availableBytes=%d"
+                .formatted(sizeBytes, availableBytes));
+      }
+    }
+    uncheckedBytes.set(0);
+  }
+
+  private long readAvailableBytes() {
+    long availableKib = findValue(readLines(root.resolve("proc/meminfo")), "MemAvailable:", -1);
+    long availableBytes = availableKib < 0 ? Long.MAX_VALUE : availableKib << 10;
+    Path hierarchy = root.resolve("sys/fs/cgroup");
+    for (String line : readLines(root.resolve("proc/self/cgroup"))) {
+      for (Path group = line.startsWith("0::/") ? hierarchy.resolve(line.substring(4)) : null;
+          group != null && group.startsWith(hierarchy);
+          group = group.getParent()) {
+        availableBytes = Math.min(availableBytes, readGroupHeadroom(group));
+      }
+    }
+    return availableBytes;
+  }
+
+  /** The page cache counts as available, as in {@code MemAvailable}. */
+  private static long readGroupHeadroom(Path group) {
+    long maxBytes = findValue(readLines(group.resolve("memory.max")), "", -1);
+    if (maxBytes < 0) {
+      return Long.MAX_VALUE;
+    }
+    List<String> statistics = readLines(group.resolve("memory.stat"));
+    return maxBytes
+        - findValue(readLines(group.resolve("memory.current")), "", 0)
+        + findValue(statistics, "active_file ", 0)
+        + findValue(statistics, "inactive_file ", 0);
+  }
+
+  /** Returns the number after {@code prefix} at the start of a line. */
+  private static long findValue(List<String> lines, String prefix, long defaultValue) {
+    return lines.stream()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.substring(prefix.length()).replace("kB", "").strip())
+        .filter(text -> text.matches("\\d{1,18}"))
+        .mapToLong(Long::parseLong)
+        .findFirst()
+        .orElse(defaultValue);
+  }
+
+  /** A file that this system lacks sets no limit. */
+  private static List<String> readLines(Path file) {
+    try {
+      return Files.readAllLines(file);
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.bumpless.engine.memory;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GrowthGuardTest {
+  private static final long GROWTH_BYTES = 16 << 20;
+
+  @TempDir private Path root;
+
+  @Test
+  void refusesEveryGrowthWhileTheMachineIsNearlyFull() throws IOException {
+    GrowthGuard guard = new GrowthGuard(root);
+    writeFile("proc/meminfo", "MemFree: 1 kB\nMemAvailable:    1000000 kB\n");
+    guard.checkGrowth(GROWTH_BYTES);
+
+    writeFile("proc/meminfo", "MemAvailable:     100000 kB\n");
+
+    assertThatThrownBy(() -> guard.checkGrowth(GROWTH_BYTES))
+        .isInstanceOf(OutOfMemoryError.class)
+        .hasMessageContaining("availableBytes=102400000");
+    assertThatThrownBy(() -> guard.checkGrowth(8)).isInstanceOf(OutOfMemoryError.class);
+  }
+
+  @Test
+  void countsTheLimitOfAParentGroupWithoutItsPageCache() throws IOException {
+    GrowthGuard guard = new GrowthGuard(root);
+    writeFile("proc/self/cgroup", "0::/grid/worker\n");
+    writeFile("sys/fs/cgroup/grid/worker/memory.max", "max\n");
+    writeFile("sys/fs/cgroup/grid/memory.max", "1000000000\n");
+    writeFile("sys/fs/cgroup/grid/memory.current", "990000000\n");
+    writeFile("sys/fs/cgroup/grid/memory.stat", "inactive_file 400000000\nactive_file 0\n");
+    guard.checkGrowth(GROWTH_BYTES);
+
+    writeFile("sys/fs/cgroup/grid/memory.stat", "inactive_file 2\nactive_file 1\n");
+
+    assertThatThrownBy(() -> guard.checkGrowth(GROWTH_BYTES))
+        .hasMessageContaining("availableBytes=10000003");
+  }
+
+  @Test
+  void allowsGrowthOnASystemThatReportsNoMemory() {
+    assertThatCode(() -> new GrowthGuard(root).checkGrowth(GROWTH_BYTES))
+        .doesNotThrowAnyException();
+  }
+
+  private void writeFile(String name, String content) throws IOException {
+    Files.createDirectories(root.resolve(name).getParent());
+    Files.writeString(root.resolve(name), content);
+  }
+}
