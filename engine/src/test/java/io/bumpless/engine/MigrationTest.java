@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MigrationTest {
   private static final int RECORD_COUNT = 5000;
@@ -95,6 +96,38 @@ class MigrationTest {
 
     assertThat(conversionCount).hasValue(3);
     assertIncremented(migration.finish());
+  }
+
+  @Test
+  void leavesNoConversionToTheEventLoopOnceTheStepsThreadHasMigratedItsWrites() {
+    AtomicInteger conversionCount = new AtomicInteger();
+    assertThat(state.migrateWrites()).isFalse();
+    Migration migration = startIncrement(conversionCount::incrementAndGet);
+    migration.advance(Long.MAX_VALUE);
+    setValue(7, 41);
+
+    assertThat(state.migrateWrites()).isTrue();
+    conversionCount.set(0);
+    migration.catchUp();
+
+    assertThat(conversionCount).hasValue(0);
+    assertIncremented(migration.finish());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 63: every step waits for the conversion of the records that it has written")
+  void convertsARecordThatEveryStepWritesOnlyAtTheSwitch() {
+    AtomicInteger conversionCount = new AtomicInteger();
+    try (Migration migration = startIncrement(conversionCount::incrementAndGet)) {
+      migration.advance(Long.MAX_VALUE);
+      conversionCount.set(0);
+
+      for (int value = 0; value < 10; value++) {
+        setValue(7, value);
+      }
+
+      assertThat(conversionCount).hasValue(0);
+    }
   }
 
   @Test

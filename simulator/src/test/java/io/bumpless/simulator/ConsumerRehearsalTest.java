@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unchanged consumer is checked on the outputs of its changed producer. */
 class ConsumerRehearsalTest {
@@ -56,6 +58,18 @@ class ConsumerRehearsalTest {
     assertThat(change.state()).as(change.reason()).isEqualTo(expected);
     assertThat(change.reason().contains("consumer on worker-"))
         .isEqualTo(expected == ChangeState.ROLLED_BACK);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 146: a consumer without live inputs is not checked")
+  void checksAConsumerWhoseSubstationIsSilent() {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.applyNetwork(createNetwork(24));
+    fixture.feed.setSubstations(List.of());
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.applyNetwork(createNetwork(16)).state()).isEqualTo(ChangeState.ROLLED_BACK);
   }
 
   private static Network createChain(int producerBytes) {

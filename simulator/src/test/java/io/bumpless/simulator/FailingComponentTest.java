@@ -23,6 +23,8 @@ import io.bumpless.protocol.api.StateService;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -138,9 +140,7 @@ class FailingComponentTest {
             fixture.fetchStatus().problems().stream()
                 .anyMatch(problem -> problem.formatSummary().contains("do not have the JAR")),
         "status names the cause");
-    byte[] rebuiltJar = Arrays.copyOf(JAR, JAR.length + 1);
-    String rebuiltSha256 = Sha256.computeHex(rebuiltJar);
-    fixture.callLeader(service -> service.storeArtifact(rebuiltSha256, rebuiltJar));
+    String rebuiltSha256 = uploadRebuiltJar();
 
     ChangeStatus change =
         fixture.applyNetwork(
@@ -155,6 +155,34 @@ class FailingComponentTest {
         .filteredOn(result -> result.tick() >= change.activationTick() && result.command() != null)
         .isNotEmpty()
         .noneMatch(result -> result.hasFailed());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 145: the successor of unloadable code lacks the ticks since the last cut")
+  void successorOfUnloadableCodeKeepsTheDeliveredTicks() throws IOException {
+    fixture.applyNetwork(createNetwork(1, 0));
+    fixture.waitForNextCut();
+    long cutTick = fixture.fetchStatus().regions().getFirst().cutTick();
+    // Snapshots are 40 ticks apart.
+    fixture.waitUntil(() -> (getCurrentTick() - cutTick) % 40 / 5 == 4, "time advances");
+    long deliveredTick = getCurrentTick() - 5;
+    fixture.feed.setSubstations(List.of());
+    restartWorkersWithoutJar();
+
+    fixture.applyNetwork(createNetwork(2, Long.MAX_VALUE, uploadRebuiltJar()));
+    fixture.feed.setSubstations(List.of());
+    fixture.waitForNextCut();
+
+    byte[] image = exportImage(fixture);
+    ByteBuffer lastTick = ByteBuffer.wrap(image, image.length - Long.BYTES, Long.BYTES);
+    assertThat(lastTick.order(ByteOrder.LITTLE_ENDIAN).getLong()).isGreaterThan(deliveredTick);
+  }
+
+  private String uploadRebuiltJar() {
+    byte[] rebuiltJar = Arrays.copyOf(JAR, JAR.length + 1);
+    String rebuiltSha256 = Sha256.computeHex(rebuiltJar);
+    fixture.callLeader(service -> service.storeArtifact(rebuiltSha256, rebuiltJar));
+    return rebuiltSha256;
   }
 
   private void restartWorkersWithoutJar() throws IOException {

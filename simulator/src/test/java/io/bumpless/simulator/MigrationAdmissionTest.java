@@ -10,14 +10,26 @@ import io.bumpless.protocol.api.PlanReport;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MigrationAdmissionTest {
   private static final byte[] JAR = DefectiveArtifact.createJar(GrowingType.class);
   private static final String SHA256 = Sha256.computeHex(JAR);
   private static final long MEMORY_BYTES = 16 << 20;
 
+  private final FaultFixture fixture = createCluster();
+
   @Test
-  void countsTheGrownRecordsAtTheirNewSize() {
+  @ExpectedToFail("Bug 10: only the machine's free memory limits a table's growth after admission")
+  void stopsGrowthAtTheMemoryOfAWorker() {
+    fixture.applyNetwork(createNetwork(512));
+    fixture.runSeconds(3);
+
+    assertThat(fixture.testbed.cluster.getWorker("worker-0").listIdleStates())
+        .allMatch(state -> state.getSizeBytes() <= MEMORY_BYTES);
+  }
+
+  private static FaultFixture createCluster() {
     List<Topology.Node> nodes =
         SimulatedCluster.createTopology(3, 3, 3, 0).nodes().stream()
             .map(node -> new Topology.Node(node.name(), node.role(), node.zone(), MEMORY_BYTES))
@@ -25,6 +37,11 @@ class MigrationAdmissionTest {
     FaultFixture fixture =
         new FaultFixture(1, new Topology(nodes, List.of()), SimulatedCluster.MANAGER_SETTINGS);
     fixture.testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    return fixture;
+  }
+
+  @Test
+  void countsTheGrownRecordsAtTheirNewSize() {
     fixture.applyNetwork(createNetwork(8));
     fixture.runSeconds(3);
 

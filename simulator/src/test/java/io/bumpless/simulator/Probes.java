@@ -55,7 +55,7 @@ final class Probes {
     return new Network(NetworkGenerator.TIMING, substations, List.of(components));
   }
 
-  private static ComponentDefinition createDefinition(
+  static ComponentDefinition createDefinition(
       String name, String version, String input, long wcetUs, Map<String, String> params) {
     return new ComponentDefinition(
         name,

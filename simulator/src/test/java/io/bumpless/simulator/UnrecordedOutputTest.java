@@ -1,0 +1,87 @@
+package io.bumpless.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Sha256;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.simulator.DefectiveType.Defect;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Delivered outputs that no replay reproduces, and that no running worker has recorded. */
+class UnrecordedOutputTest {
+  private static final byte[] JAR = DefectiveArtifact.createJar(FieldCounterType.class);
+  private static final String SHA256 = Sha256.computeHex(JAR);
+
+  private final FaultFixture fixture =
+      new FaultFixture(1, SimulatedCluster.createTopology(3, 3, 3, 0), ManagerSettings.DEFAULT);
+  private final Testbed testbed = fixture.testbed;
+
+  @Test
+  @ExpectedToFail("Bug 1: recorded outputs do not survive a restart of all workers that have them")
+  void consumerOfANondeterministicComponentKeepsItsSumThroughAPowerLoss() {
+    testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    long firstTick = testbed.getCurrentTick() + 200;
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            createComponent("counter", "a", Map.of("first_tick", Long.toString(firstTick))),
+            createComponent("a-relay", "counter", Map.of())));
+    fixture.waitForCutAfter(firstTick + 100);
+    fixture.runSeconds(2);
+
+    fixture.restartNodes(testbed.getNames(NodeRole.WORKER));
+    fixture.runSeconds(3);
+
+    assertThat(
+            testbed.feed.getResults().values().stream()
+                .filter(result -> result.command() != null)
+                .sorted(Comparator.comparingLong(CycleResult::tick))
+                .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
+                .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong()))
+        .isSorted();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3: a gateway that was down takes a lost state's commands from the replay")
+  void returningGatewayLogsTheDeliveredCommandsOfALostState() {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));
+    fixture.waitForCutAfter(0);
+    fixture.simulation.getNode("gateway-2").crash();
+    fixture.runSeconds(1);
+    // The client must resolve the following cycles at the returning gateway.
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, _) -> !receiver.equals("client") || sender.equals("gateway-2"));
+    long firstTick = testbed.getCurrentTick() + 1;
+    fixture.runSeconds(1);
+    testbed.getNames(NodeRole.WORKER).forEach(fixture::replaceDisk);
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+
+    fixture.simulation.getNode("gateway-2").start();
+    fixture.runSeconds(5);
+
+    assertThat(testbed.feed.getResults().values())
+        .filteredOn(result -> result.tick() >= firstTick && result.tick() < firstTick + 10)
+        .isNotEmpty()
+        .noneMatch(CycleResult::hasFailed);
+  }
+
+  private static ComponentSpec createComponent(
+      String name, String input, Map<String, String> params) {
+    return new ComponentSpec(
+        Probes.createDefinition(name, "1", input, 200, params).withArtifact(SHA256), 3, List.of());
+  }
+}
