@@ -123,6 +123,11 @@ public record WorkerAssignment(
       this(firstTick, lastEpoch, null);
     }
 
+    /** Returns one that only fixes {@code outputs}. No revision has epoch 0, so no step fails. */
+    public static ForcedFailure ofOutputs(RecordedOutputs outputs) {
+      return new ForcedFailure(0, 0, outputs);
+    }
+
     /** Returns the first tick from which consumers see only failed steps. */
     public long getFirstVisibleTick() {
       return outputs == null ? firstTick : Math.max(firstTick, outputs.getEndTick());

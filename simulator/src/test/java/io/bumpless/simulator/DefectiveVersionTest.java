@@ -5,6 +5,7 @@ import static io.bumpless.simulator.Probes.createProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Codec;
@@ -14,6 +15,7 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +75,24 @@ class DefectiveVersionTest {
         0,
         new Activation(
             createRegions(1, Defect.THROW, defectTick), fixture.activations.getFirst().status()));
+    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  @Test
+  void consumerOfTwoNondeterministicStagesKeepsTheDeliveredTicks() {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
+    fixture.applyNetwork(createChain(1, Defect.DIVERGE_IN_FIELD, defectTick));
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.waitForCutAfter(defectTick);
+
+    fixture.applyNetwork(createChain(2, Defect.NONE, 0));
+    fixture.runSeconds(1);
+
+    fixture.activations.set(
+        0,
+        new Activation(
+            createChain(1, Defect.THROW, defectTick), fixture.activations.getFirst().status()));
     new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
   }
 
@@ -146,6 +167,20 @@ class DefectiveVersionTest {
         .flatMap(component -> component.failures().stream())
         .map(WorkerAssignment.ForcedFailure::firstTick)
         .toList();
+  }
+
+  private static Network createChain(int version, Defect defect, long defectTick) {
+    BiFunction<String, String, ComponentSpec> stages =
+        (name, input) ->
+            new ComponentSpec(
+                DefectiveArtifact.createDefinition(
+                    createProbe(name, version, input).definition(), version, defect, defectTick),
+                3,
+                List.of());
+    return createNetwork(
+        stages.apply("filter", "a"),
+        stages.apply("estimator", "filter"),
+        createProbe("a-relay", 1, "estimator"));
   }
 
   private static Network createRegions(int version, Defect defect, long defectTick) {

@@ -91,12 +91,18 @@ final class DisputeResolver {
     List<RecomputationVote> causes =
         candidates.stream().filter(vote -> vote.isComplete(isExcused)).toList();
     if (!causes.isEmpty()) {
-      boolean isCollecting = false;
-      for (RecomputationVote cause : causes) {
-        isCollecting |= cause.isRecorded() && resolution.requestOutputs(cause.component);
-      }
-      if (!isCollecting && areGatewaysFenced()) {
-        causes.forEach(cause -> failComponent(cause, dispute));
+      List<RecomputationVote> recorded =
+          unconfirmed.stream().filter(RecomputationVote::isRecorded).toList();
+      if (collectOutputs(recorded) && areGatewaysFenced()) {
+        long failureTick = Long.MAX_VALUE;
+        for (RecomputationVote cause : causes) {
+          failureTick = Math.min(failureTick, failComponent(cause, dispute));
+        }
+        for (RecomputationVote vote : recorded) {
+          if (!causes.contains(vote)) {
+            preserveOutputs(vote, dispute, failureTick);
+          }
+        }
         restartFromCut(null);
       }
     } else if (mayRetry
@@ -126,14 +132,53 @@ final class DisputeResolver {
     return first.isEmpty() ? unconfirmed : first;
   }
 
-  private void failComponent(RecomputationVote cause, ComponentTrust.Dispute dispute) {
-    long[] acceptedEndTicks =
-        LongStream.concat(
-                listAcceptedEndTicks(cause.component),
-                dispute.isOverSnapshots() || cause.hasUnvotedReplicas()
-                    ? listUnreportedEndTicks()
-                    : LongStream.empty())
-            .toArray();
+  /** Requests the recorded outputs, and returns true once the hosts that are up report them. */
+  private boolean collectOutputs(List<RecomputationVote> votes) {
+    boolean isCollected = true;
+    for (RecomputationVote vote : votes) {
+      isCollected &=
+          !resolution.requestOutputs(vote.component)
+              && vote.component.hosting().hosts().stream()
+                  .filter(observation::isUp)
+                  .allMatch(observation.currentNodes()::contains);
+    }
+    return isCollected;
+  }
+
+  /**
+   * Logs the outputs of a component that has differed too, but is not failed. It may only have read
+   * a cause, or be as unable to reproduce them.
+   */
+  private void preserveOutputs(
+      RecomputationVote vote, ComponentTrust.Dispute dispute, long failureTick) {
+    long acceptedEndTick = LongStream.of(listDeliveredEndTicks(vote, dispute)).max().orElse(0);
+    RecordedOutputs outputs =
+        resolution.reserveOutputs(
+            OutputVote.mergeRecordings(
+                evidence,
+                vote.component,
+                Math.min(dispute.tick(), acceptedEndTick),
+                Math.max(Math.min(dispute.tick(), failureTick), acceptedEndTick)));
+    if (outputs != null) {
+      resolution.updateTrust(
+          vote.component,
+          trust -> trust.withFailure(WorkerAssignment.ForcedFailure.ofOutputs(outputs), false));
+    }
+  }
+
+  /** Returns the ticks before which gateways may have delivered what depends on the component. */
+  private long[] listDeliveredEndTicks(RecomputationVote vote, ComponentTrust.Dispute dispute) {
+    return LongStream.concat(
+            listAcceptedEndTicks(vote.component),
+            dispute.isOverSnapshots() || vote.hasUnvotedReplicas()
+                ? listUnreportedEndTicks()
+                : LongStream.empty())
+        .toArray();
+  }
+
+  /** Returns the first tick at which consumers see the failure. */
+  private long failComponent(RecomputationVote cause, ComponentTrust.Dispute dispute) {
+    long[] acceptedEndTicks = listDeliveredEndTicks(cause, dispute);
     long acceptedEndTick = LongStream.of(acceptedEndTicks).max().orElse(0);
     RecordedOutputs outputs =
         OutputVote.mergeRecordings(
@@ -161,6 +206,7 @@ final class DisputeResolver {
             + failure.getFirstVisibleTick()
             + " fails until a change replaces, resets or removes the component",
         cause.component.spec().name());
+    return failure.getFirstVisibleTick();
   }
 
   private boolean areGatewaysFenced() {

@@ -66,7 +66,9 @@ public record ComponentTrust(
         isStateLost && digest == null,
         generation,
         dispute,
-        failures.stream().filter(failure -> failure.lastEpoch() >= firstEpoch).toList(),
+        failures.stream()
+            .filter(failure -> failure.lastEpoch() >= firstEpoch || failure.outputs() != null)
+            .toList(),
         isCollectingOutputs);
   }
 
