@@ -252,3 +252,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 163: the Python client forgot revocations](bug-163-python-forgets-revocations.md)
 - [Bug 164: two-digit years depended on the real clock](bug-164-two-digit-years.md)
 - [Bug 165: A torn write is taken for a flipped bit, and a flipped length for a torn write](bug-165-torn-write-or-flipped-bit.md)
+- [Bug 167: nondeterministic components in series lose delivered ticks](bug-167-nondeterministic-stages-in-series.md)
+- [Bug 170: two replicas that differ confirm a restore point](bug-170-restore-point-of-differing-pair.md)
+- [Bug 171: a repeated export id returns another component's state](bug-171-export-id-of-another-component.md)
+- [Bug 172: one faulty read deletes a good snapshot](bug-172-faulty-read-deletes-snapshot.md)

@@ -7,14 +7,21 @@ It was a documented limit; a model that checked client histories reproduced it. 
 **Fix.** Workers record the outputs of components from JARs back to the cut. Before it fails one, the manager collects the recordings, and logs the most frequent output of each
 tick that a gateway may have delivered. Every replay takes those instead of what the step computes, so the failure starts after them.
 
+At first a recording ended at 4 MiB, and a resolution at 8 MiB. Older outputs now go to unsynced files. The resolution logs their length and checksum, and a
+replay fetches each from a worker that has it. If none has, the step's own output counts if it has that checksum.
+
 | rejected option | reason |
 | --- | --- |
 | Continue from one pipeline's running states | They contain the disputed steps, whose commands have no quorum |
 | Create a new instance for the replay | It resets this field, but not one that was set before the cut |
-| Write every output to disk | It multiplies the workers' writes, for a case that the SDK forbids |
+| Sync every output before its delivery | It adds an fsync to each cycle, for a case that the SDK forbids. Nothing less survives a power loss |
+| Request a cut when a recording nears its bound | A cut takes seconds, and 4 MiB can be four ticks |
+| Log all payloads in several entries | Every manager and assignment would hold them |
 
 **Cost.** One copy per recorded output, up to 32 MiB of them per worker in buffers of up to twice that size, one more log entry per failure, and version 3 of the node protocol and of the managers' log.
 
-**Not covered.** Outputs beyond 4 MiB per component and cut interval (less on a worker that records more than eight), beyond 8 MiB per resolution, or that only restarted workers had. Those ticks still fail.
+Outputs beyond the memory cost one write to the page cache, and up to 32 MiB more heap.
 
-**Test.** `DefectiveVersionTest` and the simulator, with `DIVERGE_IN_FIELD`.
+**Not covered.** Outputs that only restarted workers had, or that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take.
+
+**Tests.** `DefectiveVersionTest`, `LargeOutputTest` and the simulator, with `DIVERGE_IN_FIELD`. `UnrecordedOutputTest` shows the restart, and is expected to fail.

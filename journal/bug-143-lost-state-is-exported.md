@@ -9,6 +9,9 @@ and `revert --restore-state` started from it.
 and automatic reverts do not count it as a defect. A component that was failed in a restored backup is treated likewise, because a backup
 does not say why it failed.
 
-**Cost.** One field in formats 3. A loss that an earlier release logged is recognized only until its first cut.
+A loss that an earlier release logged gets that mark when its entry is replayed. In a snapshot of that release, only the audit record names it, so the
+snapshot is migrated from there.
 
-**Tests.** `FailingComponentTest.refusesToExportALostStateAfterACut` and `keepsNoRestorePointOfALostStateAfterACut`.
+**Cost.** One field in formats 3. If that audit line omits names, every failed component without a later line counts as lost.
+
+**Tests.** `FailingComponentTest.refusesToExportALostStateAfterACut` and `keepsNoRestorePointOfALostStateAfterACut`; `FormatTwoStateLossTest`.

@@ -9,6 +9,8 @@ JAR nor a removal ended the stall.
 resolution fails its remaining steps, which a placeholder instance runs. Failing them at once was rejected: until an operator decides, a
 restart without the cause still recovers every step.
 
-**Cost.** The successor continues from the state at the cut. Before a component's first cut there is no state to pass on, so it must be removed instead.
+Before a component's first cut there is no state to pass on, so its replacement never became prepared. That is now planned as a reset.
 
-**Test.** `FailingComponentTest.reportsUnloadableCodeAndResumesAfterAChange`.
+**Cost.** The successor continues from the state at the cut, and so lacks the inputs since. Only the old code can compute that state.
+
+**Test.** `FailingComponentTest.reportsUnloadableCodeAndResumesAfterAChange`. `successorOfUnloadableCodeKeepsTheDeliveredTicks` is expected to fail.

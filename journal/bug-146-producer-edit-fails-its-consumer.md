@@ -2,12 +2,14 @@
 
 Found by a model that tested the clients. A change removed a phasor from an aggregator. It was applied, and the stage that read the phasor threw at every tick.
 
-**Cause.** Only edited components, and those between them, were rehearsed.
+**Cause.** Only edited components, and those between them, were rehearsed and watched.
 
-**Fix.** `ConsumerCheck` steps each unchanged direct consumer on the new outputs and on its live inputs. The change is rolled back if it fails on
+**Fix.** `ConsumerCheck` steps each unchanged component downstream on the new outputs and on its live inputs. The change is rolled back if it fails on
 the former at every tick at which it accepts the latter. A full rehearsal was rejected: a consumer's own defect would block the change that cures it.
 
-**Cost.** A change waits for a quorum of its direct consumers. The check needs live inputs, and does not reach indirect consumers.
-Automatic reverts still watch only edited components.
+Within an automatic revert period, a consumer that keeps failing reverts the last change upstream of it. Earlier changes stay, because the consumer ran with them.
 
-**Test.** `ConsumerRehearsalTest`.
+**Cost.** A change waits for a quorum of every component downstream. A consumer's own defect that starts within the period reverts a good change. The check
+needs live inputs, because a consumer may reject samples.
+
+**Tests.** `ConsumerRehearsalTest`, in which `checksAConsumerWhoseSubstationIsSilent` is expected to fail, and `AutomaticRevertTest`.

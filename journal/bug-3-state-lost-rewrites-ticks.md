@@ -9,6 +9,7 @@ It was known from reading; models that tested the workers and client histories r
 
 **Cost.** That of bug 1. While a consumer's worker or such a gateway is down, the resolution waits until that node counts as lost.
 
-**Not covered.** The bounds of bug 1. A gateway that was down throughout, and returns before the next cut, can log the lost component's own commands as failed.
+**Not covered.** The limits of bug 1. A gateway that was down throughout, and returns before the next cut, can log the lost component's own commands as failed:
+it takes them from the replay before it asks its peers. That takes two lost disks and a third fault.
 
-**Test.** `DeliveredResultTest.consumerOfALostStateKeepsTheDeliveredTicks`.
+**Tests.** `DeliveredResultTest.consumerOfALostStateKeepsTheDeliveredTicks` and `LargeOutputTest`. `UnrecordedOutputTest` shows the gateway, and is expected to fail.

@@ -4,7 +4,10 @@
 
 **Cause.** The record was converted again once per write, on the event loop.
 
-**Fix.** `RecordRanges` merges the writes, so each written record is converted once per step. That conversion still runs on the event loop, and
-admission does not count it.
+**Fix.** `RecordRanges` merges the writes, so each written record is converted once per step. That conversion runs as part of the step, so a long one leaves
+the event loop like any overrun. @@WIDE@@
 
-**Test.** `MigrationTest.convertsARecordOnceHoweverOftenAStepWritesIt`.
+**Not covered.** The component's own region waits for it, and admission does not count it. Deferring the conversion would stall the switch instead, for as many
+records as were written meanwhile.
+
+**Test.** `MigrationTest`, in which `convertsARecordThatEveryStepWritesOnlyAtTheSwitch` is expected to fail.
