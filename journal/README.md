@@ -253,6 +253,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 164: two-digit years depended on the real clock](bug-164-two-digit-years.md)
 - [Bug 165: A torn write is taken for a flipped bit, and a flipped length for a torn write](bug-165-torn-write-or-flipped-bit.md)
 - [Bug 167: nondeterministic components in series lose delivered ticks](bug-167-nondeterministic-stages-in-series.md)
+- [Bug 168: the cut after a failure rests on one disk](bug-168-unvoted-cut-on-one-disk.md)
 - [Bug 170: two replicas that differ confirm a restore point](bug-170-restore-point-of-differing-pair.md)
 - [Bug 171: a repeated export id returns another component's state](bug-171-export-id-of-another-component.md)
 - [Bug 172: one faulty read deletes a good snapshot](bug-172-faulty-read-deletes-snapshot.md)
+- [Bug 176: the consumer check rolls back a valid edit](bug-176-consumer-check-rolls-back-valid-edit.md)

@@ -6,9 +6,13 @@ Found by a model that tested workers. A migration from 8 to 488 MiB was admitted
 
 **Fix.** Workers report the record counts of tables that have grown, and the inspecting worker sizes the new state from the migration plan.
 Growth after admission is still not counted: counting each table at its maximum, or stopping it at `memory_mib`, would end networks that run today.
-But the kernel would kill the workers of a table that fills the machine. `GrowthGuard` reads the available memory after each 8 MiB of growth, and below
-192 MiB treats the step as a failure of the machine. A resolution then fails that component alone. It knows version 2 of control groups only, and
-misses records that are written long after their growth.
+But the kernel would kill the workers of a table that fills the machine. `GrowthGuard` reads the available memory after each 8 MiB that a table of 64 MiB or more grows.
+Below 192 MiB it treats the step as a failure of the machine, and a resolution fails that component alone.
+
+The first guard judged each step anew. The recomputation then found free memory and passed, and disputes repeated until memory ran out. So a refusal
+now repeats at the same size, and a dispute names the crash that ends the quorum, not the earliest.
+
+**Not covered.** Control groups of version 1, records that are written long after their growth, and a reload while a snapshot still holds the old state.
 
 **Cost.** Node protocol 3.
 

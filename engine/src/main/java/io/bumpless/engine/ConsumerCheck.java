@@ -16,35 +16,39 @@ final class ConsumerCheck {
   private ConsumerCheck() {}
 
   /**
-   * Returns the output of {@code consumer} for each of {@code ticks}.
+   * Returns the output of {@code consumer} for each of {@code ticks} and {@code controlTicks}.
+   * Rehearsed inputs are of later ticks than live ones, and a consumer may reject that mixture. The
+   * control has the same mixture, so only the change can make a difference.
    *
-   * @throws ComponentException if it fails at every tick whose live inputs it accepts
+   * @throws ComponentException if it fails at every tick whose live and control inputs it accepts
    */
-  static List<Value> checkInputs(
+  static Rehearsal.Result checkInputs(
       Instance consumer,
       @Nullable FrozenTables base,
       List<Rehearsal.TickInputs> ticks,
       List<Rehearsal.TickInputs> liveTicks,
+      List<Rehearsal.TickInputs> controlTicks,
       LongSupplier threadCpuNs) {
     List<Value> outputs = new ArrayList<>();
+    List<Value> controlOutputs = new ArrayList<>();
     Throwable failure = null;
     boolean hasSucceeded = false;
     try (Fork changed = new Fork(consumer::createComponent, base);
-        Fork live = new Fork(consumer::createComponent, base)) {
+        Fork live = new Fork(consumer::createComponent, base);
+        Fork control = new Fork(consumer::createComponent, base)) {
       for (int index = 0; index < ticks.size(); index++) {
-        long tick = ticks.get(index).tick();
-        Value[] inputs = ticks.get(index).inputs();
-        Value[] liveInputs = liveTicks.get(index).inputs();
-        if (changed.getComponent().classifyInputs(inputs) != ValueKind.PRESENT) {
+        Rehearsal.TickInputs given = ticks.get(index);
+        if (changed.getComponent().classifyInputs(given.inputs()) != ValueKind.PRESENT) {
           outputs.add(new Value());
           continue;
         }
-        Fork.Outcome outcome = changed.step(tick, inputs, threadCpuNs, true);
+        Fork.Outcome outcome = changed.step(given.tick(), given.inputs(), threadCpuNs, true);
         outputs.add(outcome.output());
+        Value controlOutput = stepCounterpart(control, given, controlTicks.get(index), threadCpuNs);
+        controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
         // An output without a live counterpart was computed from samples.
-        if (IntStream.range(0, inputs.length)
-                .allMatch(input -> inputs[input].kind() == liveInputs[input].kind())
-            && live.step(tick, liveInputs, threadCpuNs, true).failure() == null) {
+        if (stepCounterpart(live, given, liveTicks.get(index), threadCpuNs) != null
+            && controlOutput != null) {
           failure = outcome.failure();
           hasSucceeded |= failure == null;
         }
@@ -54,6 +58,20 @@ final class ConsumerCheck {
       throw new ComponentException(
           "its steps fail on the outputs of its changed producers: " + Failures.describe(failure));
     }
-    return outputs;
+    return new Rehearsal.Result(outputs, controlOutputs, 0, 0, 0, 0, null);
+  }
+
+  /** Returns null if {@code counterpart} lacks an input of {@code given}, or its step fails. */
+  private static @Nullable Value stepCounterpart(
+      Fork fork,
+      Rehearsal.TickInputs given,
+      Rehearsal.TickInputs counterpart,
+      LongSupplier threadCpuNs) {
+    if (IntStream.range(0, given.inputs().length)
+        .anyMatch(input -> given.inputs()[input].kind() != counterpart.inputs()[input].kind())) {
+      return null;
+    }
+    Fork.Outcome outcome = fork.step(given.tick(), counterpart.inputs(), threadCpuNs, true);
+    return outcome.failure() == null ? outcome.output() : null;
   }
 }

@@ -26,6 +26,7 @@ public final class Rehearsal extends ReferenceCounted {
    * The verdict.
    *
    * @param outputs one for each given tick, unless the rehearsal failed
+   * @param controlOutputs what the running network computes in those steps, as far as known
    * @param differingStepCount steps whose output differs from the running version's
    * @param stepTimeNs CPU time of the slowest step
    * @param digest equal on all workers, unless the code depends on its process or machine
@@ -33,11 +34,23 @@ public final class Rehearsal extends ReferenceCounted {
    */
   public record Result(
       List<Value> outputs,
+      List<Value> controlOutputs,
       int stepCount,
       int differingStepCount,
       long stepTimeNs,
       long digest,
-      @Nullable String failure) {}
+      @Nullable String failure) {
+
+    /** Returns the result of a rehearsal that has stepped nothing. */
+    public static Result createEmpty(@Nullable String failure) {
+      return new Result(List.of(), List.of(), 0, 0, 0, 0, failure);
+    }
+
+    Result withControlOutputs(List<Value> values) {
+      return new Result(
+          outputs, values, stepCount, differingStepCount, stepTimeNs, digest, failure);
+    }
+  }
 
   /** Not a lambda, whose first use would link it on the event loop. */
   private record Loader(ComponentCode code, ComponentDefinition definition)
@@ -87,38 +100,42 @@ public final class Rehearsal extends ReferenceCounted {
 
   /**
    * Like {@link #run}, for an unchanged component whose producers change. It fails if the component
-   * accepts {@code liveTicks} but none of {@code ticks}.
+   * accepts {@code liveTicks} and {@code controlTicks}, but none of {@code ticks}.
    *
-   * @param liveTicks the same ticks with the outputs of the running producers
+   * @param liveTicks the same ticks with the recent outputs of the running producers
+   * @param controlTicks {@code ticks}, with what the running producers compute in those steps
    * @param isDownstream true to omit the checks of {@link #run}; the result then counts no steps
    */
   public Result runConsumer(
       List<TickInputs> ticks,
       List<TickInputs> liveTicks,
+      List<TickInputs> controlTicks,
       boolean isDownstream,
       LongSupplier threadCpuNs) {
     return runAndClose(
         () -> {
           Instance consumer = candidate.get();
-          List<Value> outputs =
-              ConsumerCheck.checkInputs(consumer, base, ticks, liveTicks, threadCpuNs);
+          Result checked =
+              ConsumerCheck.checkInputs(
+                  consumer, base, ticks, liveTicks, controlTicks, threadCpuNs);
           return isDownstream
-              ? new Result(outputs, 0, 0, 0, 0, null)
-              : RehearsalRun.rehearse(consumer, running, base, ticks, threadCpuNs);
+              ? checked
+              : RehearsalRun.rehearse(consumer, running, base, ticks, threadCpuNs)
+                  .withControlOutputs(checked.controlOutputs());
         });
   }
 
   private Result runAndClose(Supplier<Result> run) {
     if (!tryAddReference()) {
-      return new Result(List.of(), 0, 0, 0, 0, "the rehearsal was cancelled");
+      return Result.createEmpty("the rehearsal was cancelled");
     }
     try {
       return run.get();
     } catch (ComponentException e) {
-      return new Result(List.of(), 0, 0, 0, 0, e.getMessage());
+      return Result.createEmpty(e.getMessage());
     } catch (VirtualMachineError e) {
       // Every host rehearses, so an error that escaped would stop all replicas at once.
-      return new Result(List.of(), 0, 0, 0, 0, "the worker could not run the rehearsal: " + e);
+      return Result.createEmpty("the worker could not run the rehearsal: " + e);
     } finally {
       close();
       dropReference();

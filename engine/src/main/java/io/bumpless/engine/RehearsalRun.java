@@ -24,6 +24,7 @@ final class RehearsalRun {
   private final StepChecker checker;
   private final @Nullable Fork running;
   private final LongSupplier threadCpuNs;
+  private final List<Value> runningOutputs = new ArrayList<>();
   private int stepCount;
   private int differingStepCount;
 
@@ -66,6 +67,7 @@ final class RehearsalRun {
     }
     return new Rehearsal.Result(
         outputs,
+        runningOutputs.stream().limit(ticks.size()).toList(),
         stepCount,
         differingStepCount,
         checker.getSlowestStepNs(),
@@ -80,6 +82,9 @@ final class RehearsalRun {
   private Value runStep(long tick, Value[] inputs, boolean isSample) {
     Fork.Outcome outcome = checker.checkStep(tick, inputs);
     Value runningOutput = running == null ? null : stepRunningVersion(running, tick, inputs);
+    if (runningOutput != null) {
+      runningOutputs.add(runningOutput);
+    }
     Throwable failure = outcome.failure();
     if (failure == null) {
       stepCount++;

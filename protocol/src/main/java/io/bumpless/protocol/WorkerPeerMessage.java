@@ -15,8 +15,13 @@ public sealed interface WorkerPeerMessage extends Message
   /** Asks for {@link RehearsalOutputs}, now or when the rehearsal has finished. */
   record FetchRehearsal(long epoch, int streamId) implements WorkerPeerMessage {}
 
-  /** A component's outputs in the rehearsal of {@code epoch}, on which its consumers rehearse. */
-  record RehearsalOutputs(long epoch, int streamId, List<byte[]> payloads)
+  /**
+   * A component's outputs in the rehearsal of {@code epoch}, on which its consumers rehearse.
+   *
+   * @param controlPayloads its outputs in those steps without the change
+   */
+  record RehearsalOutputs(
+      long epoch, int streamId, List<byte[]> payloads, List<byte[]> controlPayloads)
       implements WorkerPeerMessage {}
 
   /** Asks for the recorded payload that has the digest of {@code reference}. */

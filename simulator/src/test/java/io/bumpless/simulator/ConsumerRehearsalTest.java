@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +71,44 @@ class ConsumerRehearsalTest {
     fixture.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(fixture.applyNetwork(createNetwork(16)).state()).isEqualTo(ChangeState.ROLLED_BACK);
+  }
+
+  @Test
+  void appliesAnEditWhoseConsumerRequiresInputsOfOneTick() {
+    byte[] jar = DefectiveArtifact.createJar(StampType.class);
+    String sha256 = Sha256.computeHex(jar);
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(sha256, jar));
+    fixture.callStateService(
+        service -> service.startRestore(new RestoreRequest("change-1", List.of(), List.of())));
+    fixture.applyNetwork(createStampNetwork(sha256, "1"));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change = fixture.applyNetwork(createStampNetwork(sha256, "2"));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  private static Network createStampNetwork(String sha256, String version) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        Stream.of(
+                Probes.createDefinition("left", version, "north", 200, Map.of()),
+                Probes.createDefinition("right", "1", "north", 200, Map.of()),
+                new ComponentDefinition(
+                    "consumer",
+                    "probe",
+                    null,
+                    "1",
+                    List.of("left", "right"),
+                    List.of(),
+                    200,
+                    new TreeMap<>(Map.of("compares", "true")),
+                    ComponentDefinition.FailedInputPolicy.FAIL,
+                    false))
+            .map(definition -> new ComponentSpec(definition.withArtifact(sha256), 3, List.of()))
+            .toList());
   }
 
   private static Network createChain(int producerBytes) {

@@ -134,6 +134,12 @@ class FailingComponentTest {
       fixture.waitForNextCut();
     }
     assertThat(fixture.fetchStatus().regions().getFirst().cutTick() > 0).isEqualTo(hasCut);
+    if (!hasCut) {
+      for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
+        worker.crash();
+        worker.getStorage().list("checkpoint-").forEach(worker.getStorage()::delete);
+      }
+    }
     restartWorkersWithoutJar();
     fixture.waitUntil(
         () ->

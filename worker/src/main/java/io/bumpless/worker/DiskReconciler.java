@@ -102,20 +102,24 @@ final class DiskReconciler {
   }
 
   /**
-   * Returns true if the selected image is neither stored nor being written. A wrong one is revoked
+   * Returns true if the selected image is neither stored nor being written. A wrong one is rejected
    * first.
    */
   private boolean isMissing(TransferMessage.Selector selector) {
     int streamId = selector.streamId();
     long tick = selector.minTick();
-    if (selector.digest() != null && store.revokeIfDifferent(streamId, tick, selector.digest())) {
+    if (selector.digest() != null && store.rejectIfDifferent(streamId, tick, selector.digest())) {
       services.countPath(RecoveryPath.WRONG_SNAPSHOT_REVOKED);
       services.writer().discardPendingImages(streamId);
       if (!deferredReplacements.isDeferred(streamId, tick)) {
         replicas.markDiverged(streamId, tick);
       }
     }
-    return !store.getTicks(streamId).contains(tick) && !services.writer().isPending(streamId, tick);
+    boolean isStored =
+        selector.digest() == null
+            ? store.getTicks(streamId).contains(tick)
+            : store.findImage(selector) != null;
+    return !isStored && !services.writer().isPending(streamId, tick);
   }
 
   /**

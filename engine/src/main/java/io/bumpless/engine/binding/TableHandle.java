@@ -41,7 +41,8 @@ final class TableHandle implements Table {
           "table %s has %s of at most %s records; cannot add %s"
               .formatted(layout.name(), recordCount, layout.maxRecordCount(), addedRecordCount));
     }
-    GrowthGuard.SYSTEM.checkGrowth(addedRecordCount * recordBytes);
+    GrowthGuard.SYSTEM.checkGrowth(
+        layout, table.getSizeBytes(), table.getSizeBytes() + addedRecordCount * recordBytes);
     // A migration must convert the new records, also those that stay zero.
     prepareWrite(table.getSizeBytes(), addedRecordCount * recordBytes);
     table.setRecordCount(recordCount + addedRecordCount);

@@ -4,7 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps growing tables from exhausting the machine. Their pages are mapped on first use, so no
@@ -18,8 +19,16 @@ public final class GrowthGuard {
   /** Remains for the heap, the page cache and the growth until the next check. */
   private static final long RESERVED_BYTES = 192 << 20;
 
+  /** A smaller table is not the cause of a shortage. */
+  private static final long MIN_TABLE_BYTES = 64 << 20;
+
+  private static final long LIMIT_EXPIRY_NS = 600_000_000_000L;
+
+  /** The size at which a table was first refused. */
+  private record Limit(long sizeBytes, long expiryNs) {}
+
   private final Path root;
-  private final AtomicLong uncheckedBytes = new AtomicLong();
+  private final Map<Object, Limit> limitsByTable = new ConcurrentHashMap<>();
 
   /** {@code root} contains {@code proc} and {@code sys}. */
   GrowthGuard(Path root) {
@@ -27,24 +36,36 @@ public final class GrowthGuard {
   }
 
   /**
-   * Must precede each growth of a table.
+   * Must precede each growth of a table. A refusal repeats at the same size, however much memory is
+   * free then, so that the recomputation of the dispute reaches the same step.
    *
+   * @param table equal for every copy of the table
    * @throws OutOfMemoryError if the machine, or a control group of this process, is nearly full
    */
-  public void checkGrowth(long sizeBytes) {
-    if (uncheckedBytes.addAndGet(sizeBytes) < CHECK_INTERVAL_BYTES) {
+  public void checkGrowth(Object table, long oldBytes, long newBytes) {
+    if (newBytes < MIN_TABLE_BYTES
+        || newBytes / CHECK_INTERVAL_BYTES == oldBytes / CHECK_INTERVAL_BYTES) {
       return;
     }
+    long nowNs = System.nanoTime();
+    limitsByTable.values().removeIf(limit -> nowNs - limit.expiryNs() > 0);
+    if (!limitsByTable.containsKey(table) && !hasMemory(newBytes - oldBytes)) {
+      limitsByTable.put(table, new Limit(oldBytes, nowNs + LIMIT_EXPIRY_NS));
+    }
+    Limit limit = limitsByTable.get(table);
+    if (limit != null && newBytes > limit.sizeBytes()) {
+      throw new OutOfMemoryError(
+          "a table cannot grow to sizeBytes=%d: the machine had less than %d MiB available at sizeBytes=%d"
+              .formatted(newBytes, RESERVED_BYTES >> 20, limit.sizeBytes()));
+    }
+  }
+
+  private boolean hasMemory(long sizeBytes) {
     if (readAvailableBytes() - sizeBytes < RESERVED_BYTES) {
       FreedMemory.release(Long.MAX_VALUE);
-      long availableBytes = readAvailableBytes();
-      if (availableBytes - sizeBytes < RESERVED_BYTES) {
-        throw new OutOfMemoryError(
-            "a table cannot grow by sizeBytes=%d: the machine has availableBytes=%d"
-                .formatted(sizeBytes, availableBytes));
-      }
+      return readAvailableBytes() - sizeBytes >= RESERVED_BYTES;
     }
-    uncheckedBytes.set(0);
+    return true;
   }
 
   private long readAvailableBytes() {

@@ -15,17 +15,18 @@ class GrowthGuardTest {
   @TempDir private Path root;
 
   @Test
-  void refusesEveryGrowthWhileTheMachineIsNearlyFull() throws IOException {
+  void refusesALargeTableAgainAtTheSizeThatFilledTheMachine() throws IOException {
     GrowthGuard guard = new GrowthGuard(root);
     writeFile("proc/meminfo", "MemFree: 1 kB\nMemAvailable:    1000000 kB\n");
-    guard.checkGrowth(GROWTH_BYTES);
+    growTable(guard, 100);
 
     writeFile("proc/meminfo", "MemAvailable:     100000 kB\n");
 
-    assertThatThrownBy(() -> guard.checkGrowth(GROWTH_BYTES))
-        .isInstanceOf(OutOfMemoryError.class)
-        .hasMessageContaining("availableBytes=102400000");
-    assertThatThrownBy(() -> guard.checkGrowth(8)).isInstanceOf(OutOfMemoryError.class);
+    guard.checkGrowth("small", 0, GROWTH_BYTES);
+    assertThatThrownBy(() -> growTable(guard, 116)).isInstanceOf(OutOfMemoryError.class);
+    growTable(guard, 100);
+    writeFile("proc/meminfo", "MemAvailable:    1000000 kB\n");
+    assertThatThrownBy(() -> growTable(guard, 116)).isInstanceOf(OutOfMemoryError.class);
   }
 
   @Test
@@ -36,18 +37,20 @@ class GrowthGuardTest {
     writeFile("sys/fs/cgroup/grid/memory.max", "1000000000\n");
     writeFile("sys/fs/cgroup/grid/memory.current", "990000000\n");
     writeFile("sys/fs/cgroup/grid/memory.stat", "inactive_file 400000000\nactive_file 0\n");
-    guard.checkGrowth(GROWTH_BYTES);
+    growTable(guard, 100);
 
     writeFile("sys/fs/cgroup/grid/memory.stat", "inactive_file 2\nactive_file 1\n");
 
-    assertThatThrownBy(() -> guard.checkGrowth(GROWTH_BYTES))
-        .hasMessageContaining("availableBytes=10000003");
+    assertThatThrownBy(() -> growTable(guard, 100)).isInstanceOf(OutOfMemoryError.class);
   }
 
   @Test
   void allowsGrowthOnASystemThatReportsNoMemory() {
-    assertThatCode(() -> new GrowthGuard(root).checkGrowth(GROWTH_BYTES))
-        .doesNotThrowAnyException();
+    assertThatCode(() -> growTable(new GrowthGuard(root), 100)).doesNotThrowAnyException();
+  }
+
+  private static void growTable(GrowthGuard guard, long sizeMib) {
+    guard.checkGrowth("large", sizeMib << 20, (sizeMib << 20) + GROWTH_BYTES);
   }
 
   private void writeFile(String name, String content) throws IOException {

@@ -3,6 +3,7 @@ package io.bumpless.manager.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Region;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Settles from which state a component replays, where the log and the disks do not tell. */
 final class BaseImageResolver {
@@ -35,6 +37,9 @@ final class BaseImageResolver {
       }
       RecordedOutputs outputs =
           OutputVote.mergeRecordings(evidence, component, Long.MAX_VALUE, Long.MAX_VALUE);
+      if (nameOtherSnapshot(evidence, component, outputs, resolution)) {
+        return;
+      }
       var failure =
           new WorkerAssignment.ForcedFailure(
               component.cutTick() + 1,
@@ -51,6 +56,40 @@ final class BaseImageResolver {
     } else if (component.trust().isCollectingOutputs() && component.trust().dispute() == null) {
       resolution.updateTrust(component, trust -> trust.withOutputCollection(false));
     }
+  }
+
+  /**
+   * An unvoted cut names one of several snapshots, which is on one disk until a peer has copied it.
+   * Each of the others is as valid. Returns false if there is none.
+   */
+  private static boolean nameOtherSnapshot(
+      Evidence evidence,
+      DeployedComponent component,
+      @Nullable RecordedOutputs outputs,
+      Resolution resolution) {
+    Collection<Integer> digests =
+        evidence.snapshots.getDigests(component.streamId(), component.cutTick()).values();
+    if (!component.trust().isCutUnvoted() || digests.isEmpty()) {
+      return false;
+    }
+    resolution.updateTrust(
+        component,
+        trust -> {
+          ComponentTrust named =
+              trust.withCut(
+                  digests.iterator().next(), trust.cutStateBytes(), trust.wasPipelined(), 0, true);
+          return outputs == null
+              ? named.withOutputCollection(false)
+              : named.withFailure(
+                  WorkerAssignment.ForcedFailure.ofOutputs(
+                      requireNonNull(resolution.reserveOutputs(outputs))),
+                  false);
+        });
+    resolution.describe(
+        Resolution.Kind.CUT_DIGEST_RECORDED,
+        "the snapshot that the last cut named is lost; %s continues from another replica's",
+        component.spec().name());
+    return true;
   }
 
   /**
@@ -126,7 +165,7 @@ final class BaseImageResolver {
                         || observation.lostNodes().contains(holder))) {
       resolution.updateTrust(
           component,
-          trust -> trust.withCut(digest, trust.cutStateBytes(), trust.wasPipelined(), 0));
+          trust -> trust.withCut(digest, trust.cutStateBytes(), trust.wasPipelined(), 0, false));
       resolution.describe(
           Resolution.Kind.CUT_DIGEST_RECORDED,
           "recorded the digests of the snapshots of %s",

@@ -94,12 +94,18 @@ final class DisputeDetector {
   /** Returns the first tick at which too many replicas crash, or {@link Long#MAX_VALUE}. */
   private long findCrashTick(DeployedComponent component) {
     Map<String, Long> crashes = evidence.getCrashTicks(component);
-    boolean isMasked =
-        crashes.isEmpty()
-            || component
-                .hosting()
-                .hasQuorum(host -> observation.isUp(host) && !crashes.containsKey(host));
-    long tick = isMasked ? Long.MAX_VALUE : Collections.min(crashes.values());
+    // At an earlier crash the others agree, so recomputing up to that tick would settle nothing.
+    long tick =
+        crashes.values().stream()
+            .filter(
+                crashTick ->
+                    !component
+                        .hosting()
+                        .hasQuorum(
+                            host ->
+                                observation.isUp(host)
+                                    && crashes.getOrDefault(host, Long.MAX_VALUE) > crashTick))
+            .reduce(Long.MAX_VALUE, Math::min);
     return tick > component.cutTick() ? tick : Long.MAX_VALUE;
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     the cut
  * @param dispute set while its region recomputes a disputed tick
  * @param isCollectingOutputs true while workers report its recorded outputs, before it is failed
+ * @param isCutUnvoted true if it was failed before the cut, which may then name any host's snapshot
  */
 public record ComponentTrust(
     @Nullable Integer cutDigest,
@@ -32,9 +33,10 @@ public record ComponentTrust(
     long generation,
     @Nullable Dispute dispute,
     List<WorkerAssignment.ForcedFailure> failures,
-    @Since(3) boolean isCollectingOutputs) {
+    @Since(3) boolean isCollectingOutputs,
+    @Since(3) boolean isCutUnvoted) {
   public static final ComponentTrust INITIAL =
-      new ComponentTrust(null, 0, true, false, 0, null, List.of(), false);
+      new ComponentTrust(null, 0, true, false, 0, null, List.of(), false, false);
 
   /**
    * A tick for whose outputs, or else snapshots, no quorum of replicas agrees.
@@ -58,7 +60,11 @@ public record ComponentTrust(
   }
 
   public ComponentTrust withCut(
-      @Nullable Integer digest, long stateBytes, boolean isPipelined, long firstEpoch) {
+      @Nullable Integer digest,
+      long stateBytes,
+      boolean isPipelined,
+      long firstEpoch,
+      boolean isUnvoted) {
     return new ComponentTrust(
         digest,
         stateBytes,
@@ -69,7 +75,8 @@ public record ComponentTrust(
         failures.stream()
             .filter(failure -> failure.lastEpoch() >= firstEpoch || failure.outputs() != null)
             .toList(),
-        isCollectingOutputs);
+        isCollectingOutputs,
+        isUnvoted);
   }
 
   /**
@@ -98,7 +105,8 @@ public record ComponentTrust(
         newGeneration,
         newDispute,
         failures,
-        false);
+        false,
+        isCutUnvoted);
   }
 
   public ComponentTrust withOutputCollection(boolean isCollecting) {
@@ -110,7 +118,8 @@ public record ComponentTrust(
         generation,
         dispute,
         failures,
-        isCollecting);
+        isCollecting,
+        isCutUnvoted);
   }
 
   /**
@@ -171,7 +180,8 @@ public record ComponentTrust(
         generation,
         dispute,
         Stream.concat(failures.stream(), Stream.of(failure)).toList(),
-        false);
+        false,
+        isCutUnvoted);
   }
 
   /**
@@ -198,6 +208,7 @@ public record ComponentTrust(
         generation,
         dispute,
         failures.stream().map(edit).toList(),
-        isCollectingOutputs);
+        isCollectingOutputs,
+        isCutUnvoted);
   }
 }

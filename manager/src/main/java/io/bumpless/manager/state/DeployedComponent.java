@@ -51,7 +51,8 @@ public record DeployedComponent(
                 cut.digests().get(streamId),
                 cut.maxStateBytes(),
                 cut.isPipelined(),
-                retainedRevisions.getFirst().epoch());
+                retainedRevisions.getFirst().epoch(),
+                trust.hasFailureBetween(cutTick, Long.MAX_VALUE));
     return new DeployedComponent(
         streamId, spec, profile, hosting, creationEpoch, retainedRevisions, cut.tick(), newTrust);
   }

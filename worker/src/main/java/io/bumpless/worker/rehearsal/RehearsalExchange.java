@@ -23,7 +23,7 @@ public final class RehearsalExchange {
 
   private final Transport transport;
   private final StreamHub hub;
-  private final Map<Key, List<byte[]>> outputs = new HashMap<>();
+  private final Map<Key, WorkerPeerMessage.RehearsalOutputs> outputs = new HashMap<>();
   private final Map<Key, Runnable> waitingRegions = new LinkedHashMap<>();
   private final Map<Key, Set<String>> waitingWorkers = new HashMap<>();
 
@@ -41,20 +41,17 @@ public final class RehearsalExchange {
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchRehearsal request) {
     Key key = new Key(request.epoch(), request.streamId());
-    List<byte[]> payloads = outputs.get(key);
-    if (payloads == null) {
+    WorkerPeerMessage.RehearsalOutputs known = outputs.get(key);
+    if (known == null) {
       waitingWorkers.computeIfAbsent(key, _ -> new TreeSet<>()).add(worker);
     } else {
-      transport.send(
-          worker,
-          Transport.TrafficClass.BULK,
-          new WorkerPeerMessage.RehearsalOutputs(key.epoch(), key.streamId(), payloads));
+      transport.send(worker, Transport.TrafficClass.BULK, known);
     }
   }
 
   public void addOutputs(WorkerPeerMessage.RehearsalOutputs added) {
     Key key = new Key(added.epoch(), added.streamId());
-    outputs.put(key, added.payloads());
+    outputs.put(key, added);
     Optional.ofNullable(waitingRegions.remove(key)).ifPresent(Runnable::run);
     for (String worker : Objects.requireNonNullElse(waitingWorkers.remove(key), Set.<String>of())) {
       transport.send(worker, Transport.TrafficClass.BULK, added);
@@ -67,13 +64,14 @@ public final class RehearsalExchange {
   }
 
   /** Returns a producer's outputs, or null; {@code onOutputs} then runs when they arrive. */
-  @Nullable List<byte[]> findOutputs(long epoch, int streamId, Runnable onOutputs) {
+  WorkerPeerMessage.@Nullable RehearsalOutputs findOutputs(
+      long epoch, int streamId, Runnable onOutputs) {
     Key key = new Key(epoch, streamId);
-    List<byte[]> payloads = outputs.get(key);
-    if (payloads == null && waitingRegions.put(key, onOutputs) == null) {
+    WorkerPeerMessage.RehearsalOutputs known = outputs.get(key);
+    if (known == null && waitingRegions.put(key, onOutputs) == null) {
       sendFetch(key);
     }
-    return payloads;
+    return known;
   }
 
   private void sendFetch(Key key) {

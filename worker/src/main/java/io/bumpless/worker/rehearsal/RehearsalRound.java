@@ -123,13 +123,18 @@ public final class RehearsalRound {
   private void startIfInputsExist(Replica replica, RecentInputs recent, long regionTick) {
     List<Integer> inputIds = replica.getNewestRevision().getInputStreamIds();
     List<List<byte[]>> payloadsByInput = new ArrayList<>();
+    List<List<byte[]>> controlPayloadsByInput = new ArrayList<>();
     for (int streamId : inputIds) {
-      List<byte[]> payloads =
-          isRehearsed(streamId)
-              ? exchange.findOutputs(epoch, streamId, onProgress)
-              : recent.getPayloads(streamId);
-      if (payloads != null) {
-        payloadsByInput.add(payloads);
+      if (!isRehearsed(streamId)) {
+        payloadsByInput.add(recent.getPayloads(streamId));
+        controlPayloadsByInput.add(payloadsByInput.getLast());
+        continue;
+      }
+      WorkerPeerMessage.RehearsalOutputs outputs =
+          exchange.findOutputs(epoch, streamId, onProgress);
+      if (outputs != null) {
+        payloadsByInput.add(outputs.payloads());
+        controlPayloadsByInput.add(outputs.controlPayloads());
       }
     }
     if (payloadsByInput.size() == inputIds.size()) {
@@ -140,6 +145,7 @@ public final class RehearsalRound {
               ? null
               : new ReplicaRehearsal.Baseline(
                   unchanged.getInputStreamIds().stream().map(recent::getPayloads).toList(),
+                  controlPayloadsByInput,
                   downstreamIds.contains(streamId));
       rehearsals.put(
           streamId,
@@ -149,9 +155,10 @@ public final class RehearsalRound {
               chooseFirstTick(replica, regionTick),
               payloadsByInput,
               baseline,
-              outputs ->
+              (payloads, controlPayloads) ->
                   exchange.addOutputs(
-                      new WorkerPeerMessage.RehearsalOutputs(epoch, streamId, outputs))));
+                      new WorkerPeerMessage.RehearsalOutputs(
+                          epoch, streamId, payloads, controlPayloads))));
     }
   }
 

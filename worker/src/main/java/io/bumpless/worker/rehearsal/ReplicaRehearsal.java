@@ -14,16 +14,19 @@ import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rehearses a replica's newest revision on forks of its state, off the event loop. */
 public final class ReplicaRehearsal {
   /**
-   * The inputs of an unchanged component from its running producers, and its position in the
-   * change.
+   * The inputs of an unchanged component from its running producers, live and rehearsed, and its
+   * position in the change.
    */
-  record Baseline(List<List<byte[]>> payloadsByInput, boolean isDownstream) {}
+  record Baseline(
+      List<List<byte[]>> payloadsByInput,
+      List<List<byte[]>> controlPayloadsByInput,
+      boolean isDownstream) {}
 
   private final @Nullable Rehearsal rehearsal;
   private WorkerReport.@Nullable Rehearsal report;
@@ -32,7 +35,7 @@ public final class ReplicaRehearsal {
 
   /**
    * Starts at once, so the replica must be between ticks. {@code onOutputs} gets the present
-   * outputs if it passes.
+   * outputs and control outputs if it passes.
    */
   ReplicaRehearsal(
       Environment environment,
@@ -40,17 +43,13 @@ public final class ReplicaRehearsal {
       long firstTick,
       List<List<byte[]>> payloadsByInput,
       @Nullable Baseline baseline,
-      Consumer<List<byte[]>> onOutputs) {
+      BiConsumer<List<byte[]>, List<byte[]>> onOutputs) {
     if (baseline != null && baseline.isDownstream() && !canStep(replica)) {
       // A consumer's own defect must not block a change of its producer.
       rehearsal = null;
       environment
           .scheduler()
-          .schedule(
-              0,
-              () ->
-                  handleResult(
-                      replica, new Rehearsal.Result(List.of(), 0, 0, 0, 0, null), onOutputs));
+          .schedule(0, () -> handleResult(replica, Rehearsal.Result.createEmpty(null), onOutputs));
       return;
     }
     ReplicaRevision current = requireNonNull(replica.getCurrentRevision());
@@ -79,6 +78,7 @@ public final class ReplicaRehearsal {
                             : opened.runConsumer(
                                 createTicks(firstTick, payloadsByInput),
                                 createTicks(firstTick, baseline.payloadsByInput()),
+                                createTicks(firstTick, baseline.controlPayloadsByInput()),
                                 baseline.isDownstream(),
                                 environment.clock()::getThreadCpuNs)),
             result -> handleResult(replica, result, onOutputs));
@@ -126,7 +126,7 @@ public final class ReplicaRehearsal {
   }
 
   private void handleResult(
-      Replica replica, Rehearsal.Result result, Consumer<List<byte[]>> onOutputs) {
+      Replica replica, Rehearsal.Result result, BiConsumer<List<byte[]>, List<byte[]>> onOutputs) {
     if (isCancelled) {
       return;
     }
@@ -139,12 +139,15 @@ public final class ReplicaRehearsal {
               result.differingStepCount(),
               result.stepTimeNs(),
               result.digest());
-      onOutputs.accept(
-          result.outputs().stream()
-              .filter(output -> output.kind() == ValueKind.PRESENT)
-              .map(Value::copyPayload)
-              .toList());
+      onOutputs.accept(copyPayloads(result.outputs()), copyPayloads(result.controlOutputs()));
     }
     replica.reportChange();
+  }
+
+  private static List<byte[]> copyPayloads(List<Value> outputs) {
+    return outputs.stream()
+        .filter(output -> output.kind() == ValueKind.PRESENT)
+        .map(Value::copyPayload)
+        .toList();
   }
 }

@@ -36,7 +36,8 @@ public final class CheckpointStore {
   /** The name of an empty file is this prefix and the {@link #getGeneration generation}. */
   private static final String GENERATION_PREFIX = "generation-";
 
-  private record Stored(String fileName, CheckpointFile.Extent extent, int digest) {
+  private record Stored(
+      String fileName, CheckpointFile.Extent extent, int digest, boolean isRejected) {
     String getTombstoneName() {
       return TOMBSTONE_PREFIX + fileName + "-" + extent.streamId() + "-" + extent.tick();
     }
@@ -150,17 +151,25 @@ public final class CheckpointStore {
   }
 
   /**
-   * Revokes the snapshot of {@code tick} if it lacks the logged {@code digest}. Returns true if it
-   * did.
+   * Rejects the snapshot of {@code tick} if it lacks the logged {@code digest}. Returns true if
+   * that is new. A component's snapshot stays until a copy replaces it, because the logged one may
+   * have been on one disk only.
    */
-  public boolean revokeIfDifferent(int streamId, long tick, int digest) {
+  public boolean rejectIfDifferent(int streamId, long tick, int digest) {
     Stored stored = getSnapshots(streamId).get(tick);
-    if (stored == null || stored.digest() == digest) {
+    if (stored == null || stored.isRejected() == (stored.digest() != digest)) {
       return false;
     }
-    // A component's later snapshots follow from the same wrong state. Saved states are unrelated.
-    revokeRange(streamId, tick, SavedStateId.isReserved(streamId) ? tick + 1 : Long.MAX_VALUE);
-    return true;
+    boolean isRejected = !stored.isRejected();
+    getSnapshots(streamId)
+        .put(tick, new Stored(stored.fileName(), stored.extent(), stored.digest(), isRejected));
+    if (isRejected && SavedStateId.isReserved(streamId)) {
+      revokeRange(streamId, tick, tick + 1);
+    } else if (isRejected) {
+      // The later snapshots follow from the same wrong state.
+      revokeRange(streamId, tick + 1, Long.MAX_VALUE);
+    }
+    return isRejected;
   }
 
   /** Deletes the snapshots of every component that {@code isAssigned} rejects. */
@@ -241,7 +250,7 @@ public final class CheckpointStore {
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (int position = 0; position < index.extents().size(); position++) {
       CheckpointFile.Extent extent = index.extents().get(position);
-      Stored stored = new Stored(index.name(), extent, extent.computeDigest());
+      Stored stored = new Stored(index.name(), extent, extent.computeDigest(), false);
       if (!isValid.test(position)) {
         writeTombstone(stored);
       }
@@ -256,6 +265,11 @@ public final class CheckpointStore {
       if (replaced != null) {
         writeTombstone(replaced);
         releaseFile(replaced.fileName());
+      }
+      // Rejecting it again after a restart would revoke this newer snapshot.
+      Map.Entry<Long, Stored> older = getSnapshots(extent.streamId()).lowerEntry(extent.tick());
+      if (older != null && older.getValue().isRejected()) {
+        revokeRange(extent.streamId(), older.getKey(), older.getKey() + 1);
       }
     }
   }

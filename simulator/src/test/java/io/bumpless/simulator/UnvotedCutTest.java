@@ -1,0 +1,57 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.simulator.DefectiveType.Defect;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first cut after a failure names the snapshot of one host, which no other has yet. */
+class UnvotedCutTest {
+  private final FaultFixture fixture = new FaultFixture(1, 3);
+  private final Testbed testbed = fixture.testbed;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void stateSurvivesTheLossOfTheNamedSnapshot(int replicaCount) {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 120;
+    fixture.applyNetwork(createNetwork(replicaCount, 1, Defect.DIVERGE_IN_STATE, defectTick));
+    Runnable allowCopies =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, message) ->
+                    sender.equals(receiver) || !(message instanceof TransferMessage.Chunk));
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.waitForCutAfter(defectTick);
+    fixture.runSeconds(1);
+
+    fixture.replaceDisk("worker-0");
+    allowCopies.run();
+    fixture.runSeconds(10);
+    fixture.applyNetwork(createNetwork(replicaCount, 2, Defect.NONE, 0));
+    fixture.waitForCutAfter(testbed.getCurrentTick());
+    fixture.runSeconds(6);
+
+    assertThat(testbed.callLeader(OperatorService::getAdministration).actions())
+        .noneMatch(action -> action.description().contains("no worker has the state"));
+    assertThat(testbed.fetchStatus().problems()).isEmpty();
+  }
+
+  private static Network createNetwork(
+      int replicaCount, int version, Defect defect, long defectTick) {
+    return Probes.createNetwork(
+        new ComponentSpec(
+            Probes.createDefectiveRelay(version, defect, defectTick).definition(),
+            replicaCount,
+            List.of("worker-0", "worker-1", "worker-2").subList(0, replicaCount)));
+  }
+}
