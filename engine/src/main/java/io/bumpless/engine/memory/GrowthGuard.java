@@ -49,8 +49,8 @@ public final class GrowthGuard {
     }
     long nowNs = System.nanoTime();
     limitsByTable.values().removeIf(limit -> nowNs - limit.expiryNs() > 0);
-    if (!limitsByTable.containsKey(table) && !hasMemory(newBytes - oldBytes)) {
-      limitsByTable.put(table, new Limit(oldBytes, nowNs + LIMIT_EXPIRY_NS));
+    if (!reclaimMemory(newBytes - oldBytes)) {
+      limitsByTable.putIfAbsent(table, new Limit(oldBytes, nowNs + LIMIT_EXPIRY_NS));
     }
     Limit limit = limitsByTable.get(table);
     if (limit != null && newBytes > limit.sizeBytes()) {
@@ -60,7 +60,8 @@ public final class GrowthGuard {
     }
   }
 
-  private boolean hasMemory(long sizeBytes) {
+  /** Unmaps discarded states if necessary. Returns true if {@code sizeBytes} are available then. */
+  private boolean reclaimMemory(long sizeBytes) {
     if (readAvailableBytes() - sizeBytes < RESERVED_BYTES) {
       FreedMemory.release(Long.MAX_VALUE);
       return readAvailableBytes() - sizeBytes >= RESERVED_BYTES;
