@@ -9,9 +9,11 @@ import io.bumpless.manager.operator.StateWatchers;
 import io.bumpless.manager.shadow.ShadowCoordinator;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.LogLineage;
 import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
@@ -20,6 +22,7 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Transport;
+import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +87,10 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
             leader.getContext().shadows().handleStatus(sender, status);
         case WorkerReport.Inspection inspection ->
             leader.getPlanning().handleInspection(inspection);
+        case LineageMessage.QueryActivation(long tick) ->
+            environment
+                .transport()
+                .send(sender, new LineageMessage.Activation(LogLineage.hasActivation(state, tick)));
         default ->
             LOGGER.warn(
                 "Ignoring {} from {}: it is not for a manager",
@@ -131,6 +138,22 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     LOGGER.info("The leader of term {} is {}", term, newLeader);
     leaderName = newLeader;
     restartLeader();
+  }
+
+  @Override
+  public long getLastMarker() {
+    return LogLineage.findLastMarker(state);
+  }
+
+  @Override
+  public LogLineage readLineage(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
+    ClusterState stored =
+        new ClusterState(
+            snapshot == null
+                ? ClusterState.Snapshot.EMPTY
+                : VersionedCodec.SNAPSHOT.decode(snapshot));
+    entries.forEach((index, entry) -> stored.applyEntry(index, VersionedCodec.ENTRY.decode(entry)));
+    return LogLineage.fromState(stored);
   }
 
   /** Adopts added and replaced nodes. */

@@ -1,6 +1,8 @@
 package io.bumpless.manager;
 
+import io.bumpless.manager.state.LogLineage;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,16 @@ public interface ReplicatedLog {
      * applied every entry of earlier terms. A deposed leader may learn of it late.
      */
     void changeLeader(@Nullable String leader, long term);
+
+    /** Returns the {@link LogLineage#lastMarker} of the applied entries. */
+    default long getLastMarker() {
+      return 0;
+    }
+
+    /** Reads a stored log, whose {@code entries} are by index. It is called off the event loop. */
+    default LogLineage readLineage(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
+      return LogLineage.EMPTY;
+    }
   }
 
   /** Starts replication. The node catches up with its peers before it votes. */

@@ -8,6 +8,7 @@ import io.bumpless.node.http.ApiServer;
 import io.bumpless.node.raft.RaftRole;
 import io.bumpless.node.raft.RatisLog;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Role;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.ListenAddress;
@@ -45,8 +46,12 @@ public final class Node implements Closeable {
     Node node = new Node(host, cluster.members().indexOf(self));
     try {
       switch (self.role()) {
-        case GATEWAY -> host.start(new Gateway(host.getEnvironment(), GatewaySettings.DEFAULT));
-        case WORKER -> host.start(new Worker(host.getEnvironment(), cluster.getTopology()));
+        case GATEWAY ->
+            node.startGuarded(
+                new Gateway(host.getEnvironment(), GatewaySettings.DEFAULT), self, dataDirectory);
+        case WORKER ->
+            node.startGuarded(
+                new Worker(host.getEnvironment(), cluster.getTopology()), self, dataDirectory);
         case MANAGER -> node.startManager(cluster, credential, dataDirectory);
       }
       host.followClusterFile(directory.getClusterFile(), node::updateCluster);
@@ -91,6 +96,10 @@ public final class Node implements Closeable {
       log.updateCluster(cluster);
       manager.updateTopology(cluster.getTopology());
     }
+  }
+
+  private void startGuarded(Role role, Member self, Path dataDirectory) throws IOException {
+    host.start(LineageGuard.guardRole(role, self.role(), host.getEnvironment(), dataDirectory));
   }
 
   private void startManager(Cluster cluster, Credential credential, Path dataDirectory)

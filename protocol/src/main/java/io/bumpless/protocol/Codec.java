@@ -71,9 +71,18 @@ public final class Codec<T> {
    * @throws MalformedDataException if they are not exactly one value
    */
   public T decode(ByteBuffer source) {
+    return decode(source, true);
+  }
+
+  /** Decodes the value with which {@code bytes} start. */
+  public T decodePrefix(byte[] bytes) {
+    return decode(ByteBuffer.wrap(bytes), false);
+  }
+
+  private T decode(ByteBuffer source, boolean isWhole) {
     try {
       T value = type.cast(format.read(source));
-      if (source.hasRemaining()) {
+      if (isWhole && source.hasRemaining()) {
         throw new IllegalArgumentException(source.remaining() + " bytes follow the value");
       }
       return value;

@@ -11,5 +11,6 @@ public sealed interface Message
         GatewayCommand,
         GatewayReport,
         ManagerPeerMessage,
+        LineageMessage,
         SubstationRequest,
         SubstationReply {}

@@ -23,8 +23,8 @@ import java.util.stream.Gatherers;
 /** Checks the certificates and ports of a cluster's nodes. */
 public final class NodeChecks {
   private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
-  private static final int CONNECT_TIMEOUT_MS = 2000;
-  private static final int MAX_CONCURRENT_CONNECTIONS = 256;
+  static final int CONNECT_TIMEOUT_MS = 2000;
+  static final int MAX_CONCURRENT_CONNECTIONS = 256;
 
   private NodeChecks() {}
 
@@ -52,12 +52,7 @@ public final class NodeChecks {
     Identity expected = new Identity(Identity.Kind.fromRole(node.role()), node.name());
     try {
       Credential credential = directory.readCredential(node.name());
-      String fingerprint = directory.readAuthorityFingerprint(directory.readCluster());
-      if (!fingerprint.isEmpty() && !fingerprint.equals(credential.getAuthorityFingerprint())) {
-        throw new CertificateException(
-            "the credential is from another cluster: authority_sha256=%s, expected %s"
-                .formatted(credential.getAuthorityFingerprint(), fingerprint));
-      }
+      boolean isConfirmed = AuthorityCheck.verifyAuthority(directory, node, credential);
       credential.addRevocations(node.revokedSerials());
       X509Certificate certificate = credential.certificate();
       credential
@@ -66,9 +61,13 @@ public final class NodeChecks {
               new X509Certificate[] {certificate}, certificate.getPublicKey().getAlgorithm());
       Instant expiry = certificate.getNotAfter().toInstant();
       return new Finding(
-          expiry.isAfter(Instant.now().plus(EXPIRY_WARNING_TIME)) ? Level.OK : Level.WARNING,
+          isConfirmed && expiry.isAfter(Instant.now().plus(EXPIRY_WARNING_TIME))
+              ? Level.OK
+              : Level.WARNING,
           check,
-          "expires " + expiry);
+          "expires "
+              + expiry
+              + (isConfirmed ? "" : "; its cluster is unconfirmed while no other node runs"));
     } catch (IOException | CertificateException e) {
       return new Finding(Level.ERROR, check, e.toString());
     }

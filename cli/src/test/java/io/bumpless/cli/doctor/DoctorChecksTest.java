@@ -2,8 +2,11 @@ package io.bumpless.cli.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.cli.InProcessCluster;
 import io.bumpless.cli.deployment.HostBundles;
 import io.bumpless.model.NodeRole;
+import io.bumpless.node.Node;
+import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
@@ -15,7 +18,6 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DoctorChecksTest {
   private static final Member WORKER =
@@ -59,7 +61,6 @@ class DoctorChecksTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 116: the cluster file of an earlier release does not name its authority")
   void refusesAForeignCredentialOnAHostOfAnEarlierRelease(@TempDir Path path) throws IOException {
     ClusterDirectory host = new ClusterDirectory(path.resolve("host"));
     host.createCluster(new Cluster(List.of(WORKER), List.of()));
@@ -68,5 +69,29 @@ class DoctorChecksTest {
     new Cluster(List.of(WORKER), List.of()).writeFile(host.getClusterFile());
 
     assertThat(NodeChecks.checkCertificate(host, WORKER).level()).isNotEqualTo(Finding.Level.OK);
+  }
+
+  @Test
+  void comparesTheAuthorityWithThatOfRunningPeersOnAHostOfAnEarlierRelease(@TempDir Path path)
+      throws IOException {
+    ClusterSize size = new ClusterSize(1, 1, 1);
+    ClusterDirectory site = InProcessCluster.createDirectory(path.resolve("site"), size);
+    ClusterDirectory foreign = InProcessCluster.createDirectory(path.resolve("foreign"), size);
+    ClusterDirectory host = new ClusterDirectory(path.resolve("host"));
+    Path credential = host.getCredentialDirectory("worker-0");
+    Files.createDirectories(credential.getParent());
+    new Cluster(site.readCluster().members(), List.of()).writeFile(host.getClusterFile());
+    Member worker = host.readCluster().getMember("worker-0");
+    try (Node _ = Node.start(site, "gateway-0", site.getDataDirectory("gateway-0"))) {
+      Files.move(site.getCredentialDirectory("worker-0"), credential);
+      assertThat(NodeChecks.checkCertificate(host, worker).level()).isEqualTo(Finding.Level.OK);
+
+      Files.move(credential, path.resolve("own-credential"));
+      Files.move(foreign.getCredentialDirectory("worker-0"), credential);
+
+      Finding finding = NodeChecks.checkCertificate(host, worker);
+      assertThat(finding.level()).isEqualTo(Finding.Level.ERROR);
+      assertThat(finding.detail()).contains("1 of 1 other nodes have another authority");
+    }
   }
 }

@@ -1,11 +1,14 @@
 package io.bumpless.cli.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bumpless.cli.HistoryDirectoryFactory;
 import io.bumpless.cli.InProcessCluster;
+import io.bumpless.node.Node;
+import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.host.SystemClock;
@@ -16,6 +19,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts this build on what each release stored. */
@@ -63,11 +68,7 @@ class ReleasedClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"format-1.zip", "format-2.zip"})
   void keepsStateResultsAndHistory(String archiveName) throws Exception {
-    ClusterDirectory directory =
-        InProcessCluster.createDirectory(root.resolve("cluster"), ReleaseFixture.SIZE);
-    // The cluster files of these releases have no authority_sha256.
-    Cluster created = directory.readCluster();
-    new Cluster(created.members(), created.links()).writeFile(directory.getClusterFile());
+    ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
     var expected = extractArchive(archiveName);
     setClock(expected.stopUs() + DOWNTIME_US);
 
@@ -101,6 +102,56 @@ class ReleasedClusterTest {
       assertCounterContinues(
           cluster, imported.get("activation_tick").asLong(), expected.savedCommand());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"format-1.zip, format-2.zip", "format-2.zip, format-1.zip"})
+  void gatewayAndWorkerRefuseTheDataOfAnotherReleasedCluster(String own, String foreign)
+      throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
+    extractArchive(own);
+    extractArchive(foreign, root.resolve("foreign"));
+    ClusterDirectory other = new ClusterDirectory(root.resolve("foreign/cluster"));
+    try (Node _ = Node.start(directory, "manager-0", directory.getDataDirectory("manager-0"))) {
+      for (String name : List.of("gateway-0", "worker-0")) {
+        assertRefused(directory, name, other.getDataDirectory(name));
+      }
+    }
+  }
+
+  /** The foreign log is the more recent one in one case, and the less recent one in the other. */
+  @ParameterizedTest
+  @CsvSource({"format-1.zip, format-2.zip", "format-2.zip, format-1.zip"})
+  void managerRefusesTheLogOfAnotherReleasedCluster(String own, String foreign) throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(new ClusterSize(3, 1, 1));
+    String logPath = "cluster/data/manager-0";
+    extractArchive(foreign, root.resolve("foreign"));
+    extractArchive(own, root.resolve("first"));
+    extractArchive(own, root.resolve("second"));
+    try (Node first = Node.start(directory, "manager-1", root.resolve("first").resolve(logPath));
+        Node second = Node.start(directory, "manager-2", root.resolve("second").resolve(logPath))) {
+      assertRefused(directory, "manager-0", root.resolve("foreign").resolve(logPath));
+
+      assertThat(first.getTermination()).isNotDone();
+      assertThat(second.getTermination()).isNotDone();
+    }
+  }
+
+  private static void assertRefused(ClusterDirectory directory, String name, Path data)
+      throws IOException {
+    try (Node node = Node.start(directory, name, data)) {
+      assertThatThrownBy(() -> node.getTermination().get(40, TimeUnit.SECONDS))
+          .hasMessageContaining("belongs to another node or cluster");
+    }
+    assertThat(data.resolve("owner")).doesNotExist();
+  }
+
+  private ClusterDirectory createReleasedDirectory(ClusterSize size) throws IOException {
+    ClusterDirectory directory = InProcessCluster.createDirectory(root.resolve("cluster"), size);
+    // The cluster files of these releases have no authority_sha256.
+    Cluster created = directory.readCluster();
+    new Cluster(created.members(), created.links()).writeFile(directory.getClusterFile());
+    return directory;
   }
 
   private static void assertCounterContinues(
@@ -149,6 +200,10 @@ class ReleasedClusterTest {
   }
 
   private ReleaseFixture.Expected extractArchive(String name) throws IOException {
+    return extractArchive(name, root);
+  }
+
+  private static ReleaseFixture.Expected extractArchive(String name, Path root) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(name));
         Stream<Path> entries = Files.walk(archive.getPath(""))) {
       for (Path entry : entries.filter(Files::isRegularFile).toList()) {

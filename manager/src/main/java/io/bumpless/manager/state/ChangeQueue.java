@@ -27,7 +27,7 @@ public final class ChangeQueue {
   /** Applied changes whose edits are kept, so that they can be reverted. */
   public static final int MAX_REVERTIBLE_COUNT = 32;
 
-  private static final int MAX_FINISHED_COUNT = 100_000;
+  static final int MAX_FINISHED_COUNT = 100_000;
 
   private final List<Change> unfinished = new ArrayList<>();
   private final SequencedMap<String, Change> finished = new LinkedHashMap<>();

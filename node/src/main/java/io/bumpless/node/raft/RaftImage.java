@@ -17,6 +17,10 @@ public record RaftImage(long term, @Nullable Snapshot snapshot, List<Entry> entr
   /** A log entry; {@code encoded} is Ratis's {@code LogEntryProto}. */
   public record Entry(long term, long index, byte[] encoded) {}
 
+  RaftImage withTerm(long newTerm) {
+    return new RaftImage(newTerm, snapshot, entries);
+  }
+
   TermIndex getLogEnd() {
     if (!entries.isEmpty()) {
       return TermIndex.valueOf(entries.getLast().term(), entries.getLast().index());

@@ -3,6 +3,7 @@ package io.bumpless.node.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.ReplicatedLog;
+import io.bumpless.manager.state.LogLineage;
 import io.bumpless.model.NodeRole;
 import io.bumpless.node.raft.RunningServer.Leadership;
 import io.bumpless.protocol.ManagerPeerMessage;
@@ -16,6 +17,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.host.DataDirectoryOwner;
 import io.bumpless.runtime.security.Credential;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,10 +25,12 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long VERIFICATION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long CONFLICT_RETRY_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Environment environment;
   private final Executor eventLoop;
@@ -56,6 +62,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private volatile boolean isClosed;
   private X509Certificate connectedCertificate;
   private int checkedRevocationCount;
+
+  /** The last marker of the log on disk, which Ratis may not have applied yet. */
+  private long storedMarker;
+
   private Leadership reportedLeadership = new Leadership(null, 0);
 
   /** Creates the log of the manager that {@code credential} names. */
@@ -87,7 +97,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     this.stateMachine = stateMachine;
     environment
         .scheduler()
-        .submit(Scheduler.Lane.CONTROL, directory::readContent, this::startRecovery);
+        .submit(
+            Scheduler.Lane.CONTROL,
+            directory::readContent,
+            content -> readLineage(content.image(), lineage -> startRecovery(content, lineage)));
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
     environment
         .scheduler()
@@ -170,7 +183,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               () -> running.raiseTerm(sender, request.minimumTerm()),
               () -> {});
     }
-    environment.transport().send(sender, position);
+    long marker = Math.max(storedMarker, requireNonNull(stateMachine).getLastMarker());
+    environment.transport().send(sender, position.withMarker(marker));
   }
 
   private List<String> getPeerNames() {
@@ -189,7 +203,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         .execute(Scheduler.Lane.LOG, () -> running.transferLeadership(successor), () -> {});
   }
 
-  private void startRecovery(RaftDirectory.Content content) {
+  /** Reads nothing in a cluster whose data directories have always named their authority. */
+  private void readLineage(RaftImage image, Consumer<LogLineage> onLineage) {
+    if (cluster.authorityFingerprint().isEmpty()) {
+      StateMachine reader = requireNonNull(stateMachine);
+      environment
+          .scheduler()
+          .submit(Scheduler.Lane.CONTROL, () -> LineageCheck.readLineage(reader, image), onLineage);
+    } else {
+      onLineage.accept(LogLineage.EMPTY);
+    }
+  }
+
+  private void startRecovery(RaftDirectory.Content content, LogLineage lineage) {
     List<String> peers = getPeerNames();
     if (content.isLastEntryTorn()) {
       LOG.warn("discarding the last entry in {}, whose write was interrupted", directory.getRoot());
@@ -203,14 +229,59 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
     LOG.info("waiting for the Raft positions of {} before voting", peers);
     source = RaftSource.ofImage(content.image());
+    storedMarker = lineage.lastMarker();
+    queryPeers(content, lineage, content.image().term());
+  }
+
+  private void queryPeers(RaftDirectory.Content content, LogLineage lineage, long minimumTerm) {
     recovery =
         new VoterRecovery(
-            environment, peers, content.image(), result -> finishRecovery(content, result));
+            environment,
+            getPeerNames(),
+            content.image(),
+            result -> verifyLineage(content, lineage, result));
+    recovery.raiseTerm(minimumTerm);
     recovery.sendRequests();
   }
 
-  private void finishRecovery(RaftDirectory.Content content, VoterRecovery.Result result) {
+  private void verifyLineage(
+      RaftDirectory.Content content, LogLineage local, VoterRecovery.Result result) {
+    Map<String, Long> peerMarkers = requireNonNull(recovery).getPeerMarkers();
     recovery = null;
+    source = RaftSource.ofImage(content.image().withTerm(result.term()));
+    Consumer<LogLineage> verify =
+        mostRecent -> {
+          var check =
+              new LineageCheck(
+                  mostRecent, result.peerImage() == null, local.lastMarker(), peerMarkers);
+          if (!cluster.authorityFingerprint().isEmpty() || !check.hasConflict()) {
+            storedMarker = mostRecent.lastMarker();
+            finishRecovery(content, result);
+          } else if (check.isLocalLogForeign(getPeerNames().size() + 1)) {
+            DataDirectoryOwner.refuseDirectory(
+                environment,
+                requireNonNull(directory.getRoot().getParent()),
+                "its changes differ from those of most managers");
+          } else {
+            LOG.error(
+                "not voting, because the managers' logs are from different clusters. Give the manager with"
+                    + " another cluster's data its own directory or an empty one. The last applied change was"
+                    + " submitted at unix_us={} here, and at {}",
+                local.lastMarker(),
+                peerMarkers);
+            environment
+                .scheduler()
+                .schedule(CONFLICT_RETRY_NS, () -> queryPeers(content, local, result.term()));
+          }
+        };
+    if (result.peerImage() == null) {
+      verify.accept(local);
+    } else {
+      readLineage(result.peerImage(), verify);
+    }
+  }
+
+  private void finishRecovery(RaftDirectory.Content content, VoterRecovery.Result result) {
     RaftImage image = Objects.requireNonNullElse(result.peerImage(), content.image());
     if (content.corruption() != null
         && !content.isLastEntryTorn()
@@ -218,7 +289,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       throw new IllegalStateException(
           directory.getRoot() + " is unreadable, and no peer has a log", content.corruption());
     }
-    source = RaftSource.ofImage(new RaftImage(result.term(), image.snapshot(), image.entries()));
+    source = RaftSource.ofImage(image.withTerm(result.term()));
     LOG.info("recovered Raft term {} and a log that ends at {}", result.term(), image.getLogEnd());
     environment
         .scheduler()

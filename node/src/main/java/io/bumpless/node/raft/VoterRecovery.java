@@ -100,6 +100,13 @@ final class VoterRecovery {
     return minimumTerm;
   }
 
+  /** Returns the last marker of each peer whose answer the result is based on. */
+  Map<String, Long> getPeerMarkers() {
+    Map<String, Long> markers = new TreeMap<>();
+    positions.forEach((peer, position) -> markers.put(peer, position.lastMarker()));
+    return markers;
+  }
+
   void handlePosition(String peer, Position position) {
     if (position.requestId() != requestId || imageSource != null || !peers.contains(peer)) {
       return;

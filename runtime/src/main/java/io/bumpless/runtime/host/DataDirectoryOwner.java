@@ -1,6 +1,8 @@
 package io.bumpless.runtime.host;
 
 import io.bumpless.protocol.FormatVersions;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.security.Credential;
@@ -12,7 +14,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Binds a data directory to one node of one cluster, whose peers would trust any newer data. */
-final class DataDirectoryOwner {
+public final class DataDirectoryOwner {
   private static final String FILE_NAME = "owner";
 
   /** What the releases without {@link #FILE_NAME} stored. A mount point also has other files. */
@@ -43,6 +45,23 @@ final class DataDirectoryOwner {
     } else if (!owner.get().equals(expected)) {
       throw createMismatchException(directory, owner.get(), expected);
     }
+  }
+
+  /**
+   * Stops a node whose data of an earlier release has turned out to be another cluster's. It
+   * withdraws its claim, so that the directory still opens in that cluster.
+   */
+  public static void refuseDirectory(Environment environment, Path directory, String evidence) {
+    environment
+        .scheduler()
+        .execute(
+            Scheduler.Lane.CONTROL,
+            () -> environment.storage().delete(FILE_NAME),
+            () -> {
+              throw new IllegalStateException(
+                  "the data directory %s belongs to another node or cluster: %s. Use this node's directory or an empty one"
+                      .formatted(directory, evidence));
+            });
   }
 
   private static IOException createMismatchException(

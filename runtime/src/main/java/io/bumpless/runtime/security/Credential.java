@@ -98,7 +98,7 @@ public final class Credential {
     try {
       certificate.verify(authority().getPublicKey());
     } catch (GeneralSecurityException e) {
-      throw new CertificateException("the certificate is not from this cluster's authority", e);
+      throw new ForeignCertificateException(e);
     }
     authority().checkValidity();
     recheckCertificate(certificate);

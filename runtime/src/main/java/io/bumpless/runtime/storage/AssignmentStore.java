@@ -4,6 +4,7 @@ import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -33,9 +34,16 @@ public final class AssignmentStore<T> {
 
   public AssignmentStore(Environment environment, Decoder<T> decoder, Consumer<T> onAssignment) {
     this.scheduler = environment.scheduler();
-    this.file = new AtomicFile(environment.storage(), "assignment", FormatVersions.ASSIGNMENT);
+    this.file = createFile(environment.storage());
     this.decoder = decoder;
     this.onAssignment = onAssignment;
+  }
+
+  /**
+   * Returns the bytes of the stored assignment, if an earlier release wrote it. Blocks on storage.
+   */
+  public static Optional<byte[]> readOutdated(Storage storage) throws IOException {
+    return createFile(storage).readOutdated().map(content -> CODEC.decode(content).assignment());
   }
 
   /** Returns 0 without an assignment. */
@@ -64,6 +72,10 @@ public final class AssignmentStore<T> {
           },
           decoded -> apply(version, decoded));
     }
+  }
+
+  private static AtomicFile createFile(Storage storage) {
+    return new AtomicFile(storage, "assignment", FormatVersions.ASSIGNMENT);
   }
 
   private void apply(long version, T decoded) {

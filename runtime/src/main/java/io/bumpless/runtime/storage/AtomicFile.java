@@ -24,6 +24,15 @@ public final class AtomicFile {
 
   /** Returns the content, or nothing if the file is missing, corrupt or of an older version. */
   public Optional<ByteBuffer> read() throws IOException {
+    return read(false);
+  }
+
+  /** Returns the content only if it has an older version. */
+  public Optional<ByteBuffer> readOutdated() throws IOException {
+    return read(true);
+  }
+
+  private Optional<ByteBuffer> read(boolean expectsOutdated) throws IOException {
     if (!storage.list(name).contains(name)) {
       return Optional.empty();
     }
@@ -34,6 +43,9 @@ public final class AtomicFile {
         return Optional.empty();
       }
       int version = ChecksummedFrame.checkVersion(name, payload.getInt(), formatVersion);
+      if (expectsOutdated) {
+        return Optional.of(payload).filter(_ -> version < formatVersion);
+      }
       if (version < formatVersion) {
         LOGGER.info("Ignoring {}: it has the older format version {}", name, version);
         return Optional.empty();

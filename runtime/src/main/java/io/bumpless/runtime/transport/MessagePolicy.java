@@ -3,6 +3,7 @@ package io.bumpless.runtime.transport;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
@@ -28,6 +29,8 @@ final class MessagePolicy {
           sender == Kind.GATEWAY && receiver == Kind.GATEWAY;
       case WorkerPeerMessage _ -> sender == Kind.WORKER && receiver == Kind.WORKER;
       case ManagerPeerMessage _ -> sender == Kind.MANAGER && receiver == Kind.MANAGER;
+      case LineageMessage.QueryActivation _ -> hasStreams(sender) && receiver == Kind.MANAGER;
+      case LineageMessage.Activation _ -> sender == Kind.MANAGER && hasStreams(receiver);
       case WorkerCommand _ -> sender == Kind.MANAGER && receiver == Kind.WORKER;
       case WorkerReport _ -> sender == Kind.WORKER && receiver == Kind.MANAGER;
       case GatewayCommand _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryOwnerTest {
   private static final Member NODE =
@@ -56,19 +55,6 @@ class DataDirectoryOwnerTest {
     Files.createFile(dataDirectory.resolve("assignment"));
 
     assertClaimed(EARLIER_RELEASE_CLUSTER);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 28: the data of an earlier release does not name its cluster")
-  void upgradedClusterRefusesTheDataOfAnotherEarlierCluster(@TempDir Path path) throws IOException {
-    ClusterDirectory foreign = new ClusterDirectory(path);
-    foreign.createCluster(EARLIER_RELEASE_CLUSTER);
-    RoleHost.createNode(EARLIER_RELEASE_CLUSTER, foreign.readCredential(NODE.name()), dataDirectory)
-        .close();
-    Files.createFile(dataDirectory.resolve("assignment"));
-    Files.delete(dataDirectory.resolve("owner"));
-
-    assertRefused(EARLIER_RELEASE_CLUSTER);
   }
 
   private void assertClaimed(Cluster cluster) throws IOException {
