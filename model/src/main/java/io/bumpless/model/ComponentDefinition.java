@@ -49,6 +49,20 @@ public record ComponentDefinition(
         stepWhenAbsent);
   }
 
+  public ComponentDefinition withInputsOf(ComponentDefinition source) {
+    return new ComponentDefinition(
+        name,
+        type,
+        artifactSha256,
+        version,
+        source.inputs,
+        source.delayedInputs,
+        wcetUs,
+        params,
+        onFailedInput,
+        stepWhenAbsent);
+  }
+
   public ComponentDefinition withParams(SortedMap<String, String> newParams) {
     return new ComponentDefinition(
         name,

@@ -18,10 +18,21 @@ import java.util.function.Predicate;
 final class InputReversal {
   private InputReversal() {}
 
-  /** Returns {@code current} without the edit from {@code before} to {@code after}. */
+  static boolean hasDuplicates(List<String> inputs) {
+    return new HashSet<>(inputs).size() < inputs.size();
+  }
+
+  /**
+   * Returns {@code current} without the edit from {@code before} to {@code after}. If a replaced
+   * input has been added again at another position, the result has it twice, so that the revert is
+   * refused.
+   */
   static List<String> revertInputs(List<String> before, List<String> after, List<String> current) {
     // A queued request is not validated yet. Its duplicates stay, so that it is refused.
-    if (before.equals(after) || new HashSet<>(current).size() < current.size()) {
+    if (before.equals(after)
+        || hasDuplicates(before)
+        || hasDuplicates(after)
+        || hasDuplicates(current)) {
       return current;
     }
     Map<String, String> oldSlots = assignSlots(before, after);

@@ -135,6 +135,17 @@ public record NetworkDiff(
 
   /** Returns the edits of which {@code later} replaces neither the field nor the whole entry. */
   public NetworkDiff removeOverwritten(NetworkDiff later) {
+    Set<String> conflictingNames = new HashSet<>();
+    NetworkDiff remaining = removeOverwritten(later, conflictingNames);
+    // Lists that cannot be merged by slot keep this diff's edit, which a revert compares with the
+    // running list.
+    return conflictingNames.isEmpty()
+        ? remaining
+        : removeOverwritten(later.omitInputEdits(conflictingNames), new HashSet<>());
+  }
+
+  /** Adds to {@code conflictingNames} each component for which a list would have an input twice. */
+  private NetworkDiff removeOverwritten(NetworkDiff later, Set<String> conflictingNames) {
     Set<String> names = collectNames();
     later.components.stream()
         .filter(edit -> edit.before() == null || edit.after() == null)
@@ -144,8 +155,38 @@ public record NetworkDiff(
         .forEach(edit -> names.remove(edit.name()));
     NetworkDiff forward = later.selectEntries(names);
     NetworkDiff backward = compute(forward.createNewEntries(), forward.createOldEntries());
+    NetworkDiff remaining = selectEntries(names);
     // Of a later edit's two values, at least one differs from this edit's result.
-    return selectEntries(names).rebaseOnto(forward).rebaseOnto(backward).rebaseOnto(forward);
+    for (NetworkDiff edits : List.of(forward, backward, forward)) {
+      remaining = remaining.rebaseOnto(edits);
+      remaining.components.stream()
+          .filter(edit -> hasDuplicateInputs(edit.before()) || hasDuplicateInputs(edit.after()))
+          .forEach(edit -> conflictingNames.add(edit.name()));
+    }
+    return remaining;
+  }
+
+  private static boolean hasDuplicateInputs(@Nullable ComponentSpec spec) {
+    return spec != null
+        && (InputReversal.hasDuplicates(spec.definition().inputs())
+            || InputReversal.hasDuplicates(spec.definition().delayedInputs()));
+  }
+
+  private NetworkDiff omitInputEdits(Set<String> names) {
+    List<ComponentEdit> edits = new ArrayList<>();
+    for (ComponentEdit edit : components) {
+      ComponentSpec before = edit.before();
+      ComponentSpec after = edit.after();
+      if (before != null && after != null && names.contains(edit.name())) {
+        after =
+            new ComponentSpec(
+                after.definition().withInputsOf(before.definition()),
+                after.replicas(),
+                after.nodes());
+      }
+      edits.add(new ComponentEdit(edit.name(), before, after));
+    }
+    return new NetworkDiff(oldTiming, newTiming, edits, substations);
   }
 
   /** Returns the edits whose results remain after {@code later}. */
