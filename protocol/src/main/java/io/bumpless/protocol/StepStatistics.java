@@ -52,7 +52,7 @@ public record StepStatistics(
    * A problem of the revision of {@code revisionEpoch}, from {@code firstTick} to {@code lastTick}.
    *
    * @param detail the exception or the step time, for an operator
-   * @param stepTimeNs the duration of the last step that overran; 0 for a failure
+   * @param stepTimeNs the CPU time of the last step that overran; 0 for a failure
    */
   public record Problem(
       int streamId,
@@ -65,10 +65,7 @@ public record StepStatistics(
     public static final Comparator<Problem> STREAM_ORDER =
         Comparator.comparingInt(Problem::streamId).thenComparing(Problem::kind);
 
-    /**
-     * Smaller excesses over {@code wcet_us} are within the error of measuring a step by the wall
-     * clock.
-     */
+    /** Smaller excesses over {@code wcet_us} are within the error of measuring a step. */
     private static final long MIN_OVERRUN_NS = 1_000_000;
 
     public boolean isSignificant(long wcetNs) {

@@ -69,6 +69,8 @@ final class Program implements Runnable {
   private final Clock clock;
   private final Step[] steps;
   private final long[] durationsNs;
+  private final long[] cpuTimesNs;
+  private final boolean[] needsCpuTime;
   private final FrameBuilder outputs = new FrameBuilder();
 
   private int nextStepIndex;
@@ -87,6 +89,8 @@ final class Program implements Runnable {
     this.clock = clock;
     steps = new Step[revisions.size()];
     durationsNs = new long[steps.length];
+    cpuTimesNs = new long[steps.length];
+    needsCpuTime = new boolean[steps.length];
     Int2IntHashMap slotsByStream = new Int2IntHashMap(-1);
     for (int index = 0; index < steps.length; index++) {
       ReplicaRevision revision = revisions.get(index);
@@ -167,7 +171,11 @@ final class Program implements Runnable {
       do {
         Step step = steps[nextStepIndex];
         long startNs = nowNs;
+        boolean isCpuTimed = needsCpuTime[nextStepIndex];
+        long startCpuNs = isCpuTimed ? clock.getThreadCpuNs() : 0;
         runStep(step, tick, buffers);
+        cpuTimesNs[nextStepIndex] =
+            isCpuTimed ? clock.getThreadCpuNs() - startCpuNs : ReplicaStatistics.NOT_MEASURED;
         nowNs = clock.getMonotonicNs();
         durationsNs[nextStepIndex] = nowNs - startNs;
         // A conversion can take far longer than its step, and must leave the event loop with it.
@@ -220,7 +228,13 @@ final class Program implements Runnable {
           && frame.getTick() < step.forcedFailureTick()) {
         step.statistics()
             .recordStep(
-                step.instance(), step.revisionEpoch(), frame.getTick(), durationsNs[index], kind);
+                step.instance(),
+                step.revisionEpoch(),
+                frame.getTick(),
+                durationsNs[index],
+                cpuTimesNs[index],
+                kind);
+        needsCpuTime[index] = step.statistics().needsCpuTime();
       }
     }
   }

@@ -22,6 +22,9 @@ public final class ReplicaStatistics {
   /** Cold caches alone make a step of a few microseconds take several times as long. */
   private static final long OVERRUN_TOLERANCE_NS = 90_000;
 
+  /** The CPU time of a step that was timed only by the wall clock. */
+  public static final long NOT_MEASURED = -1;
+
   private static final long NO_TICK = -1;
 
   private final WorkerStatistics worker;
@@ -44,6 +47,7 @@ public final class ReplicaStatistics {
   private long firstOverrunTick;
   private long lastOverrunTick;
   private long lastOverrunDurationNs;
+  private long lastOverrunCpuNs;
   private @Nullable Problem longestEndedOverrun;
 
   ReplicaStatistics(WorkerStatistics worker, int streamId) {
@@ -53,7 +57,12 @@ public final class ReplicaStatistics {
 
   /** Records the step that {@code instance} has just taken, whose output was of {@code kind}. */
   public void recordStep(
-      Instance instance, long revisionEpoch, long tick, long durationNs, ValueKind kind) {
+      Instance instance,
+      long revisionEpoch,
+      long tick,
+      long durationNs,
+      long cpuNs,
+      ValueKind kind) {
     if (instance != this.instance) {
       switchInstance(instance, revisionEpoch);
     }
@@ -61,13 +70,18 @@ public final class ReplicaStatistics {
     intervalTotalNs += durationNs;
     intervalMaxNs = Math.max(intervalMaxNs, durationNs);
     if (durationNs > wcetNs + OVERRUN_TOLERANCE_NS) {
-      recordOverrun(tick, durationNs);
+      recordOverrun(tick, durationNs, cpuNs);
     } else if (overrunScore > 0 && --overrunScore == 0 && isOverrunning) {
       endOverrun();
     }
     if (kind == ValueKind.FAILED && !instance.hasFailedInput()) {
       recordFailure(instance, tick);
     }
+  }
+
+  /** CPU time tells a slow version from a busy machine, but takes system calls to measure. */
+  public boolean needsCpuTime() {
+    return overrunScore > 0;
   }
 
   long getWcetNs() {
@@ -129,10 +143,14 @@ public final class ReplicaStatistics {
     }
   }
 
-  private void recordOverrun(long tick, long durationNs) {
+  private void recordOverrun(long tick, long durationNs, long cpuNs) {
     overrunCount++;
     if (overrunScore == 0) {
       firstOverrunTick = tick;
+      lastOverrunCpuNs = 0;
+    }
+    if (cpuNs != NOT_MEASURED) {
+      lastOverrunCpuNs = cpuNs;
     }
     lastOverrunTick = tick;
     lastOverrunDurationNs = durationNs;
@@ -198,6 +216,6 @@ public final class ReplicaStatistics {
         firstOverrunTick,
         lastOverrunTick,
         detail,
-        lastOverrunDurationNs);
+        lastOverrunCpuNs);
   }
 }

@@ -45,7 +45,7 @@ class WorkerStatisticsTest {
   @Test
   void newRevisionStartsWithoutProblems() {
     runStep(ValueKind.PRESENT);
-    replica.recordStep(createThrowingInstance(), 2, tick, 1, ValueKind.PRESENT);
+    replica.recordStep(createThrowingInstance(), 2, tick, 1, 1, ValueKind.PRESENT);
 
     assertThat(statistics.createReport().problems()).isEmpty();
   }
@@ -88,15 +88,28 @@ class WorkerStatisticsTest {
   void reportsEveryFailingReplica() {
     runStep(ValueKind.PRESENT);
     for (int streamId = 2; streamId <= 100; streamId++) {
-      statistics.addReplica(streamId).recordStep(instance, 1, tick, 1, ValueKind.FAILED);
+      statistics.addReplica(streamId).recordStep(instance, 1, tick, 1, 1, ValueKind.FAILED);
     }
 
     assertThat(statistics.createReport().problems()).hasSize(100);
   }
 
+  @Test
+  void overrunIsSignificantOnlyByItsCpuTime() {
+    for (long cpuNs : new long[] {WCET_NS, 50 * WCET_NS}) {
+      for (int index = 0; index < 10; index++) {
+        long measuredNs = replica.needsCpuTime() ? cpuNs : ReplicaStatistics.NOT_MEASURED;
+        replica.recordStep(instance, 1, tick++, 50 * WCET_NS, measuredNs, ValueKind.PRESENT);
+      }
+
+      assertThat(statistics.createReport().problems().getFirst().isSignificant(WCET_NS))
+          .isEqualTo(cpuNs > WCET_NS);
+    }
+  }
+
   private void recordSteps(int stepCount, long durationNs) {
     for (int index = 0; index < stepCount; index++) {
-      replica.recordStep(instance, 1, tick++, durationNs, ValueKind.PRESENT);
+      replica.recordStep(instance, 1, tick++, durationNs, durationNs, ValueKind.PRESENT);
     }
   }
 
@@ -107,7 +120,7 @@ class WorkerStatisticsTest {
     try (State state = instance.createState().runToCompletion()) {
       instance.step(state, tick, new Value[] {input}, output);
     }
-    replica.recordStep(instance, 1, tick++, 1, output.kind());
+    replica.recordStep(instance, 1, tick++, 1, 1, output.kind());
   }
 
   private static Instance createThrowingInstance() {
