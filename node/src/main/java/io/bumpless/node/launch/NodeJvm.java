@@ -137,21 +137,13 @@ public final class NodeJvm {
     };
   }
 
-  /** A manager that plans or restarts must not take a shared machine's cores from cycles. */
-  static List<String> getPriorityCommand(NodeRole role, boolean isRealTimePermitted) {
-    return role == NodeRole.MANAGER && !isRealTimePermitted
-        ? List.of("nice", "-n", "12")
-        : List.of();
-  }
-
   /** Returns the command that runs a node with this process's JDK and class path. */
   public static List<String> createCommand(
       ClusterDirectory directory,
       Member node,
       List<Member> colocatedNodes,
       List<String> extraOptions) {
-    List<String> command =
-        new ArrayList<>(getPriorityCommand(node.role(), ThreadPriority.isRealTimePermitted()));
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     long sameRoleCount =
         colocatedNodes.stream().filter(member -> member.role() == node.role()).count();

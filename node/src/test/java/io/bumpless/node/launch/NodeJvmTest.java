@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJvmTest {
   @Test
@@ -44,9 +43,14 @@ class NodeJvmTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 14: Raft's threads inherit nice 12, and starve on busy cores")
-  void startsAManagerAtNormalPriorityWithoutRealTimeScheduling() {
-    assertThat(NodeJvm.getPriorityCommand(NodeRole.MANAGER, false)).isEmpty();
+  void startsAManagerAtNormalPriority() {
+    Member manager = new Member("manager", NodeRole.MANAGER, "zone", 0, "host", 7000, 7001, 7002);
+
+    List<String> command =
+        NodeJvm.createCommand(
+            new ClusterDirectory(Path.of("cluster")), manager, List.of(manager), List.of());
+
+    assertThat(command.getFirst()).endsWith("/java");
   }
 
   private static long parseFlag(String flags, String name) {
