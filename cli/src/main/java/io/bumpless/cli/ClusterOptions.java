@@ -1,8 +1,10 @@
 package io.bumpless.cli;
 
+import io.bumpless.cli.deployment.HostBundles;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +46,12 @@ public final class ClusterOptions {
           ExitCode.INVALID_INPUT,
           clusterFile + " does not exist; pass --cluster, or run `bumpless cluster start`");
     }
-    return new ClusterDirectory(directory.toRealPath());
+    ClusterDirectory opened = new ClusterDirectory(directory.toRealPath());
+    try {
+      HostBundles.repairBundles(opened);
+    } catch (FileSystemException e) {
+      System.err.println("warning: cannot update the directories in hosts/: " + e);
+    }
+    return opened;
   }
 }

@@ -63,6 +63,36 @@ public final class HostBundles {
     return hostsDirectory;
   }
 
+  /**
+   * Brings up to date the bundles of a cluster of an earlier release, whose {@code credential}
+   * commands left them unchanged. It writes only files that differ.
+   */
+  public static void repairBundles(ClusterDirectory directory) throws IOException {
+    if (!Files.isDirectory(getHostsDirectory(directory))
+        || !Files.isWritable(getHostsDirectory(directory))) {
+      return;
+    }
+    Cluster cluster = directory.readCluster();
+    if (!cluster.authorityFingerprint().isEmpty()) {
+      return;
+    }
+    for (Member node : cluster.members()) {
+      ClusterDirectory bundle =
+          new ClusterDirectory(getHostsDirectory(directory).resolve(node.host()));
+      Path source = directory.getCredentialDirectory(node.name());
+      Path target = bundle.getCredentialDirectory(node.name());
+      if (Files.isDirectory(target)) {
+        if (isOutdated(source.resolve("key.pem"), target.resolve("key.pem"))
+            || isOutdated(source.resolve("certificate.pem"), target.resolve("certificate.pem"))) {
+          copyCredential(source, target);
+        }
+        if (isOutdated(directory.getRevocationFile(), bundle.getRevocationFile())) {
+          DurableFiles.copyFile(directory.getRevocationFile(), bundle.getRevocationFile());
+        }
+      }
+    }
+  }
+
   /** Copies the revocation list to every bundle. Returns true if one of them was outdated. */
   public static boolean updateRevocations(ClusterDirectory directory) throws IOException {
     boolean wasOutdated = false;
@@ -115,6 +145,10 @@ public final class HostBundles {
 
   public static Path getUnitFile(ClusterDirectory bundle, Member node) {
     return bundle.path().resolve("bumpless-" + node.name() + ".service");
+  }
+
+  private static boolean isOutdated(Path source, Path copy) throws IOException {
+    return Files.exists(source) && (Files.notExists(copy) || Files.mismatch(source, copy) >= 0);
   }
 
   private static void copyCredential(Path source, Path target) throws IOException {

@@ -12,6 +12,7 @@ import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -63,7 +64,12 @@ public abstract class OperatorCommand implements Callable<Integer> {
 
   private Credential readCredential(ClusterDirectory directory) {
     try {
-      return directory.readCredential(user);
+      Credential credential = directory.readCredential(user);
+      // A manager ends the handshake of such a certificate, which looks like an outage.
+      credential.recheckCertificate(credential.certificate());
+      return credential;
+    } catch (CertificateException e) {
+      throw new CommandException(ExitCode.FAILURE, "--user " + user + ": " + e.getMessage());
     } catch (IOException | IllegalArgumentException e) {
       throw new CommandException(ExitCode.INVALID_INPUT, "--user " + user + ": " + e.getMessage());
     }

@@ -125,6 +125,31 @@ class CredentialCommandTest {
             directory.getRevocationFile().getParent());
   }
 
+  @Test
+  void anyCommandUpdatesTheHostDirectoriesOfAnEarlierRelease() throws IOException {
+    new Cluster(directory.readCluster().members(), List.of()).writeFile(directory.getClusterFile());
+    ClusterDirectory bundle = new ClusterDirectory(directory.path().resolve("hosts/127.0.0.1"));
+    Files.createDirectories(bundle.getCredentialDirectory("manager-0"));
+    directory.revokeCertificate(
+        directory.readCredential("administrator").certificate().getSerialNumber());
+
+    CommandResult.runCommand("status", "--timeout=1", "--cluster=" + directory.path());
+
+    assertThat(bundle.getRevocationFile()).hasSameBinaryContentAs(directory.getRevocationFile());
+    assertThat(bundle.readCredential("manager-0").certificate())
+        .isEqualTo(directory.readCredential("manager-0").certificate());
+  }
+
+  @Test
+  void commandOfARevokedUserIsNotPermitted() {
+    runCommand("revoke", "administrator").assertExitCode(0);
+
+    CommandResult result =
+        CommandResult.runCommand("status", "--timeout=1", "--cluster=" + directory.path());
+
+    assertThat(result.assertExitCode(1).stderr()).contains("is revoked");
+  }
+
   private CommandResult runCommand(String... arguments) {
     List<String> words = new ArrayList<>(List.of(arguments));
     words.addFirst("credential");
