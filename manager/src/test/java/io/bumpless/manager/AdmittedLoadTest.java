@@ -8,6 +8,7 @@ import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes, repair and rebalancing, where the workers' time is scarce. */
 class AdmittedLoadTest {
@@ -88,5 +89,23 @@ class AdmittedLoadTest {
 
     assertThat(cluster.getHosts("filter-1")).containsOnly("worker-2", "worker-3");
     assertThat(cluster.getHosts("control-1")).containsOnly("worker-2", "worker-3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 162: a revert is admitted although a later change has taken its workers' time")
+  void revertOfAProvenNetworkKeepsItsDeadlinesProven() {
+    cluster.network.getComponent("filter-0").wcetUs = 30_000;
+    cluster.applyChange("slow");
+    cluster.network.getComponent("filter-0").wcetUs = 5;
+    cluster.applyChange("fast");
+    cluster.network.getComponent("filter-1").nodes = List.of("worker-0", "worker-1");
+    cluster.network.getComponent("filter-1").wcetUs = 25_000;
+    cluster.applyChange("neighbor");
+
+    cluster.submitRevert("revert", "fast", false);
+
+    assertThat(cluster.awaitState("revert", ChangeState.APPLIED).warnings())
+        .noneMatch(warning -> warning.contains("not proven"));
   }
 }

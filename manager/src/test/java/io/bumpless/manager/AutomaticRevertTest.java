@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AutomaticRevertTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -181,29 +180,100 @@ class AutomaticRevertTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 21: a majority of overloaded machines reverts a good change")
-  void ignoresMachinesOnWhichEveryComponentOverruns() {
-    cluster.network.getComponent("control-0").nodes = List.of("worker-0", "worker-1");
+  void ignoresOverrunsThatUseLittleCpuTime() {
     applyUpgrade(30_000);
     long tick = cluster.getTick();
-    List<StepStatistics.Problem> overruns =
-        cluster.getDeployment().listRunningComponents().stream()
-            .map(
-                component ->
-                    new StepStatistics.Problem(
-                        component.streamId(),
-                        component.revisions().getLast().epoch(),
-                        ProblemKind.OVERRUNNING,
-                        tick,
-                        tick + 20,
-                        "",
-                        2_000_000))
-            .toList();
-    cluster.workers.forEach(worker -> worker.steps = new StepStatistics(0, overruns, List.of()));
+    var overrun =
+        new StepStatistics.Problem(
+            cluster.getComponent("filter-0").streamId(),
+            2,
+            ProblemKind.OVERRUNNING,
+            tick,
+            tick + 20,
+            "",
+            5000);
+    cluster.workers.forEach(
+        worker -> worker.steps = new StepStatistics(0, List.of(overrun), List.of()));
 
     cluster.runSeconds(3);
 
     assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void survivesADefectAfterAReplacedInputIsAddedAgain() {
+    TestNetwork.Component control = cluster.network.getComponent("control-0");
+    cluster.network.addComponent("reader", "filter-0");
+    cluster.applyChange("reader");
+    control.inputs = List.of("reader");
+    applyUpgrade(30_000);
+    control.inputs = List.of("reader", "filter-0");
+    cluster.applyChange("again");
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(cluster.awaitState("upgrade-revert-1", ChangeState.REFUSED).reason())
+        .contains("control-0", "filter-0");
+  }
+
+  @Test
+  void keepsTheEditsOfAChangeWhosePeriodAnOutageHasExtended() {
+    applyUpgrade(60_000);
+    cluster.crashNodes("gateway-0", "gateway-1", "gateway-2");
+    cluster.runSeconds(90);
+    cluster.startNodes("gateway-0", "gateway-1", "gateway-2");
+    cluster.runSeconds(2);
+    for (int count = 0; count <= ChangeQueue.MAX_REVERTIBLE_COUNT; count++) {
+      cluster.applyChange("unrelated-" + count);
+    }
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("1");
+  }
+
+  @Test
+  void dropsTheEditsOfAChangeOnceACutFollowsItsPeriod() {
+    applyUpgrade(2000);
+    cluster.runSeconds(3);
+    cluster.takeCheckpoint();
+    for (int count = 0; count < ChangeQueue.MAX_REVERTIBLE_COUNT; count++) {
+      cluster.applyChange("unrelated-" + count);
+    }
+
+    cluster.submitRevert("undo", "upgrade", false);
+
+    assertThat(cluster.awaitState("undo", ChangeState.REFUSED).reason())
+        .contains("not one of the last");
+  }
+
+  @Test
+  void savesTheStateOfAWatchedAdditionThatFailsAfterAnUnwatchedEdit() {
+    enableSafeguard(Safeguard.AUTO_REVERT);
+    cluster.network.addRegion(2);
+    cluster.applyChange("addition");
+    cluster.awaitResult(
+        cluster.service.setSafeguard(
+            "administrator", new SafeguardRequest(Safeguard.AUTO_REVERT, false, "")));
+    cluster.network.getComponent("filter-2").params.put("gain", "3");
+    cluster.applyChange("setting");
+
+    cluster.reportProblem("filter-2", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    cluster.awaitState("addition-revert-1", ChangeState.APPLIED);
+    var point =
+        cluster
+            .log
+            .readState()
+            .desired()
+            .savedStates()
+            .findRestorePoint("addition-revert-1")
+            .orElseThrow();
+    assertThat(point.isRequired()).isTrue();
+    assertThat(point.imagesByComponent()).containsOnlyKeys("filter-2", "control-2");
   }
 
   @Test

@@ -196,4 +196,19 @@ class DegradedNodesTest {
     cluster.workers.get(3).storesAssignments = true;
     cluster.awaitState("upgrade", ChangeState.APPLIED);
   }
+
+  @Test
+  void revertCommitsWhileAMinorityOfAnUneditedComponentIsDown() {
+    cluster.network.getComponent("control-0").replicas = 3;
+    cluster.network.getComponent("control-0").nodes = List.of("worker-1", "worker-2", "worker-3");
+    cluster.applyChange("separation");
+    cluster.takeCheckpoint();
+    cluster.network.getComponent("filter-0").version = "3";
+    cluster.applyChange("upgrade");
+    cluster.crashNodes("worker-3");
+
+    cluster.submitRevert("undo", "upgrade", false);
+
+    cluster.awaitState("undo", ChangeState.APPLIED);
+  }
 }

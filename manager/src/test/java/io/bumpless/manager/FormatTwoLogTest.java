@@ -2,7 +2,12 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.SavedStates;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RevertRequest;
 import java.io.IOException;
@@ -31,5 +36,27 @@ class FormatTwoLogTest {
 
     control.inputs = List.of("sub-0", "spare");
     assertThat(cluster.getDeployment().network()).isEqualTo(cluster.network.build());
+  }
+
+  @Test
+  void replayDropsTheRestorePointsThatItsReleaseDropped() {
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.applyChange("upgrade");
+    for (int count = 0; count < SavedStates.MAX_RESTORE_POINT_COUNT; count++) {
+      cluster.applyChange("empty-" + count);
+    }
+    Codec<LogEntry> formatTwo = Codec.of(LogEntry.class, 2);
+    ClusterState replayed = new ClusterState(ClusterState.Snapshot.EMPTY);
+
+    for (int index = 0; index < cluster.log.entries.size(); index++) {
+      LogEntry entry = VersionedCodec.ENTRY.decode(cluster.log.entries.get(index));
+      replayed.applyEntry(
+          index + 1,
+          entry instanceof LogEntry.Apply ? formatTwo.decode(formatTwo.encode(entry)) : entry);
+    }
+
+    assertThat(cluster.log.readState().desired().savedStates().findRestorePoint("upgrade"))
+        .isPresent();
+    assertThat(replayed.getDesired().savedStates().findRestorePoint("upgrade")).isEmpty();
   }
 }

@@ -158,6 +158,22 @@ class RolloutTest {
         .contains("upgrade-wave-1", "upgrade-wave-5");
   }
 
+  @Test
+  void laterWaveDeletesNoUnconfirmedState() {
+    ChangeRequest change =
+        new ChangeRequest("upgrade", cluster.network.build(), null, false, "")
+            .withDeletableComponents(List.of("filter-0"));
+    cluster.workers.forEach(worker -> worker.droppedTables.put("history", 8L));
+    cluster.awaitResult(
+        cluster.service.startRollout(
+            ManagerFixture.USER, new RolloutRequest(change, 1, List.of(), List.of())));
+
+    cluster.runSeconds(10);
+
+    assertThat(getRollout().reason()).contains("delete state of filter-1");
+    assertThat(countUpgradedRegions()).isEqualTo(1);
+  }
+
   private void assertSecondWaveWaits() {
     startRollout(List.of(), List.of("group-sub-0"));
     cluster.runSeconds(9);

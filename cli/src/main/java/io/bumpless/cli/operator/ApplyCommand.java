@@ -62,7 +62,7 @@ public final class ApplyCommand extends OperatorCommand {
     }
     output.printProgress("submitting change " + request.id());
     if (!preview.diff().isEmpty() || !importedStates.isEmpty() || !isApplied(client, request)) {
-      client.submitChange(pinToPreview(request, preview));
+      client.submitChange(options.limitDeletions(pinToPreview(request, preview), preview));
     }
     return ChangeProgress.followChange(client, request.id(), request.hold(), output);
   }

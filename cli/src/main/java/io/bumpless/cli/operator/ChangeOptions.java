@@ -12,6 +12,7 @@ import java.io.Console;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -91,6 +92,13 @@ final class ChangeOptions {
           "components that lose state in this change: " + Text.formatNames(deletedNames));
     }
     return true;
+  }
+
+  /** Limits {@code request} to the deletions that {@link #reviewChange} has had confirmed. */
+  ChangeRequest limitDeletions(ChangeRequest request, ChangePreview preview) {
+    Set<String> names = new TreeSet<>(preview.plan().deletedState().keySet());
+    names.addAll(request.importedStates().keySet());
+    return isConfirmed ? request : request.withDeletableComponents(List.copyOf(names));
   }
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.

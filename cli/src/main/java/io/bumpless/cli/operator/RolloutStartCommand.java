@@ -69,7 +69,10 @@ final class RolloutStartCommand extends OperatorCommand {
         return ExitCode.FAILURE;
       }
       output.printProgress("starting rollout " + change.id());
-      startRollout(client, change.base() == null ? change.withEdits(preview.diff()) : change);
+      startRollout(
+          client,
+          options.limitDeletions(
+              change.base() == null ? change.withEdits(preview.diff()) : change, preview));
     }
     RolloutStatus status = client.getRollout(change.id());
     Set<RolloutStatus.Wave> printedWaves = new HashSet<>();

@@ -6,6 +6,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
+import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.http.ApiJson;
 import java.io.IOException;
@@ -48,11 +49,12 @@ public final class SetCommand extends OperatorCommand {
         () -> client.getChange(request.id()), () -> client.submitChange(request))) {
       return ChangeProgress.followChange(client, request.id(), request.hold(), output);
     }
-    if (!options.reviewChange(client.previewChange(request), Set.of(), output)) {
+    ChangePreview preview = client.previewChange(request);
+    if (!options.reviewChange(preview, Set.of(), output)) {
       return ExitCode.FAILURE;
     }
     output.printProgress("submitting change " + request.id());
-    client.submitChange(request);
+    client.submitChange(options.limitDeletions(request, preview));
     return ChangeProgress.followChange(client, request.id(), request.hold(), output);
   }
 

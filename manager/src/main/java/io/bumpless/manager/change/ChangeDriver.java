@@ -221,9 +221,10 @@ final class ChangeDriver {
     }
 
     if (plan.transition() != null) {
-      List<String> sharedGroups = describeSharedGroups(plan.transition());
-      if (!sharedGroups.isEmpty()) {
-        refuse(sharedGroups);
+      List<String> refusals = new ArrayList<>(describeSharedGroups(plan.transition()));
+      refusals.addAll(describeUnconfirmedDeletions(plan.report()));
+      if (!refusals.isEmpty()) {
+        refuse(refusals);
         return;
       }
       HolderSelector holders = context.createHolderSelector();
@@ -243,6 +244,22 @@ final class ChangeDriver {
     } else {
       refuse(plan.report().refusals());
     }
+  }
+
+  /** A change that is applied after the review can alter what this one deletes. */
+  private List<String> describeUnconfirmedDeletions(PlanReport report) {
+    ChangeRequest request = change.request();
+    if (request == null || request.deletableComponents() == null) {
+      return List.of();
+    }
+    Set<String> names = new TreeSet<>(report.deletedState().keySet());
+    request.deletableComponents().forEach(names::remove);
+    return names.isEmpty()
+        ? List.of()
+        : List.of(
+            "the change would now delete state of "
+                + AdministrationLog.formatNames(names)
+                + ", which was not confirmed; submit it again");
   }
 
   /** An approver has not seen the plan, and a revert has no preview. */

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +98,7 @@ public final class RunTimeTracker {
     long tick =
         observedTick != null
             ? observedTick
-            : selectGroups(change, initialDeployment).stream()
+            : change.selectGroups(initialDeployment).stream()
                 .mapToLong(GroupPlan::cutTick)
                 .min()
                 .orElseGet(this::findNewestInitialCutTick);
@@ -125,27 +124,12 @@ public final class RunTimeTracker {
                 .mapToLong(GatewayReport.GroupStatus::sealedTick)
                 .max()
                 .orElse(0);
-    List<GroupPlan> groups = selectGroups(change, deployment);
+    List<GroupPlan> groups = change.selectGroups(deployment);
     if (groups.isEmpty()) {
       return deployment.groups().values().stream().mapToLong(sealedTick).max();
     }
     return groups.stream().anyMatch(group -> GroupHealth.isStalled(group, observation))
         ? OptionalLong.empty()
         : groups.stream().mapToLong(sealedTick).min();
-  }
-
-  private static List<GroupPlan> selectGroups(Change change, Deployment deployment) {
-    Set<String> regionNames = Set.copyOf(change.regionNames());
-    Change.Details details = change.result().details();
-    Set<String> substations = details == null ? Set.of() : Set.copyOf(details.substations());
-    return deployment.groups().values().stream()
-        .filter(
-            group ->
-                group.revisions().getLast().substations().stream()
-                    .anyMatch(
-                        substation ->
-                            regionNames.contains(group.name())
-                                || substations.contains(substation.name())))
-        .toList();
   }
 }

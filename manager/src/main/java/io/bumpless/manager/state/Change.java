@@ -6,11 +6,13 @@ import io.bumpless.model.Network;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,8 @@ public record Change(
    *
    * @param outageTickCount the ticks before {@code outageEndTick} that do not count towards its
    *     automatic revert period
+   * @param outageEndTick at least the activation tick; 0 if an earlier release applied the change,
+   *     and no outage followed
    */
   public record Result(
       long finishedUs,
@@ -204,6 +208,22 @@ public record Change(
         List.of(),
         warnings,
         revertedBy);
+  }
+
+  /** Returns the groups of the regions that this applied change has edited. */
+  public List<GroupPlan> selectGroups(Deployment deployment) {
+    Set<String> names = Set.copyOf(regionNames);
+    Details details = result.details();
+    Set<String> substations = details == null ? Set.of() : Set.copyOf(details.substations());
+    return deployment.groups().values().stream()
+        .filter(
+            group ->
+                group.revisions().getLast().substations().stream()
+                    .anyMatch(
+                        substation ->
+                            names.contains(group.name())
+                                || substations.contains(substation.name())))
+        .toList();
   }
 
   public Change withoutDetails() {

@@ -156,7 +156,6 @@ public final class ChangeQueue {
     if (change.state().isFinal()) {
       unfinished.remove(index);
       addFinished(change);
-      dropOldest(change.result().finishedUs());
     } else {
       unfinished.set(index, change);
     }
@@ -183,7 +182,7 @@ public final class ChangeQueue {
   }
 
   /** Keeps the edits that an unfinished revert needs, or an automatic one may need. */
-  private void dropOldest(long unixUs) {
+  void dropOldest(Predicate<Change> isWatched) {
     for (String id :
         revertibleIds.stream()
             .limit(Math.max(0, revertibleIds.size() - MAX_REVERTIBLE_COUNT))
@@ -197,9 +196,7 @@ public final class ChangeQueue {
                       && change.submission().revertedId().equals(id))) {
         break;
       }
-      Change applied = requireNonNull(finished.get(id));
-      long periodUs = 1000 * applied.submission().autoRevertMs();
-      if ((periodUs == 0 || unixUs > applied.result().finishedUs() + periodUs)
+      if (!isWatched.test(requireNonNull(finished.get(id)))
           && unfinished.stream().noneMatch(change -> change.submission().revertedId().equals(id))) {
         revertibleIds.remove(id);
         finished.computeIfPresent(id, (_, old) -> old.withoutDetails());

@@ -8,6 +8,7 @@ import io.bumpless.model.Since;
 import io.bumpless.model.plan.FormatTwoReversal;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -491,8 +492,7 @@ public final class ClusterState {
                 !desired.deployment().components().containsKey(streamId)
                     && !desired.savedStates().originsByStream().containsKey(streamId));
 
-    DesiredState activated =
-        desired.withActivation(index, transition, apply.epoch().activationTick(), network);
+    DesiredState activated = desired.withActivation(index, transition, apply, network);
     if (change.isRevert()) {
       revertInQueuedChanges(change, network);
     }
@@ -507,7 +507,9 @@ public final class ClusterState {
             apply.unixUs(),
             apply.epoch(),
             "",
-            new Change.Details(diff, transition.listSubstations())));
+            new Change.Details(diff, transition.listSubstations()),
+            0,
+            apply.isFormatThree() ? apply.epoch().activationTick() : 0));
   }
 
   /**
@@ -538,8 +540,29 @@ public final class ClusterState {
 
   private void finish(long index, Change change, Change.Result result) {
     changes.update(change.withResult(result));
+    changes.dropOldest(applied -> mayBeWatched(applied, result.finishedUs()));
     releaseImports(index, changes.getUnfinished());
     artifacts.deleteUnused(this::collectUsedSha256s, changes.getLastSequence());
+  }
+
+  /** Outages extend the period, and a region's cut does not advance during one. */
+  private boolean mayBeWatched(Change applied, long unixUs) {
+    long periodUs = 1000 * applied.submission().autoRevertMs();
+    if (periodUs == 0 || applied.result().outageEndTick() == 0) {
+      return periodUs > 0 && unixUs <= applied.result().finishedUs() + periodUs;
+    }
+    Deployment deployment = desired.deployment();
+    long cutTick =
+        applied.selectGroups(deployment).stream()
+            .mapToLong(GroupPlan::cutTick)
+            .min()
+            .orElseGet(
+                () ->
+                    deployment.groups().values().stream()
+                        .mapToLong(GroupPlan::cutTick)
+                        .max()
+                        .orElse(Long.MAX_VALUE));
+    return applied.result().countRunTicks(cutTick) < desired.getTiming().countTicks(periodUs);
   }
 
   /** Returns the change whose transition has {@code epoch}, if it is in one of {@code states}. */

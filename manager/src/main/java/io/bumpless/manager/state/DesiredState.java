@@ -119,7 +119,9 @@ public record DesiredState(
    * combination gets an epoch number of its own, so that the newest epoch rises with every applied
    * change.
    */
-  DesiredState withActivation(long index, Transition transition, long tick, Network network) {
+  DesiredState withActivation(
+      long index, Transition transition, LogEntry.Apply apply, Network network) {
+    long tick = apply.epoch().activationTick();
     Epoch newest = deployment.getEpoch();
     Deployment merged = mergeTransition(deployment, transition, tick, network);
     if (transition.epoch() < newest.number() || tick < newest.activationTick()) {
@@ -133,7 +135,7 @@ public record DesiredState(
         nextId,
         endedGroups,
         drainedNodes,
-        savedStates.withActivation(transition.changeId()));
+        savedStates.withActivation(transition.changeId(), apply.isFormatThree()));
   }
 
   /** Drops a transition that will never activate, which ends the groups that it added. */

@@ -81,8 +81,17 @@ public sealed interface LogEntry {
   /** From this entry on, the change of {@code epoch} only rolls forward. */
   record Commit(long epoch, Origin origin) implements LogEntry {}
 
-  /** Every group in the scope has sealed the go for {@code epoch}. */
-  record Apply(Epoch epoch, long unixUs) implements LogEntry {}
+  /**
+   * Every group in the scope has sealed the go for {@code epoch}.
+   *
+   * @param isFormatThree false in the log of an earlier release, whose replay must drop what that
+   *     release dropped
+   */
+  record Apply(Epoch epoch, long unixUs, @Since(3) boolean isFormatThree) implements LogEntry {
+    public Apply(Epoch epoch, long unixUs) {
+      this(epoch, unixUs, true);
+    }
+  }
 
   /** Refuses a queued change, or rolls back an uncommitted one. */
   record Abort(String changeId, String reason, Origin origin) implements LogEntry {}

@@ -61,16 +61,17 @@ public record Rollout(
         NetworkDiff.compute(requireNonNull(all.base()), all.network())
             .selectEntries(Set.copyOf(waves.get(startedWaveCount).entryNames()));
     return new ChangeRequest(
-        getChangeId(startedWaveCount),
-        wave.createNewEntries(),
-        null,
-        all.hold(),
-        comment,
-        all.importedStates(),
-        all.saveState(),
-        wave.createOldEntries(),
-        all.allowsUnproven(),
-        Math.max(waitMs, all.autoRevertMs()));
+            getChangeId(startedWaveCount),
+            wave.createNewEntries(),
+            null,
+            all.hold(),
+            comment,
+            all.importedStates(),
+            all.saveState(),
+            wave.createOldEntries(),
+            all.allowsUnproven(),
+            Math.max(waitMs, all.autoRevertMs()))
+        .withDeletableComponents(all.deletableComponents());
   }
 
   Rollout withNextWaveStarted() {

@@ -192,7 +192,7 @@ public record SavedStates(
   /**
    * Makes the restore point of {@code changeId} available, and drops the oldest beyond the limit.
    */
-  SavedStates withActivation(String changeId) {
+  SavedStates withActivation(String changeId, boolean countsEmptyApart) {
     List<RestorePoint> points = new ArrayList<>(restorePoints);
     List<RestorePoint> pending = new ArrayList<>();
     pendingRestorePoints.forEach(
@@ -202,7 +202,10 @@ public record SavedStates(
         points.stream()
             .collect(
                 Collectors.groupingBy(
-                    point -> List.of(point.isRequired(), point.imagesByComponent().isEmpty())))
+                    point ->
+                        List.of(
+                            point.isRequired(),
+                            countsEmptyApart && point.imagesByComponent().isEmpty())))
             .values()) {
       List<List<String>> keys =
           sameKind.reversed().stream().map(RestorePoint::getRetentionKey).distinct().toList();

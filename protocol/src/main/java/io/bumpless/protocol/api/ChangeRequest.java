@@ -8,6 +8,7 @@ import io.bumpless.model.plan.NetworkMerge;
 import io.bumpless.protocol.Codec;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     change; 0 for no such period
  * @param sourceSha256 identifies what the client derived the request from. A repeated id with the
  *     same value counts as the same edits
+ * @param deletableComponents the change is refused if it would delete state of any other component;
+ *     null accepts any
  */
 public record ChangeRequest(
     String id,
@@ -41,13 +44,17 @@ public record ChangeRequest(
     @Since(2) @Nullable Network base,
     @Since(2) boolean allowsUnproven,
     @Since(2) long autoRevertMs,
-    @Since(3) @Nullable String sourceSha256) {
+    @Since(3) @Nullable String sourceSha256,
+    @Since(3) @Nullable List<String> deletableComponents) {
   public static final long MAX_AUTO_REVERT_MS = Duration.ofDays(7).toMillis();
 
   public ChangeRequest {
     importedStates = Objects.requireNonNullElse(importedStates, Collections.emptySortedMap());
     if (importedStates.containsValue(null)) {
       throw new IllegalArgumentException("imported_states has a null id");
+    }
+    if (deletableComponents != null && deletableComponents.stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException("deletable_components has a null name");
     }
     if (sourceSha256 != null && !sourceSha256.matches("[0-9a-f]{64}")) {
       throw new IllegalArgumentException("source_sha256 must be 64 lowercase hexadecimal digits");
@@ -81,6 +88,7 @@ public record ChangeRequest(
         base,
         allowsUnproven,
         autoRevertMs,
+        null,
         null);
   }
 
@@ -125,7 +133,8 @@ public record ChangeRequest(
         newBase,
         allowsUnproven,
         autoRevertMs,
-        sourceSha256);
+        sourceSha256,
+        deletableComponents);
   }
 
   public ChangeRequest withBaseEpoch(@Nullable Long newBaseEpoch) {
@@ -140,7 +149,8 @@ public record ChangeRequest(
         base,
         allowsUnproven,
         autoRevertMs,
-        sourceSha256);
+        sourceSha256,
+        deletableComponents);
   }
 
   public ChangeRequest withAutoRevertMs(long newAutoRevertMs) {
@@ -155,7 +165,8 @@ public record ChangeRequest(
         base,
         allowsUnproven,
         newAutoRevertMs,
-        sourceSha256);
+        sourceSha256,
+        deletableComponents);
   }
 
   public ChangeRequest withSourceSha256(String newSourceSha256) {
@@ -170,7 +181,24 @@ public record ChangeRequest(
         base,
         allowsUnproven,
         autoRevertMs,
-        newSourceSha256);
+        newSourceSha256,
+        deletableComponents);
+  }
+
+  public ChangeRequest withDeletableComponents(@Nullable List<String> names) {
+    return new ChangeRequest(
+        id,
+        network,
+        baseEpoch,
+        hold,
+        comment,
+        importedStates,
+        saveState,
+        base,
+        allowsUnproven,
+        autoRevertMs,
+        sourceSha256,
+        names);
   }
 
   /** Makes the present content the source, unless there is one. Call it before any rewriting. */

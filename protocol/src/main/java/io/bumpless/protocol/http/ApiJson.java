@@ -33,6 +33,7 @@ public final class ApiJson {
           "autoRevertMs",
           "base",
           "baseEpoch",
+          "deletableComponents",
           "failedComponents",
           "group",
           "parts",
