@@ -249,6 +249,12 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 153: a comma in a manager's data directory gave a misleading error](bug-153-comma-in-data-directory.md)
 - [Bug 154: a rollout waited for ever in a region without commands](bug-154-rollout-waits-without-commands.md)
 - [Bug 155: a change during a partial stall stops the whole group](bug-155-change-stops-partly-stalled-group.md)
+- [Bug 156: two edits of one list of inputs crashed every leader](bug-156-input-edits-crash-every-leader.md)
+- [Bug 158: a later wave deleted state that nobody had confirmed](bug-158-unconfirmed-state-is-deleted.md)
+- [Bug 159: a watched change was dropped by the wall clock](bug-159-watched-change-is-dropped.md)
+- [Bug 160: the log of a release replayed to restore points that it had deleted](bug-160-replay-revives-restore-points.md)
+- [Bug 161: a revoked user's command exited 3](bug-161-revoked-user-exits-3.md)
+- [Bug 162: an unproven revert can break the 99.9% of P2](bug-162-unproven-revert.md)
 - [Bug 163: the Python client forgot revocations](bug-163-python-forgets-revocations.md)
 - [Bug 164: two-digit years depended on the real clock](bug-164-two-digit-years.md)
 - [Bug 165: A torn write is taken for a flipped bit, and a flipped length for a torn write](bug-165-torn-write-or-flipped-bit.md)

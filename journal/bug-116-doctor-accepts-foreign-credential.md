@@ -5,7 +5,9 @@ A model that tested security found it. With a node's whole credential directory 
 **Cause.** It verified the certificate against the `authority.pem` beside it.
 
 **Fix.** It compares that with `authority/`, or else with `authority_sha256`, which new cluster files have. On a host of an older
-cluster, neither exists.
+cluster, neither exists. It then compares the authority with those of the other nodes, by a TLS handshake or from their credentials on this
+host, and reports an error if most differ. With nothing to compare, it warns that the cluster is unconfirmed.
 
-**Tests.** `DoctorChecksTest.refusesTheCredentialOfAnotherCluster`. `refusesAForeignCredentialOnAHostOfAnEarlierRelease` shows the open
-part, and is expected to fail.
+**Cost.** On such a host, a paused peer delays `doctor` by 10 s for each local node.
+
+**Tests.** Three cases of `DoctorChecksTest`.

@@ -6,13 +6,25 @@ higher. It became the leader and replaced both peers' logs.
 **Cause.** No data directory named its cluster or node.
 
 **Fix.** Every role writes its name and the fingerprint of its certificate authority to `owner`, and refuses a directory that has
-others. The first version claimed any directory without that file, and a model that tested the fix repeated the loss with a disk of the
-previous release. A cluster whose file has `authority_sha256` has always written `owner`, so it now refuses data without one.
+others. A cluster whose file has `authority_sha256` has always written `owner`, so it refuses data without one.
 
-**Still open.** A cluster that an earlier release created must claim its own data at the upgrade, and cannot tell it from that of
-another such cluster.
+A cluster that an earlier release created must open data without `owner`, and recognizes it by its changes (`LogLineage`):
 
-**Cost.** Whoever replaces the authority and keeps the data must make `owner` an empty file.
+- A recovering manager adopts the most recent log only if that has the last applied change of every other. One whose log most
+  managers contradict stops. The others do not vote until the conflict has ended.
+- A gateway or worker takes no assignment until the leader has confirmed the last activation tick in its stored one.
 
-**Tests.** `TransportSecurityTest.refusesTheDataDirectoryOfAnotherClusterOrNode`, and `DataDirectoryOwnerTest`, whose last case shows the
-open part and is expected to fail.
+A refused node deletes the `owner` that it has just written, so the directory still opens in its own cluster.
+
+**Failed and rejected attempts.** The first version claimed any directory without `owner`, and a model that tested the fix repeated the
+loss with a disk of the previous release. The addresses in Raft's configuration are equal for two clusters on the same machines. Data
+that is older than the authority is legitimate after the authority was replaced. A record of earlier claims does not exist yet at the upgrade.
+
+**Still open.** Without an applied change there is nothing to compare. Before its first network, a cluster of an earlier release can
+adopt another's log, and lose its safeguards and audit record.
+
+**Cost.** Whoever replaces the authority and keeps the data must make `owner` an empty file. A manager of an earlier release's cluster
+replays its log once more at each start.
+
+**Tests.** `TransportSecurityTest.refusesTheDataDirectoryOfAnotherClusterOrNode`, `DataDirectoryOwnerTest`, and `ReleasedClusterTest`, which
+mixes the stored data of two releases. `LineageCheckTest` shows the open part, and is expected to fail.

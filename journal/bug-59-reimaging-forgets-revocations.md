@@ -5,6 +5,7 @@ change.
 
 **Cause.** Only `cluster create`, `node add` and `node replace` wrote `hosts/`. Rotated keys were missing there too.
 
-**Fix.** `credential revoke`, `rotate` and `issue` update it. A repeated `revoke` brings the lists of an existing cluster up to date.
+**Fix.** `credential revoke`, `rotate` and `issue` update it. In a cluster that an earlier release created, any other command repairs
+the files that differ, so the `status` that ends an upgrade does. The first fix left them outdated until the next `revoke`.
 
-**Test.** `CredentialCommandTest.rotationAndRevocationUpdateTheHostDirectories`.
+**Tests.** `CredentialCommandTest.rotationAndRevocationUpdateTheHostDirectories` and `anyCommandUpdatesTheHostDirectoriesOfAnEarlierRelease`.

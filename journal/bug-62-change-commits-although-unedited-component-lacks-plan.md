@@ -8,6 +8,7 @@ know.
 
 **Fix.** The commit also waits until a quorum of every component of its regions has the plan.
 
-**Cost.** A region with a component that has no quorum cannot be changed until repair or a resolution has given it one.
+**Cost.** A region with a component that has no quorum cannot be changed until repair or a resolution has given it one. That includes reverts,
+as the fault model says; a minority that is down delays none (`revertCommitsWhileAMinorityOfAnUneditedComponentIsDown`).
 
 **Test.** `DegradedNodesTest.commitWaitsUntilAQuorumOfEachUneditedComponentHasThePlan`.

@@ -9,7 +9,8 @@ through reverts.
 **Fix.** Every change in its period is a candidate while the component has one of its edits; the newest is reverted first. A defect in a
 wave's period fails the rollout by itself.
 
-**Cost.** If the later, unwatched edit causes the defect, the watched change is reverted all the same.
+**Cost.** If the later, unwatched edit causes the defect, the watched change is reverted all the same. If that removes an added
+component, a restore point keeps its state (`savesTheStateOfAWatchedAdditionThatFailsAfterAnUnwatchedEdit`).
 
 **Test.** `AutomaticRevertTest.laterEditOfTheComponentDoesNotEndThePeriod` and
 `RolloutTest.defectAfterALaterEditOfTheComponentFailsTheRollout`.

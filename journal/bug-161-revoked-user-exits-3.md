@@ -1,0 +1,11 @@
+# Bug 161: a revoked user's command exited 3
+
+A model that tested security suspected it. The command retried for 15 s and reported that no leader had answered, although it was not permitted.
+
+**Cause.** A manager ends the TLS handshake of a revoked or expired certificate, which looks like an outage.
+
+**Fix.** The command checks its own certificate against its clock and its revocation list, and exits 1 with the cause.
+
+**Cost.** None.
+
+**Test.** `CredentialCommandTest.commandOfARevokedUserIsNotPermitted`.
