@@ -311,6 +311,23 @@ class AutomaticRevertTest {
     assertThat(getRunningVersion()).isEqualTo("1");
   }
 
+  @Test
+  void watchThatLaterEditsEndedStaysEndedAfterManyChanges() {
+    applyUpgrade(600_000);
+    for (String version : List.of("3", "2")) {
+      cluster.network.getComponent("filter-0").version = version;
+      cluster.applyChange("version-" + version);
+    }
+    for (int count = 0; count < ChangeQueue.MAX_REVERTIBLE_COUNT; count++) {
+      cluster.applyChange("unrelated-" + count);
+    }
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
   private void applyUpgrade(long autoRevertMs) {
     cluster.network.getComponent("filter-0").version = "2";
     cluster.awaitResult(

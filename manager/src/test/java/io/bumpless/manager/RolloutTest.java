@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.GatewayReport.RecentCycles;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -172,6 +173,21 @@ class RolloutTest {
 
     assertThat(getRollout().reason()).contains("delete state of filter-1");
     assertThat(countUpgradedRegions()).isEqualTo(1);
+  }
+
+  @Test
+  void failingCyclesDoNotUseUpTheWaitOrTheRevertPeriod() {
+    startRollout(List.of(), List.of());
+    cluster.runSeconds(2);
+    cluster.gateways.forEach(gateway -> gateway.recent = new RecentCycles(0, 0, 60, 0, List.of()));
+    cluster.runSeconds(40);
+    cluster.gateways.forEach(gateway -> gateway.recent = RecentCycles.NONE);
+    cluster.runSeconds(3);
+
+    assertThat(getRollout().waves().get(1).state()).isNull();
+    cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+    assertThat(countUpgradedRegions()).isZero();
   }
 
   private void assertSecondWaveWaits() {

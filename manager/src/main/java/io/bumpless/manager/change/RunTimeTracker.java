@@ -114,7 +114,8 @@ public final class RunTimeTracker {
   }
 
   /**
-   * Returns nothing while a group of {@code change} is stalled. If none is left, any group counts.
+   * Returns nothing while a group of {@code change} is stalled or fails. If none is left, any group
+   * counts.
    */
   private OptionalLong findSealedTick(Change change, Observation observation) {
     Deployment deployment = context.getState().getDesired().deployment();
@@ -128,8 +129,22 @@ public final class RunTimeTracker {
     if (groups.isEmpty()) {
       return deployment.groups().values().stream().mapToLong(sealedTick).max();
     }
-    return groups.stream().anyMatch(group -> GroupHealth.isStalled(group, observation))
+    return groups.stream()
+            .anyMatch(
+                group ->
+                    GroupHealth.isStalled(group, observation)
+                        || failsEveryCycle(group, observation))
         ? OptionalLong.empty()
         : groups.stream().mapToLong(sealedTick).min();
+  }
+
+  /** The steps after a failed one are skipped, so they show no defect. */
+  private static boolean failsEveryCycle(GroupPlan group, Observation observation) {
+    List<GatewayReport.RecentCycles> reports =
+        observation.getMembers(group).values().stream()
+            .map(member -> member.cycles().recent())
+            .toList();
+    return reports.stream().allMatch(recent -> recent.onTimeCount() == 0)
+        && reports.stream().anyMatch(recent -> recent.failedCount() > 0);
   }
 }

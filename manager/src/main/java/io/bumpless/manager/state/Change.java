@@ -85,6 +85,11 @@ public record Change(
       return tick - epoch.activationTick() - outageTickCount;
     }
 
+    /** Returns false while an earlier release's rule decides when the edits are dropped. */
+    boolean followsFormatThree() {
+      return outageEndTick != 0;
+    }
+
     Result withOutage(LogEntry.RecordOutage outage) {
       long addedCount = outage.endTick() - Math.max(outage.firstTick(), outageEndTick);
       return addedCount <= 0

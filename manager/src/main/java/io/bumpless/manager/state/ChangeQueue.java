@@ -181,8 +181,12 @@ public final class ChangeQueue {
     }
   }
 
-  /** Keeps the edits that an unfinished revert needs, or an automatic one may need. */
+  /**
+   * Keeps the edits that an unfinished revert needs, or an automatic one may need, and later edits
+   * of the same entries.
+   */
   void dropOldest(Predicate<Change> isWatched) {
+    List<NetworkDiff> keptDiffs = new ArrayList<>();
     for (String id :
         revertibleIds.stream()
             .limit(Math.max(0, revertibleIds.size() - MAX_REVERTIBLE_COUNT))
@@ -196,10 +200,16 @@ public final class ChangeQueue {
                       && change.submission().revertedId().equals(id))) {
         break;
       }
-      if (!isWatched.test(requireNonNull(finished.get(id)))
+      Change applied = requireNonNull(finished.get(id));
+      NetworkDiff diff = requireNonNull(findDiff(id));
+      boolean isNeeded = keptDiffs.stream().anyMatch(diff::editsSameEntry);
+      if (!isNeeded
+          && !isWatched.test(applied)
           && unfinished.stream().noneMatch(change -> change.submission().revertedId().equals(id))) {
         revertibleIds.remove(id);
         finished.computeIfPresent(id, (_, old) -> old.withoutDetails());
+      } else if (isNeeded || applied.result().followsFormatThree()) {
+        keptDiffs.add(diff);
       }
     }
     if (finished.size() > MAX_FINISHED_COUNT) {

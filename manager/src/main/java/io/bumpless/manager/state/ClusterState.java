@@ -548,7 +548,7 @@ public final class ClusterState {
   /** Outages extend the period, and a region's cut does not advance during one. */
   private boolean mayBeWatched(Change applied, long unixUs) {
     long periodUs = 1000 * applied.submission().autoRevertMs();
-    if (periodUs == 0 || applied.result().outageEndTick() == 0) {
+    if (periodUs == 0 || !applied.result().followsFormatThree()) {
       return periodUs > 0 && unixUs <= applied.result().finishedUs() + periodUs;
     }
     Deployment deployment = desired.deployment();

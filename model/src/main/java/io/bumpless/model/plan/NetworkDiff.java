@@ -5,6 +5,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,12 @@ public record NetworkDiff(
 
   public boolean isEmpty() {
     return oldTiming.equals(newTiming) && components.isEmpty() && substations.isEmpty();
+  }
+
+  /** Returns true if both edit the timing, or one component or substation. */
+  public boolean editsSameEntry(NetworkDiff other) {
+    return (!oldTiming.equals(newTiming) && !other.oldTiming.equals(other.newTiming))
+        || !Collections.disjoint(collectNames(), other.collectNames());
   }
 
   /** Returns the names of the edited components and substations, as a new set. */
