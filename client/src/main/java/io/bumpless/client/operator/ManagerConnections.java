@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,9 @@ final class ManagerConnections implements AutoCloseable {
 
   /** Compressing a network takes less time than encrypting and decrypting it uncompressed. */
   private static final int MIN_COMPRESSED_JSON_BYTES = 64 * 1024;
+
+  /** The JDK names a peer's TLS alert only in the message of its exception. */
+  private static final String CERTIFICATE_ALERT = "Received fatal alert: certificate_";
 
   private final Map<String, URI> managerUris;
   private final List<String> managerNames;
@@ -92,6 +97,7 @@ final class ManagerConnections implements AutoCloseable {
     long startNs = System.nanoTime();
     Map<String, Integer> timeoutCounts = new HashMap<>();
     Map<String, String> lastFailures = new TreeMap<>();
+    Set<String> rejectingManagers = new TreeSet<>();
     while (true) {
       // One round asks each manager once, and the newest known leader first.
       List<String> untried = new ArrayList<>(managerNames);
@@ -104,10 +110,23 @@ final class ManagerConnections implements AutoCloseable {
           throw e;
         } catch (IOException e) {
           timeoutCounts.merge(manager, e instanceof HttpTimeoutException ? 1 : 0, Integer::sum);
-          lastFailures.put(manager, String.valueOf(e.getMessage()));
+          String failure = String.valueOf(e.getMessage());
+          lastFailures.put(manager, failure);
+          // A reset can overtake the alert, so only an HTTP response withdraws a rejection.
+          if (failure.contains(CERTIFICATE_ALERT)) {
+            rejectingManagers.add(manager);
+          } else if (e.getCause() == null && !(e instanceof HttpTimeoutException)) {
+            rejectingManagers.remove(manager);
+          }
         }
       }
       if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
+        if (2 * rejectingManagers.size() > managerNames.size()) {
+          throw new ApiException(
+              Code.FORBIDDEN,
+              rejectingManagers
+                  + " refused the client certificate, which is revoked or has expired");
+        }
         throw new NoAnswerException(describeFailures(lastFailures));
       }
       sleep(RETRY_INTERVAL);
