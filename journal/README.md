@@ -114,11 +114,11 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 10: admission ignores that a migration widens records](bug-10-admission-ignores-that-migration-widens-records.md)
 - [Bug 11: a busy cluster stays late after a fault](bug-11-lateness-after-a-fault.md)
 - [Bug 12: a partly stalled group stops its healthy commands](bug-12-partly-stalled-group.md)
-- [Bug 14: the managers of a local cluster may elect no leader on busy cores](bug-14-local-managers-starve.md)
+- [Bug 14: the managers of a local cluster elected no leader on busy cores](bug-14-local-managers-starve.md)
 - [Bug 16: a single fault sometimes causes a stall](bug-16-unexplained-stall.md)
 - [Bug 17: a full collection made a tick late during a fault](bug-17-collection-during-a-fault.md)
 - [Bug 18: Cycles are late at the first cut after a diverging version](bug-18-late-cycles-after-revert.md)
-- [Bug 21: overloaded machines revert a good change](bug-21-overloaded-machines-revert-good-change.md)
+- [Bug 21: overloaded machines reverted a good change](bug-21-overloaded-machines-revert-good-change.md)
 - [Bug 22: a repeated command has other content](bug-22-repeated-command-has-other-content.md)
 - [Bug 26: a follower acknowledged entries that it had not stored](bug-26-unstored-entries-acknowledged.md)
 - [Bug 27: a full disk was taken for a corrupt log](bug-27-full-disk-taken-for-corruption.md)
@@ -263,4 +263,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 170: two replicas that differ confirm a restore point](bug-170-restore-point-of-differing-pair.md)
 - [Bug 171: a repeated export id returns another component's state](bug-171-export-id-of-another-component.md)
 - [Bug 172: one faulty read deletes a good snapshot](bug-172-faulty-read-deletes-snapshot.md)
+- [Bug 173: an old watched change removed a later component of the same name](bug-173-old-watch-removes-a-successor.md)
+- [Bug 174: a rollout's wait elapsed while all cycles of its region failed](bug-174-rollout-counts-failing-cycles.md)
 - [Bug 176: the consumer check rolls back a valid edit](bug-176-consumer-check-rolls-back-valid-edit.md)

@@ -8,6 +8,6 @@ component of the same name.
 **Fix.** The reverted edits first lose every field and entry that a later change has edited, unless that change is reverted. Automatic
 reverts use the same edits to attribute a defect.
 
-**Cost.** Only kept edits count, which matters for a change that is revertible beyond the last 32 because of its automatic revert period.
+**Cost.** Only kept edits count, which caused bug 173.
 
 **Test.** `RevertTest.keepsLaterEditsThatHaveTheRevertedValues`.

@@ -1,13 +1,14 @@
-# Bug 14: the managers of a local cluster may elect no leader on busy cores
+# Bug 14: the managers of a local cluster elected no leader on busy cores
 
-Open. [A check of the promises under load](promise-check-under-load.md) found it. With 32 busy processes on 2 cores, and no permission
-for real-time scheduling, no leader was elected in 14 s.
+[A check of the promises under load](promise-check-under-load.md) found it. With 32 busy processes on 2 cores, and no permission
+for real-time scheduling, no leader was elected in 14 s, and in a repetition none in 40 s.
 
-**Cause.** Without that permission, `NodeJvm` starts a local manager at nice 12, and Raft's threads cannot raise their priority again.
+**Cause.** Without that permission, `NodeJvm` started a local manager at nice 12, and Raft's threads could not raise their priority again.
 
-**Why it is open.** A lower nice value trades elections for cycles: with managers at 5 and less nice background threads, `smoke`
-[missed thousands of cycles instead of 34](node-jvm-options.md). A fix must lower all threads but Raft's, also while the JVM starts. That
-has not been tried.
+**Fix.** A local manager starts at normal priority, as one under systemd always did. Its planning, its lanes and its compiler threads still
+lower themselves. The same election took 2.1 s. Lowering every thread but Raft's was rejected: a new leader serves nothing until its event loop has run.
 
-**Test.** `NodeJvmTest.startsAManagerAtNormalPriorityWithoutRealTimeScheduling` is expected to fail. It shows the cause, not a lost
-election, which depends on the machine's load.
+**Cost.** Without real-time scheduling, a manager's start and event loop compete with cycles. On two cores of a loaded machine, the change
+of `smoke` missed 16 and 789 cycles, against 172 before, which shows no difference beyond the noise.
+
+**Test.** `NodeJvmTest.startsAManagerAtNormalPriority`. It failed before the fix only without the permission, and shows the cause, not a lost election.

@@ -13,3 +13,6 @@ same names.
 
 **Tests.** `RatisLogTest.recoversFromPeersWhoseSnapshotsAreCorrupt`, `VoterRecoveryTest` and
 `RaftDirectoryTest.reliesOnNoMetadataWithoutAChecksum`.
+
+A later check corrupted every closed segment of a running leader while a follower lagged. The follower had caught up after 28 and 36 s, and
+nothing was lost.

@@ -1,0 +1,12 @@
+# Bug 173: an old watched change removed a later component of the same name
+
+A model that tested the operator's tools found it. A watched change added a component, and later ones removed it and added another. After 32
+further changes, a defect of the successor made the managers revert the first change, which removed it.
+
+**Cause.** `ChangeQueue` kept the watched change's edits, but dropped the later ones that had ended its watch.
+
+**Fix.** Later edits of the same entries are kept as long as the watched change's.
+
+**Cost.** They and their JARs stay in memory for that time.
+
+**Test.** `AutomaticRevertTest.watchThatLaterEditsEndedStaysEndedAfterManyChanges`.

@@ -1,0 +1,12 @@
+# Bug 174: a rollout's wait elapsed while all cycles of its region failed
+
+A model that tested the operator's tools found it. The producer of a wave's component threw, so the new version never stepped. The next wave
+started, and the first was no longer watched when its defect showed.
+
+**Cause.** Since the fix of bug 154, only ticks that were not computed counted as an outage.
+
+**Fix.** So does the time in which a group has failed cycles and none on time.
+
+**Cost.** A rollout waits until such a region is corrected, or until it is cancelled.
+
+**Test.** `RolloutTest.failingCyclesDoNotUseUpTheWaitOrTheRevertPeriod`.
