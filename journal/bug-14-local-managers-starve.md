@@ -9,6 +9,6 @@ for real-time scheduling, no leader was elected in 14 s, and in a repetition non
 lower themselves. The same election took 2.1 s. Lowering every thread but Raft's was rejected: a new leader serves nothing until its event loop has run.
 
 **Cost.** Without real-time scheduling, a manager's start and event loop compete with cycles. On two cores of a loaded machine, the change
-of `smoke` missed 16 and 789 cycles, against 172 before, which shows no difference beyond the noise.
+of `smoke` missed 16 and 789 cycles, against 172 and 0 before. Four runs cannot tell that from noise.
 
 **Test.** `NodeJvmTest.startsAManagerAtNormalPriority`. It failed before the fix only without the permission, and shows the cause, not a lost election.
