@@ -8,6 +8,8 @@ import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -15,7 +17,7 @@ import java.util.function.ToDoubleFunction;
  * The timer is state, so it keeps running through a change of version, setting or machine.
  */
 final class Relay implements Component {
-  private static final int PICKUP_ID_OFFSET = 0;
+  private static final int PICKUPS_OFFSET = 0;
   private static final int PICKUP_TICK_OFFSET = 8;
   private static final int LAST_TICK_OFFSET = 16;
   private static final int TIMER_BYTES = 24;
@@ -58,23 +60,56 @@ final class Relay implements Component {
   }
 
   private RelayState advanceTimer(long tick, ReadableBytes frame) {
-    int previousId = (int) timer.getLong(0, PICKUP_ID_OFFSET);
-    int pickupId = condition.findPickup(frame);
-    if (pickupId == Condition.NONE) {
-      // Only a normal value of the measurement that picked up resets the timer.
-      if (!condition.isUnknown(frame, previousId)) {
-        timer.setLong(0, PICKUP_ID_OFFSET, Condition.NONE);
-      }
+    List<Pickup> previous = Pickup.decodeList(timer.getLong(0, PICKUPS_OFFSET));
+    List<Integer> pickupIds = condition.findPickups(frame);
+    if (pickupIds.isEmpty()) {
+      // Only normal values of the measurements that picked up reset the timer.
+      previous.removeIf(pickup -> !condition.isUnknown(frame, pickup.id()));
+      timer.setLong(0, PICKUPS_OFFSET, Pickup.encodeList(previous));
       return condition.isUnknown(frame, Condition.ANY) ? RelayState.UNKNOWN : RelayState.NORMAL;
     }
     long gapTicks = tick - timer.getLong(0, LAST_TICK_OFFSET) - 1;
-    if (previousId == Condition.NONE || gapTicks > maxGapTicks) {
+    previous.removeIf(pickup -> countMissingTicks(pickup, gapTicks, frame) > maxGapTicks);
+    if (previous.isEmpty()) {
       timer.setLong(0, PICKUP_TICK_OFFSET, tick);
     }
-    timer.setLong(0, PICKUP_ID_OFFSET, pickupId);
+    timer.setLong(
+        0,
+        PICKUPS_OFFSET,
+        Pickup.encodeList(mergePickups(previous, pickupIds, gapTicks + 1, frame)));
     timer.setLong(0, LAST_TICK_OFFSET, tick);
     return tick - timer.getLong(0, PICKUP_TICK_OFFSET) >= delayTicks
         ? RelayState.TRIPPED
         : RelayState.PICKED_UP;
+  }
+
+  /** The gap of an older pickup ends only if its own measurement returns. */
+  private long countMissingTicks(Pickup pickup, long gapTicks, ReadableBytes frame) {
+    boolean isGapOpen = pickup.ageTicks() > 0 && condition.isUnknown(frame, pickup.id());
+    return pickup.ageTicks() + gapTicks + (isGapOpen ? 1 : 0);
+  }
+
+  /** Orders the pickups for storage: one that is current, then the earlier ones, then the rest. */
+  private List<Pickup> mergePickups(
+      List<Pickup> previous, List<Integer> pickupIds, long elapsedTicks, ReadableBytes frame) {
+    List<Pickup> merged = new ArrayList<>();
+    for (Pickup pickup : previous) {
+      long ageTicks = pickup.ageTicks() + elapsedTicks;
+      if (pickupIds.contains(pickup.id())) {
+        merged.addFirst(new Pickup(pickup.id(), 0));
+      } else if (ageTicks <= Math.min(maxGapTicks, Pickup.MAX_AGE_TICKS)
+          && condition.isUnknown(frame, pickup.id())) {
+        merged.add(new Pickup(pickup.id(), (int) ageTicks));
+      }
+    }
+    for (int id : pickupIds.subList(0, Math.min(Pickup.MAX_COUNT, pickupIds.size()))) {
+      Pickup pickup = new Pickup(id, 0);
+      if (merged.isEmpty() || merged.getFirst().ageTicks() > 0) {
+        merged.addFirst(pickup);
+      } else if (!merged.contains(pickup)) {
+        merged.add(pickup);
+      }
+    }
+    return merged;
   }
 }

@@ -7,7 +7,9 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The {@code under-voltage} type: picks up when the lowest of some voltages is below a limit. */
 public final class UnderVoltageType implements ComponentType {
@@ -29,17 +31,14 @@ public final class UnderVoltageType implements ComponentType {
     private static final int FIRST_PHASOR_ID = ANY + 1;
 
     @Override
-    public int findPickup(ReadableBytes frame) {
-      int pickupId = NONE;
-      double lowestPu = thresholdPu;
+    public List<Integer> findPickups(ReadableBytes frame) {
+      List<Integer> pickupIds = new ArrayList<>();
       for (int index : phasorIndexes) {
-        double magnitudePu = readMagnitude(frame, index);
-        if (magnitudePu < lowestPu) {
-          lowestPu = magnitudePu;
-          pickupId = FIRST_PHASOR_ID + index;
+        if (readMagnitude(frame, index) < thresholdPu) {
+          pickupIds.add(FIRST_PHASOR_ID + index);
         }
       }
-      return pickupId;
+      return pickupIds;
     }
 
     @Override
