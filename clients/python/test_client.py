@@ -56,6 +56,13 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0.5 / RATE_HZ)
             self.assertEqual(self.listener.enter_fail_safe.call_count, expected_count)
 
+    async def test_client_that_only_receives_counts_a_gap_that_ends_before_its_deadline(self) -> None:
+        for tick, expected_count in ((CURRENT_TICK, 0), (CURRENT_TICK + 3, 0), (CURRENT_TICK + 7, 1)):
+            with mock.patch("time.time_ns", return_value=tick * 10**9 // RATE_HZ):
+                self.receive_command(tick)
+            self.assertEqual(self.listener.enter_fail_safe.call_count, expected_count)
+        self.listener.leave_fail_safe.assert_called_once()
+
     async def test_attaches_once_for_a_burst_of_session_statuses(self) -> None:
         connection = mock.Mock()
         status = wire.encode_value((wire.REPLY, wire.SESSION_STATUS, self.client._session_id, 0, 1, RATE_HZ))

@@ -339,6 +339,9 @@ class SubstationClient:
         elif command.tick <= self._executed_tick:
             self._listener.handle_withheld_command(command, "out_of_order")
         else:
+            # No command of an earlier tick can be executed after this one.
+            if not self._has_sent_input and 0 <= self._executed_tick < command.tick - self._fail_safe_miss_count:
+                self._fail_safe.set_miss_count(self._fail_safe_miss_count)
             self._executed_tick = command.tick
             self._listener.execute_command(command)
             if not self._has_sent_input:

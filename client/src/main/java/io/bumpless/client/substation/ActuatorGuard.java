@@ -38,6 +38,8 @@ final class ActuatorGuard {
     } else if (command.tick() == executedTick) {
       reportDuplicate(command);
     } else {
+      // No command of an earlier tick can be executed after this one.
+      checkSilence(command.tick() - 1);
       executedTick = command.tick();
       listener.executeCommand(command);
       if (!hasSentInput) {

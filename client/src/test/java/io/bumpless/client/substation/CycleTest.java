@@ -102,6 +102,15 @@ class CycleTest {
   }
 
   @Test
+  void clientThatOnlyReceivesCountsAGapThatEndsBeforeItsDeadline() {
+    for (long tick : List.of(1L, 3L, 6L)) {
+      receiveCommand(new Cycle(substation, tick), DIGEST, 7, 10_000);
+    }
+
+    assertThat(events).containsExactly("execute 1", "execute 3", "fail-safe", "execute 6");
+  }
+
+  @Test
   void countsMissesThatAreReportedAfterALaterOnTimeCycle() {
     List<Cycle> missed = List.of(sendInput(1), sendInput(2));
     receiveCommand(sendInput(3), DIGEST, 7, 10_000);
