@@ -223,7 +223,7 @@ final class GroupMember implements Proposer.Host {
     clockTick = timing.getTickAt(unixUs);
     voteLags.recordDecisions(decided.getEndTick(), nowNs);
     groupClock.addReading(members.getOwnIndex(), expiryUs, nowNs);
-    collector.setDeadlineTicks(timing.countTicks(timing.deadlineUs()));
+    collector.setTiming(timing);
     collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
     if (!recovery.isVoter()) {
       recovery.finishIfComplete(this::requestPoll);

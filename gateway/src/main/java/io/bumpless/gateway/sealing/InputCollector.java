@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
@@ -28,6 +29,9 @@ final class InputCollector {
    */
   private static final int WINDOW_TICKS = 64;
 
+  /** Covers the PMU adapter's longest delay, for a device whose clock is as far ahead. */
+  private static final int MIN_LEAD_US = 2_000_000;
+
   /** Ticks this close to the decided ones ignore the budget, so that no group can stop another. */
   private static final int RESERVED_TICKS = 4;
 
@@ -48,6 +52,7 @@ final class InputCollector {
   private long firstTick;
   private long clockTick;
   private long deadlineTicks;
+  private long leadTicks = WINDOW_TICKS;
   private long checkedFirstTick;
   private long checkedEndTick;
   private long reportedEndTick;
@@ -77,7 +82,7 @@ final class InputCollector {
   void storeInput(long tick, int streamId, Value value) {
     if (tick < firstTick
         || (tick > firstTick + WINDOW_TICKS
-            && (tick < getOldestRecentTick() || tick > clockTick + WINDOW_TICKS))) {
+            && (tick < getOldestRecentTick() || tick > clockTick + leadTicks))) {
       return;
     }
     if (tick >= firstTick + RESERVED_TICKS && !budget.hasRoomFor(value.length())) {
@@ -173,8 +178,9 @@ final class InputCollector {
     }
   }
 
-  void setDeadlineTicks(long tickCount) {
-    deadlineTicks = tickCount;
+  void setTiming(Timing timing) {
+    deadlineTicks = timing.countTicks(timing.deadlineUs());
+    leadTicks = Math.max(WINDOW_TICKS, timing.countTicks(MIN_LEAD_US));
   }
 
   void discardAll() {

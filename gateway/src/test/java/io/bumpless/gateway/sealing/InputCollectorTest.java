@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -50,6 +51,16 @@ class InputCollectorTest {
 
     collector.addInput(FIRST_TICK - 1, STREAM_ID, new Value());
     assertThat(stalledLinks.isStalled(STREAM_ID, FIRST_TICK, 0)).isFalse();
+  }
+
+  @Test
+  void keepsInputsUpToTwoSecondsAheadAtAHighRate() {
+    InputCollector collector = createCollector();
+    collector.setTiming(new Timing(100, 100_000, 0));
+    collector.storeInput(FIRST_TICK + 200, STREAM_ID, new Value());
+    collector.storeInput(FIRST_TICK + 201, STREAM_ID, new Value());
+
+    assertThat(collector.getNewestTick()).isEqualTo(FIRST_TICK + 200);
   }
 
   private InputCollector createCollector() {
