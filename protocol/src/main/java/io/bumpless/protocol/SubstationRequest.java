@@ -30,7 +30,8 @@ public sealed interface SubstationRequest extends Message {
    * each bound substation at every tick.
    *
    * @param sessionId random, and different after each restart of the client
-   * @param generation positive; grows with each change of {@code bindings}
+   * @param generation grows with each change of {@code bindings}. For a list that exceeds a frame,
+   *     -g adds {@code bindings} to a session of generation g - 1, which then has generation g
    */
   record Attach(long sessionId, long generation, List<Binding> bindings)
       implements SubstationRequest {}

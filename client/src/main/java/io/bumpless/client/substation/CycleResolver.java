@@ -81,11 +81,13 @@ final class CycleResolver {
       bindings.put(cycle.getRoute().binding().handle(), cycle.getRoute().binding());
     }
     List<GatewaySession> sessions = group.cycles.getFirst().getRoute().group().sessions();
-    sessions
-        .get(Math.floorMod(gatewayOffset + group.gatewayIndex, sessions.size()))
-        .sendQuery(
-            new SubstationRequest.ReadCycles(
-                sessionId, ticks.getMin(), ticks.getMax() + 1, List.copyOf(bindings.values())));
+    GatewaySession session =
+        sessions.get(Math.floorMod(gatewayOffset + group.gatewayIndex, sessions.size()));
+    for (var part :
+        RequestParts.splitList(bindings.values(), SubstationRequest.Binding::substation)) {
+      session.sendQuery(
+          new SubstationRequest.ReadCycles(sessionId, ticks.getMin(), ticks.getMax() + 1, part));
+    }
   }
 
   /** Requested cycles move to the tail, so that those which no gateway has block no others. */

@@ -23,7 +23,10 @@ final class GatewaySession {
   private final Map<Integer, SubstationRequest.Binding> bindingsByHandle = new TreeMap<>();
   private final BatchBuffer inputs = new BatchBuffer();
   private final IntArrayList lateHandles = new IntArrayList();
-  private long generation = 1;
+
+  /** The numbers just below it are left for the first parts of an attach. */
+  private long generation = RequestParts.MAX_COUNT;
+
   private boolean isAttachDue = true;
   private long nextAttachNs;
 
@@ -35,13 +38,13 @@ final class GatewaySession {
 
   void addBinding(SubstationRequest.Binding binding) {
     bindingsByHandle.put(binding.handle(), binding);
-    generation++;
+    generation += RequestParts.MAX_COUNT;
     isAttachDue = true;
   }
 
   void removeBinding(SubstationRequest.Binding binding) {
     bindingsByHandle.remove(binding.handle());
-    generation++;
+    generation += RequestParts.MAX_COUNT;
     isAttachDue = true;
   }
 
@@ -80,6 +83,11 @@ final class GatewaySession {
     sendRequest(new SubstationRequest.Heartbeat(sessionId));
   }
 
+  void locateSubstations(List<String> names) {
+    RequestParts.splitList(names, name -> name)
+        .forEach(part -> sendRequest(new SubstationRequest.Locate(part)));
+  }
+
   void sendRequest(SubstationRequest request) {
     environment.transport().send(gateway, request);
   }
@@ -105,8 +113,13 @@ final class GatewaySession {
   private void sendAttach() {
     isAttachDue = false;
     nextAttachNs = environment.clock().getMonotonicNs() + ATTACH_INTERVAL_NS;
-    sendRequest(
-        new SubstationRequest.Attach(
-            sessionId, generation, List.copyOf(bindingsByHandle.values())));
+    var parts =
+        RequestParts.splitList(bindingsByHandle.values(), SubstationRequest.Binding::substation);
+    for (int index = 0; index < parts.size(); index++) {
+      long partGeneration = generation - parts.size() + 1 + index;
+      sendRequest(
+          new SubstationRequest.Attach(
+              sessionId, index == 0 ? partGeneration : -partGeneration, parts.get(index)));
+    }
   }
 }

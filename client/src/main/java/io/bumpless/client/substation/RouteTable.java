@@ -81,7 +81,7 @@ final class RouteTable {
       }
     }
     if (!names.isEmpty()) {
-      session.sendRequest(new SubstationRequest.Locate(names));
+      session.locateSubstations(names);
     }
   }
 
@@ -119,7 +119,7 @@ final class RouteTable {
     for (GatewaySession session : sessions.values()) {
       session.flush();
       if (!addedNames.isEmpty()) {
-        session.sendRequest(new SubstationRequest.Locate(List.copyOf(addedNames)));
+        session.locateSubstations(addedNames);
       }
     }
     addedNames.clear();

@@ -12,10 +12,13 @@ import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.EpochBarrier;
 import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -24,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +71,32 @@ class DeliveryTest {
         default -> assertThat(result.status() == CycleStatus.FAILED).isEqualTo(isNew);
       }
     }
+  }
+
+  @Test
+  void servesTheMostSubstationsWithTheLongestNames() {
+    Codec<Message> codec = Codec.of(Message.class);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) ->
+                !sender.equals("client") || codec.encode(message).length < 2 << 20);
+    List<String> names =
+        IntStream.range(2, SubstationRequest.MAX_SUBSTATION_COUNT)
+            .mapToObj("%0200d"::formatted)
+            .toList();
+    fixture.fedSubstations.clear();
+    fixture.addRevision(TIMING, names.stream().collect(Collectors.toMap(name -> name, _ -> 0)));
+    fixture.executeOnClient(client -> names.forEach(client::addSubstation));
+
+    assertThat(
+            fixture.simulation.runUntil(
+                () ->
+                    !fixture.executedCommands.isEmpty()
+                        && fixture.executedCommands.getLast().substation().equals(names.getLast()),
+                Duration.ofSeconds(5)))
+        .isTrue();
   }
 
   @Test

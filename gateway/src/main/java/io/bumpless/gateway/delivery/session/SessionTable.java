@@ -80,6 +80,13 @@ public final class SessionTable {
   void attachSession(String client, SubstationRequest.Attach request)
       throws RequestRejectedException {
     Session previous = touchSession(client, request.sessionId());
+    if (request.generation() < 0) {
+      if (previous != null && previous.generation == -request.generation() - 1) {
+        previous.generation++;
+        addBindings(previous, request.bindings());
+      }
+      return;
+    }
     if (previous != null && previous.generation >= request.generation()) {
       return;
     }
@@ -92,12 +99,17 @@ public final class SessionTable {
         new Session(transport, unhashedAnswers, deferredResults, client, request.sessionId());
     session.generation = request.generation();
     sessionsByClient.put(client, session);
+    addBindings(session, request.bindings());
+  }
+
+  private void addBindings(Session session, List<Binding> bindings)
+      throws RequestRejectedException {
     try {
-      for (Binding binding : request.bindings()) {
+      for (Binding binding : bindings) {
         addBinding(session, binding);
       }
     } catch (RequestRejectedException e) {
-      closeSession(client);
+      closeSession(session.client);
       throw e;
     }
   }
@@ -113,6 +125,12 @@ public final class SessionTable {
   private void addBinding(Session session, Binding binding) throws RequestRejectedException {
     if (session.bindingsByHandle.containsKey(binding.handle())) {
       throw new RequestRejectedException("handle=" + binding.handle() + " is bound twice");
+    }
+    if (session.bindingsByHandle.size() == SubstationRequest.MAX_SUBSTATION_COUNT) {
+      throw new RequestRejectedException(
+          "the session has reached its limit of "
+              + SubstationRequest.MAX_SUBSTATION_COUNT
+              + " bindings");
     }
     List<Receiver> receivers =
         receiversBySubstation.computeIfAbsent(binding.substation(), _ -> new ArrayList<>(1));
