@@ -42,7 +42,7 @@ final class ConsumerCheck {
           outputs.add(new Value());
           continue;
         }
-        Fork.Outcome outcome = changed.step(given.tick(), given.inputs(), threadCpuNs, true);
+        Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs(), threadCpuNs);
         outputs.add(outcome.output());
         Value controlOutput = stepCounterpart(control, given, controlTicks.get(index), threadCpuNs);
         controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
@@ -71,7 +71,7 @@ final class ConsumerCheck {
         .anyMatch(input -> given.inputs()[input].kind() != counterpart.inputs()[input].kind())) {
       return null;
     }
-    Fork.Outcome outcome = fork.step(given.tick(), counterpart.inputs(), threadCpuNs, true);
+    Fork.Outcome outcome = fork.stepRunningCode(given.tick(), counterpart.inputs(), threadCpuNs);
     return outcome.failure() == null ? outcome.output() : null;
   }
 }

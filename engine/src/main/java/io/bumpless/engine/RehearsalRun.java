@@ -121,7 +121,7 @@ final class RehearsalRun {
     }
     Value[] oldInputs = rewired.toArray(new Value[0]);
     return fork.getComponent().classifyInputs(oldInputs) == ValueKind.PRESENT
-        ? fork.step(tick, oldInputs, threadCpuNs, true).output()
+        ? fork.stepRunningCode(tick, oldInputs, threadCpuNs).output()
         : new Value();
   }
 }

@@ -99,6 +99,19 @@ class RehearsalTest {
   }
 
   @Test
+  void acceptsAReplacementOfAVersionThatRaisesAnErrorOfTheJvm() {
+    Instance running =
+        createInstance(
+            _ ->
+                _ -> {
+                  throw new OutOfMemoryError("Java heap space");
+                });
+    Instance candidate = createInstance(_ -> step -> step.getOutput().allocate(8));
+
+    assertThat(rehearse(candidate, running, createTicks(1, 2)).failure()).isNull();
+  }
+
+  @Test
   void digestDependsOnTheCodeButNotOnLiveStateOrInputs() {
     Instance probe = loadProbe("writes_per_tick=1");
 

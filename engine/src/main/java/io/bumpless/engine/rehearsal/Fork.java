@@ -14,6 +14,7 @@ import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.engine.state.UndoLog;
 import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -91,6 +92,20 @@ public final class Fork implements AutoCloseable {
       return new Outcome(output, failure, computeWriteDigest(), cpuNs, accessCount);
     } finally {
       tables.endStep(isCommitted);
+    }
+  }
+
+  /**
+   * Like {@link #step}, for code that the network already runs. An error of the JVM is a failure of
+   * that step, because it must not block the change that cures it.
+   */
+  public Outcome stepRunningCode(long tick, Value[] inputs, LongSupplier threadCpuNs) {
+    try {
+      return step(tick, inputs, threadCpuNs, true);
+    } catch (VirtualMachineError e) {
+      Value output = new Value();
+      output.wrap(ValueKind.FAILED, new byte[0], 0, 0);
+      return new Outcome(output, e, 0, 0, 0);
     }
   }
 
