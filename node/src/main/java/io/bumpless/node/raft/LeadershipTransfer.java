@@ -13,8 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Moves the leadership from a manager whose disk hangs, or that cannot reach most gateways or most
- * workers, to one without that fault. Raft alone considers only the heartbeats between managers.
+ * Moves the leadership from a manager whose disk hangs, or that cannot reach several gateways or
+ * most workers, to one without that fault. Raft alone considers only the heartbeats between
+ * managers.
  */
 final class LeadershipTransfer {
   static final long ROUND_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -36,7 +37,7 @@ final class LeadershipTransfer {
   private final List<String> peers;
   private final Consumer<String> onTransfer;
 
-  /** The peers that have reported more reachable roles than this leader in the current round. */
+  /** The peers that have been better connected than this leader in the current round. */
   private final Set<String> candidates = new TreeSet<>();
 
   private final Map<String, Integer> consecutiveRoundCounts = new TreeMap<>();
@@ -69,7 +70,7 @@ final class LeadershipTransfer {
     } else if (round - lastLeaderRound > SILENCE_EXPIRY_ROUND_COUNT) {
       silentRoundCounts.clear();
     }
-    if (isLeader && countReachableRoles() < ROLES.size()) {
+    if (isLeader && (countReachableRoles() < ROLES.size() || isGroupMajorityAtRisk())) {
       peers.forEach(peer -> transport.send(peer, new QueryReachability(round)));
     }
   }
@@ -79,17 +80,39 @@ final class LeadershipTransfer {
   }
 
   void handleQuery(String leader, QueryReachability query) {
-    transport.send(leader, new Reachability(query.round(), countReachableRoles()));
+    transport.send(
+        leader, new Reachability(query.round(), countReachableRoles(), countUnreachableGateways()));
   }
 
   void handleReply(String peer, Reachability reply) {
     if (reply.round() == round
-        && reply.roleCount() > countReachableRoles()
+        && isBetterConnected(reply)
         && candidates.add(peer)
         && consecutiveRoundCounts.merge(peer, 1, Integer::sum) >= REQUIRED_ROUND_COUNT) {
       consecutiveRoundCounts.clear();
       onTransfer.accept(peer);
     }
+  }
+
+  private boolean isBetterConnected(Reachability peer) {
+    int roleCount = countReachableRoles();
+    return peer.roleCount() > roleCount
+        || (peer.roleCount() == roleCount
+            && !isLogStalled
+            && isGroupMajorityAtRisk()
+            && peer.unreachableGatewayCount() < countUnreachableGateways());
+  }
+
+  /** Any two gateways can be the majority of a group. */
+  private boolean isGroupMajorityAtRisk() {
+    return countUnreachableGateways() > 1;
+  }
+
+  private int countUnreachableGateways() {
+    return (int)
+        transport.getNodeNames(NodeRole.GATEWAY).stream()
+            .filter(node -> !isReachable(node))
+            .count();
   }
 
   private void countSilentRound() {

@@ -17,6 +17,8 @@ class LeadershipTransferTest implements Transport {
   private final List<String> successors = new ArrayList<>();
   private final LeadershipTransfer transfer =
       new LeadershipTransfer(this, List.of("peer"), successors::add);
+  private List<String> gateways = List.of(NodeRole.GATEWAY.name());
+  private List<String> unreachableNodes = List.of(NodeRole.WORKER.name());
   private long round;
   private boolean isLogStalled;
   private boolean isGatewaySilent;
@@ -55,15 +57,27 @@ class LeadershipTransferTest implements Transport {
     assertThat(successors).containsExactly("peer");
   }
 
+  @Test
+  void transfersIfTwoOfFiveGatewaysAreUnreachableButNotForOne() {
+    gateways = List.of("a", "b", "c", "d", "e");
+    unreachableNodes = List.of("a");
+    runRounds(2, 2, 2, 2, 2, 2);
+    assertThat(successors).isEmpty();
+
+    unreachableNodes = List.of("a", "b");
+    runRounds(2, 2, 2, 2, 2);
+    assertThat(successors).containsExactly("peer");
+  }
+
   private void runRounds(int... peerRoleCounts) {
     for (int roleCount : peerRoleCounts) {
       transfer.startRound(true, isLogStalled);
       if (!isGatewaySilent) {
-        transfer.recordMessage(NodeRole.GATEWAY.name());
+        gateways.forEach(transfer::recordMessage);
       }
       // The transport may duplicate a message.
-      transfer.handleReply("peer", new Reachability(round, roleCount));
-      transfer.handleReply("peer", new Reachability(round, roleCount));
+      transfer.handleReply("peer", new Reachability(round, roleCount, 0));
+      transfer.handleReply("peer", new Reachability(round, roleCount, 0));
     }
   }
 
@@ -74,11 +88,11 @@ class LeadershipTransferTest implements Transport {
 
   @Override
   public boolean isWritable(String peer, TrafficClass trafficClass) {
-    return !peer.equals(NodeRole.WORKER.name());
+    return !unreachableNodes.contains(peer);
   }
 
   @Override
   public List<String> getNodeNames(NodeRole role) {
-    return List.of(role.name());
+    return role == NodeRole.GATEWAY ? gateways : List.of(role.name());
   }
 }
