@@ -266,3 +266,9 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 173: an old watched change removed a later component of the same name](bug-173-old-watch-removes-a-successor.md)
 - [Bug 174: a rollout's wait elapsed while all cycles of its region failed](bug-174-rollout-counts-failing-cycles.md)
 - [Bug 176: the consumer check rolls back a valid edit](bug-176-consumer-check-rolls-back-valid-edit.md)
+- [Bug 177: a marginal phasor reset the timer of a faulted one](bug-177-marginal-phasor-resets-timer.md)
+- [Bug 178: a client that only receives missed its fail-safe](bug-178-receiver-misses-fail-safe.md)
+- [Bug 179: a permitted `--delay-ticks` got every input refused](bug-179-pmu-delay-exceeds-window.md)
+- [Bug 180: a client with many long names never connected](bug-180-long-names-exceed-a-frame.md)
+- [Bug 181: a leader that could not reach one group kept its role](bug-181-leader-cut-from-one-group.md)
+- [Bug 182: an error of the JVM in the running version blocked its revert](bug-182-jvm-error-blocks-revert.md)
