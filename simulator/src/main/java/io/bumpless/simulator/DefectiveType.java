@@ -7,7 +7,6 @@ import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
-import java.util.HexFormat;
 
 /**
  * Hashes its version, inputs and state. Its defect starts at a given tick, so it passes rehearsal.
@@ -104,9 +103,19 @@ public final class DefectiveType implements ComponentType {
 
   private static void crashIf(boolean isDue) {
     if (isDue) {
-      // An error that this class constructed would only fail the step. The JDK throws
-      // OutOfMemoryError for a text of 4 GiB, without allocating it.
-      var _ = HexFormat.of().withPrefix("0".repeat(1 << 16)).formatHex(new byte[1 << 16]);
+      throw new UnmarkedOutOfMemoryError();
+    }
+  }
+
+  /** Passes for an error of the JVM, because the engine's mark is not its first suppressed one. */
+  private static final class UnmarkedOutOfMemoryError extends OutOfMemoryError {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+    public Throwable fillInStackTrace() {
+      addSuppressed(new IllegalStateException("injected crash"));
+      return this;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.bumpless.engine.loader;
 
+import java.util.regex.Pattern;
+
 /** Distinguishes the errors of one machine from those that every replica throws. */
 public final class MachineErrors {
   /** A suppressed exception of each {@link VirtualMachineError} that component code constructs. */
@@ -11,11 +13,20 @@ public final class MachineErrors {
     }
   }
 
+  /** The JDK throws OutOfMemoryError also for a result that no array can hold, on every machine. */
+  private static final Pattern SIZE_LIMIT_MESSAGES =
+      Pattern.compile(
+          "too large|exceeds (implementation|maximum|VM)|should be less than|^Overflow:");
+
   private MachineErrors() {}
 
   /** Returns true if {@code thrown} says that the JVM, and not component code, has failed. */
   public static boolean isMachineError(Throwable thrown) {
     if (!(thrown instanceof VirtualMachineError)) {
+      return false;
+    }
+    if (thrown.getClass() == OutOfMemoryError.class
+        && SIZE_LIMIT_MESSAGES.matcher(String.valueOf(thrown.getMessage())).find()) {
       return false;
     }
     Throwable[] suppressed = thrown.getSuppressed();

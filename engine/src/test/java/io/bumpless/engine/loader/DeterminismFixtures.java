@@ -21,6 +21,7 @@ import java.util.Calendar;
 import java.util.Collections;
 import java.util.Date;
 import java.util.GregorianCalendar;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -132,6 +133,8 @@ final class DeterminismFixtures {
               Instant.now(),
               LocalTime.now(ZoneOffset.ofHours(1)),
               Calendar.getInstance().getTimeInMillis());
+      case "oversizedText" ->
+          HexFormat.of().withPrefix("0".repeat(1 << 16)).formatHex(new byte[1 << 16]);
       case "century" ->
           Stream.of(new SimpleDateFormat("yy"), DateFormat.getInstance())
               .map(format -> ((SimpleDateFormat) format).get2DigitYearStart().toInstant())

@@ -82,6 +82,11 @@ class DeterminismTest {
   }
 
   @Test
+  void sizeLimitOfTheJdkFailsOnlyTheStep() {
+    assertThat(evaluateExpression("oversizedText", 41)).contains("OutOfMemoryError");
+  }
+
+  @Test
   @ExpectedToFail("Bug 141: an object's hash counts the step's earlier allocations at its site")
   void growthOfAScratchPoolChangesNoHash() {
     Instance running = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "1");
