@@ -258,6 +258,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 163: the Python client forgot revocations](bug-163-python-forgets-revocations.md)
 - [Bug 164: two-digit years depended on the real clock](bug-164-two-digit-years.md)
 - [Bug 165: A torn write is taken for a flipped bit, and a flipped length for a torn write](bug-165-torn-write-or-flipped-bit.md)
+- [Bug 166: a size limit of the JDK counted as a failure of the machine](bug-166-jdk-size-limit.md)
 - [Bug 167: nondeterministic components in series lose delivered ticks](bug-167-nondeterministic-stages-in-series.md)
 - [Bug 168: the cut after a failure rests on one disk](bug-168-unvoted-cut-on-one-disk.md)
 - [Bug 170: two replicas that differ confirm a restore point](bug-170-restore-point-of-differing-pair.md)
@@ -272,3 +273,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 180: a client with many long names never connected](bug-180-long-names-exceed-a-frame.md)
 - [Bug 181: a leader that could not reach one group kept its role](bug-181-leader-cut-from-one-group.md)
 - [Bug 182: an error of the JVM in the running version blocked its revert](bug-182-jvm-error-blocks-revert.md)
+- [Bug 188: one input stopped all workers through Gatherers.windowFixed](bug-188-uncharged-window.md)

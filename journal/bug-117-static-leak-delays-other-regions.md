@@ -4,8 +4,9 @@
 run of `3c718a5` on two cores.
 
 **Cause.** In that run, 92 of 339 young collections took over 60 ms, and up to 129 ms. They freed almost nothing, although the leaking classes had
-been replaced. The likely reason is that static fields stay reachable until a full collection unloads their class.
+been replaced. Static fields stay reachable until a full collection unloads their class, so each young one copied the leaked arrays.
 
-**Fix.** None was tried.
+**Fix.** After it has replaced a component's own classes, the worker clears their static fields. In one run each on four shared cores, the other region missed 18 of 800 cycles
+before and none after. A young collection took 19 ms on average before and 6 ms after, and no full one was left.
 
-**Test.** None; it needs a real collector and real time.
+**Test.** `ScratchIsolationTest.replacedClassesKeepNoLeakedMemoryReachable`.
