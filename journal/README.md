@@ -266,6 +266,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 172: one faulty read deletes a good snapshot](bug-172-faulty-read-deletes-snapshot.md)
 - [Bug 173: an old watched change removed a later component of the same name](bug-173-old-watch-removes-a-successor.md)
 - [Bug 174: a rollout's wait elapsed while all cycles of its region failed](bug-174-rollout-counts-failing-cycles.md)
+- [Bug 175: one gateway with a fast clock made every command early](bug-175-fast-gateway-makes-commands-early.md)
 - [Bug 176: the consumer check rolls back a valid edit](bug-176-consumer-check-rolls-back-valid-edit.md)
 - [Bug 177: a marginal phasor reset the timer of a faulted one](bug-177-marginal-phasor-resets-timer.md)
 - [Bug 178: a client that only receives missed its fail-safe](bug-178-receiver-misses-fail-safe.md)

@@ -25,6 +25,7 @@ public sealed interface GroupMessage {
    * The sender's promise, and the tick before which it knows every decision.
    *
    * @param unixUs the time by which the sender stops waiting for inputs
+   * @param wallClockUs its wall clock, which is ahead of {@code unixUs} after an unconfirmed step
    * @param isBacklogged whether the group's commands are far behind at the sender
    * @param stalledStreamIds the input streams of the substations whose own commands are
    * @param punctualStreamIds while it is backlogged, those of the substations that lack no overdue
@@ -36,7 +37,8 @@ public sealed interface GroupMessage {
       long unixUs,
       boolean isBacklogged,
       List<Integer> stalledStreamIds,
-      List<Integer> punctualStreamIds)
+      List<Integer> punctualStreamIds,
+      long wallClockUs)
       implements GroupMessage {}
 
   /**

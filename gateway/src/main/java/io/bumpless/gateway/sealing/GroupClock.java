@@ -22,6 +22,19 @@ final class GroupClock {
     offsetsUs[memberIndex] = unixUs - nowNs / 1000;
   }
 
+  /** Returns true if two members' clocks have reached {@code unixUs}, or fewer are known. */
+  boolean hasReached(long unixUs, long nowNs) {
+    int knownCount = 0;
+    int reachedCount = 0;
+    for (long offsetUs : offsetsUs) {
+      if (offsetUs != UNKNOWN) {
+        knownCount++;
+        reachedCount += nowNs / 1000 + offsetUs >= unixUs ? 1 : 0;
+      }
+    }
+    return reachedCount >= Math.min(2, knownCount);
+  }
+
   long estimateTick(Timing timing, long newestInputTick, long nowNs) {
     long[] ticks = new long[offsetsUs.length + 1];
     for (int index = 0; index < offsetsUs.length; index++) {

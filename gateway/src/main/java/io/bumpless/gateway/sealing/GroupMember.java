@@ -39,6 +39,7 @@ final class GroupMember implements Proposer.Host {
   private final SubstationVote stalledSubstations;
   private final SubstationVote punctualSubstations;
   private final GroupClock groupClock;
+  private final GroupClock wallClocks;
   private final VoteLagMonitor voteLags;
   private final StalledLinks stalledLinks = new StalledLinks();
   private final Consumer<GroupMember> pollQueue;
@@ -93,6 +94,7 @@ final class GroupMember implements Proposer.Host {
     punctualSubstations = new SubstationVote(members);
     voteLags = new VoteLagMonitor(members.getCount());
     groupClock = new GroupClock(members.getCount());
+    wallClocks = new GroupClock(members.getCount());
     collector = new InputCollector(members, context.inputBudget(), stalledLinks, this::isComplete);
     delayedInputs = new DelayedInputs(groupId, context, collector, this::requestPoll);
     acceptor = new Acceptor(members, sealLog, decided, stored);
@@ -224,6 +226,7 @@ final class GroupMember implements Proposer.Host {
     voteLags.recordDecisions(decided.getEndTick(), nowNs);
     groupClock.addReading(members.getOwnIndex(), expiryUs, nowNs);
     collector.setTiming(timing);
+    wallClocks.addReading(members.getOwnIndex(), unixUs, nowNs);
     collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
     if (!recovery.isVoter()) {
       recovery.finishIfComplete(this::requestPoll);
@@ -265,7 +268,14 @@ final class GroupMember implements Proposer.Host {
   @Override
   public boolean isProposable(long tick) {
     return collector.isExpiredAtMajority(tick)
-        || (tick <= clockTick + getLeadTicks() && isComplete(tick));
+        || (tick <= clockTick + getLeadTicks() && !isTooEarly(tick) && isComplete(tick));
+  }
+
+  /** Keeps a member whose own clock is fast from sealing a tick more than a deadline early. */
+  private boolean isTooEarly(long tick) {
+    Timing timing = timeline.getTiming();
+    return !wallClocks.hasReached(
+        timing.getStartUs(tick) - timing.deadlineUs(), clock.getMonotonicNs());
   }
 
   /** A client without an input withholds a command that is more than one deadline early. */
@@ -420,6 +430,7 @@ final class GroupMember implements Proposer.Host {
     proposer.observeBallot(progress.promise());
     fetcher.fetchIfBehind(sender, progress.decidedEndTick(), nowNs);
     groupClock.addReading(sender, progress.unixUs(), nowNs);
+    wallClocks.addReading(sender, progress.wallClockUs(), nowNs);
     backlogLimit.addReport(sender, progress.isBacklogged(), nowNs);
     stalledSubstations.addReport(sender, progress.stalledStreamIds(), nowNs);
     punctualSubstations.addReport(sender, progress.punctualStreamIds(), nowNs);
@@ -488,6 +499,7 @@ final class GroupMember implements Proposer.Host {
         expiryClock.getTimeUs(clock.getUnixUs(), clock.getMonotonicNs()),
         backlogLimit.isBackloggedLocally(),
         stalledSubstations.getLocalStreamIds(),
-        punctualSubstations.getLocalStreamIds());
+        punctualSubstations.getLocalStreamIds(),
+        clock.getUnixUs());
   }
 }

@@ -22,6 +22,26 @@ class TimingChangeTest {
   }
 
   @Test
+  void aFastClockSealsNoTickMoreThanOneDeadlineEarly() {
+    for (int gatewayIndex = 0; gatewayIndex < 3; gatewayIndex++) {
+      SealingCluster cluster = new SealingCluster(1, 3, 1);
+      cluster.feed.leadUs = 160_000;
+      cluster.runForMs(500);
+      cluster.gateways.get(gatewayIndex).setClockOffsetUs(2_000_000);
+      long tick = cluster.getTick() + 3;
+
+      cluster.runForMs(2000);
+
+      assertThat(cluster.history.getReleasesBetween(tick, tick + 30))
+          .hasSize(30)
+          .allMatch(
+              release ->
+                  Math.abs(release.latencyUs()) < ScriptedManager.TIMING.deadlineUs()
+                      && release.presentMask() == InputFeed.ALL_PRESENT_MASK);
+    }
+  }
+
+  @Test
   void noTickIsSealedMoreThanOneDeadlineEarly() {
     Timing timing = new Timing(5, 100_000, 10_000);
     SealingCluster cluster = new SealingCluster(1, 3, 1, Long.MAX_VALUE, timing);
