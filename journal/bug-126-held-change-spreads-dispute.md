@@ -4,8 +4,12 @@ A model that tested the core found it. While a change that connects two regions 
 
 **Cause.** Workers prepare both as one region, so the fence, the halt and the recomputation covered both.
 
-**Fix.** The managers roll such a change back before they start the recomputation. Queueing it again would connect the regions again at once. A revert stays, because it may be the remedy.
+**First fix.** The managers roll such a change back before they start the recomputation. A revert stayed, because it may be the remedy. It still halted both regions, and so did a change that
+was submitted during a recomputation.
 
-**Cost.** The operator must submit the change again. One that is submitted during a recomputation still halts the other region until its rollback.
+**Fix.** A change that would connect a recomputing region to another stays queued until the resolution. A prepared revert goes back to the queue, in the log entry that starts the recomputation.
+With two entries it could be prepared again in between.
 
-**Test.** `DefectiveVersionTest.heldChangeDoesNotSpreadADisputeToAnotherRegion`.
+**Cost.** The operator must submit a rolled-back change again. A connecting revert waits for the resolution.
+
+**Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`.

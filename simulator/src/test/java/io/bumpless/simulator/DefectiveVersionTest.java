@@ -5,6 +5,7 @@ import static io.bumpless.simulator.Probes.createProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
+import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
@@ -14,8 +15,12 @@ import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.Problem;
+import io.bumpless.protocol.api.RevertRequest;
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.time.Duration;
@@ -24,6 +29,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -101,10 +107,7 @@ class DefectiveVersionTest {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
     fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
-    Network connected =
-        createNetwork(
-            Probes.createDefectiveRelay(1, Defect.DIVERGE_IN_OUTPUT, defectTick),
-            createProbe("b-relay", 1, "a-relay"));
+    Network connected = createConnectedRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick);
     ChangeRequest request = new ChangeRequest("connect", connected, null, true, "");
 
     ChangeStatus status = testbed.awaitChange(service -> service.submitChange("operator", request));
@@ -112,6 +115,57 @@ class DefectiveVersionTest {
     testbed.feed.drainCycles();
 
     assertThat(status.reason()).contains("replicas disagree");
+    testbed.checkDeadlines(result -> result.substation().equals("b"));
+  }
+
+  @Test
+  void changeDuringARecomputationDoesNotSpreadItToAnotherRegion() {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
+    fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
+    // The resolution waits for a gateway that is down, until that is lost.
+    testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick - 20, () -> "time has stopped");
+    fixture.simulation.getNode("gateway-2").crash();
+    testbed.waitUntil(
+        () -> fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED) > 0,
+        () -> "there is no dispute");
+
+    fixture.applyNetwork(createConnectedRegions(2, Defect.NONE, 0));
+
+    long activationTick = fixture.activations.getLast().status().activationTick();
+    testbed.feed.drainCycles();
+    testbed.checkDeadlines(
+        result -> result.substation().equals("b") && result.tick() < activationTick);
+  }
+
+  @Test
+  void heldRevertDoesNotSpreadADisputeToAnotherRegion() {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(createConnectedRegions(1, Defect.NONE, 0));
+    long defectTick = testbed.getCurrentTick() + 6 * DEFECT_DELAY_TICKS;
+    fixture.applyNetwork(createRegions(2, Defect.DIVERGE_IN_OUTPUT, defectTick));
+    testbed.waitUntil(
+        () -> testbed.fetchStatus().regions().size() == 2, () -> "the regions are connected");
+    testbed.callLeader(
+        service ->
+            service.setSafeguard(
+                "operator", new SafeguardRequest(Safeguard.SECOND_APPROVER, true, "")));
+    RevertRequest request =
+        new RevertRequest("revert", fixture.activations.getLast().status().id(), false, "");
+    Supplier<ChangeState> state =
+        () ->
+            testbed
+                .<ChangeStatus>callLeader(service -> service.revertChange("operator", request))
+                .state();
+    testbed.waitUntil(() -> state.get() == ChangeState.HELD, () -> "the revert is " + state.get());
+    assertThat(testbed.getCurrentTick()).isLessThan(defectTick);
+
+    testbed.waitUntil(
+        () -> fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED) > 0,
+        () -> "the dispute has not ended");
+    testbed.waitUntil(() -> state.get() == ChangeState.HELD, () -> "the revert is " + state.get());
+
+    testbed.feed.drainCycles();
     testbed.checkDeadlines(result -> result.substation().equals("b"));
   }
 
@@ -181,6 +235,12 @@ class DefectiveVersionTest {
         stages.apply("filter", "a"),
         stages.apply("estimator", "filter"),
         createProbe("a-relay", 1, "estimator"));
+  }
+
+  private static Network createConnectedRegions(int version, Defect defect, long defectTick) {
+    return createNetwork(
+        Probes.createDefectiveRelay(version, defect, defectTick),
+        createProbe("b-relay", 1, "a-relay"));
   }
 
   private static Network createRegions(int version, Defect defect, long defectTick) {

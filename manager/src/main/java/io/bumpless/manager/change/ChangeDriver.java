@@ -6,6 +6,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.HolderSelector;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.maintenance.RegionConnections;
 import io.bumpless.manager.planning.EditConflicts;
 import io.bumpless.manager.planning.Inspection;
 import io.bumpless.manager.planning.Plan;
@@ -225,6 +226,11 @@ final class ChangeDriver {
       refusals.addAll(describeUnconfirmedDeletions(plan.report()));
       if (!refusals.isEmpty()) {
         refuse(refusals);
+        return;
+      }
+      if (RegionConnections.spreadsDispute(context.getState().getDesired(), plan.transition())) {
+        planningStep = PlanningStep.INSPECTED;
+        nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
         return;
       }
       HolderSelector holders = context.createHolderSelector();

@@ -1,5 +1,7 @@
 package io.bumpless.manager.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
@@ -143,10 +145,18 @@ public final class Maintainer {
       if (isDisputed && isStable) {
         List<String> connectingIds =
             new ArrayList<>(RegionConnections.findConnectingChangeIds(desired, region));
-        // A revert may be the remedy for the dispute.
-        connectingIds.removeAll(revertIds);
-        abortedChangeIds.addAll(connectingIds);
-        disputes.resolve(connectingIds.isEmpty());
+        if (!revertIds.containsAll(connectingIds)) {
+          connectingIds.removeAll(revertIds);
+          abortedChangeIds.addAll(connectingIds);
+        } else if (!connectingIds.isEmpty()
+            && RegionConnections.resolveSeparately(evidence, region, resolution)) {
+          // A revert may be the remedy for the dispute, so it is only postponed.
+          connectingIds.forEach(
+              id -> resolution.requeueChange(requireNonNull(desired.findTransition(id)).epoch()));
+          continue;
+        } else {
+          disputes.resolve(true);
+        }
       }
       QuorumResolver.resolve(
           evidence,

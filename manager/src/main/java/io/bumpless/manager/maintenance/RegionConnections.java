@@ -1,16 +1,30 @@
 package io.bumpless.manager.maintenance;
 
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.Transition;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the prepared changes through which a resolution would stop a region without a dispute. */
-final class RegionConnections {
+/** Finds the changes through which a resolution would stop a region without a dispute. */
+public final class RegionConnections {
   private RegionConnections() {}
+
+  /** Returns true if {@code planned} would connect a region that is recomputing to another. */
+  public static boolean spreadsDispute(DesiredState desired, Transition planned) {
+    Deployment deployment = desired.deployment();
+    return deployment.components().values().stream()
+            .anyMatch(component -> component.trust().dispute() != null)
+        && Region.findAll(deployment.merge(planned, Epoch.NOT_ACTIVATED, deployment.network()))
+            .stream()
+            .anyMatch(
+                region ->
+                    region.findDispute() != null && listAppliedRegions(desired, region).size() > 1);
+  }
 
   /** Returns the changes of {@code region} if it is several regions without them. */
   static List<String> findConnectingChangeIds(DesiredState desired, Region region) {
@@ -19,16 +33,34 @@ final class RegionConnections {
             .filter(transition -> !region.findGroupIds(transition.epoch()).isEmpty())
             .map(Transition::changeId)
             .toList();
+    return changeIds.isEmpty() || listAppliedRegions(desired, region).size() < 2
+        ? List.of()
+        : changeIds;
+  }
+
+  /**
+   * Starts the recomputation of each disputed part of {@code region}, as if no change connected
+   * them. Returns true if any part then recomputes.
+   */
+  static boolean resolveSeparately(Evidence evidence, Region region, Resolution resolution) {
+    boolean isRecomputing = false;
+    for (Region applied : listAppliedRegions(evidence.layout.getDesired(), region)) {
+      isRecomputing |=
+          applied.findDispute() != null
+              || (applied.components().stream().allMatch(evidence::hasBaseImage)
+                  && new DisputeResolver(evidence, applied, applied.components(), resolution)
+                      .resolve(true));
+    }
+    return isRecomputing;
+  }
+
+  private static List<Region> listAppliedRegions(DesiredState desired, Region region) {
     Set<Integer> groupIds =
         region.groups().stream()
             .map(GatewayAssignment.GroupPlan::groupId)
             .collect(Collectors.toSet());
-    return changeIds.isEmpty()
-            || Region.findAll(desired.deployment()).stream()
-                    .filter(applied -> groupIds.contains(applied.getId()))
-                    .count()
-                < 2
-        ? List.of()
-        : changeIds;
+    return Region.findAll(desired.deployment()).stream()
+        .filter(applied -> groupIds.contains(applied.getId()))
+        .toList();
   }
 }

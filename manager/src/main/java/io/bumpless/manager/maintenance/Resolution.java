@@ -41,6 +41,7 @@ public final class Resolution {
   private final Map<Integer, ComponentTrust> trusts = new TreeMap<>();
   private final Map<Action, List<String>> namesByAction = new LinkedHashMap<>();
 
+  private final List<Long> requeuedEpochs = new ArrayList<>();
   private long outputBytes;
 
   /** Requests the recorded outputs of {@code component}. Returns false if that was done before. */
@@ -66,6 +67,10 @@ public final class Resolution {
     return outputs.withOutputs(List.copyOf(logged.reversed()));
   }
 
+  void requeueChange(long epoch) {
+    requeuedEpochs.add(epoch);
+  }
+
   void setHosting(DeployedComponent component, Hosting hosting) {
     hostings.put(component.streamId(), hosting);
   }
@@ -82,7 +87,7 @@ public final class Resolution {
   }
 
   boolean isEmpty() {
-    return hostings.isEmpty() && trusts.isEmpty();
+    return hostings.isEmpty() && trusts.isEmpty() && requeuedEpochs.isEmpty();
   }
 
   List<Kind> getKinds() {
@@ -93,7 +98,7 @@ public final class Resolution {
     List<String> lines = new ArrayList<>();
     namesByAction.forEach(
         (action, names) -> lines.add(action.format().replace("%s", joinNames(names))));
-    return new LogEntry.Resolve(baseVersion, hostings, trusts, lines, origin);
+    return new LogEntry.Resolve(baseVersion, hostings, trusts, lines, origin, requeuedEpochs);
   }
 
   private static String joinNames(List<String> names) {

@@ -231,6 +231,12 @@ public final class ClusterState {
           resolve
               .descriptions()
               .forEach(line -> administration.addAction(resolve.origin(), line, "resolution"));
+          for (long epoch : resolve.requeuedEpochs()) {
+            findRunning(epoch, ChangeState.PREPARING, ChangeState.HELD)
+                .ifPresent(
+                    change ->
+                        requeue(index, requireNonNull(desired.findTransition(change.getId()))));
+          }
         }
       }
       case LogEntry.Drain(String node, boolean isDrained, Origin origin) -> {

@@ -113,6 +113,7 @@ public sealed interface LogEntry {
    * baseVersion}.
    *
    * @param descriptions the lines for the audit record
+   * @param requeuedEpochs those of the reverts that are planned again after the dispute
    */
   @Since(2)
   record Resolve(
@@ -120,7 +121,8 @@ public sealed interface LogEntry {
       Map<Integer, Hosting> hostings,
       Map<Integer, ComponentTrust> trusts,
       List<String> descriptions,
-      Origin origin)
+      Origin origin,
+      @Since(3) List<Long> requeuedEpochs)
       implements LogEntry {}
 
   /** Excludes a worker from placement, or includes it again. */
