@@ -80,7 +80,8 @@ class FormatTwoStateLossTest {
             Map.of(),
             Map.of(component.streamId(), trust),
             List.of(line),
-            new LogEntry.Origin(LogEntry.Origin.MANAGER, 0)));
+            new LogEntry.Origin(LogEntry.Origin.MANAGER, 0),
+            List.of()));
   }
 
   private boolean hasPlaceholderState(ClusterState.Snapshot snapshot) {
