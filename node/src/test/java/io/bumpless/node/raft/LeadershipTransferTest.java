@@ -75,6 +75,7 @@ class LeadershipTransferTest implements Transport {
       if (!isGatewaySilent) {
         gateways.forEach(transfer::recordMessage);
       }
+      transfer.recordMessage(NodeRole.WORKER.name());
       // The transport may duplicate a message.
       transfer.handleReply("peer", new Reachability(round, roleCount, 0));
       transfer.handleReply("peer", new Reachability(round, roleCount, 0));
