@@ -56,6 +56,9 @@ public interface Transport {
     return false;
   }
 
+  /** Multiplies the frames per second that a client may send by {@code factor}. */
+  default void scaleClientFrameRate(int factor) {}
+
   /** Returns true if the connected client {@code peer} may read every substation's results. */
   default boolean mayReadResults(String peer) {
     return false;

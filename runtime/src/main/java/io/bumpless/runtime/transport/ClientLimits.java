@@ -37,9 +37,15 @@ final class ClientLimits {
   private final TokenBuckets<Identity> buckets = new TokenBuckets<>(BURST_NS);
   private final Map<Identity, Integer> bufferBytesByPeer = new ConcurrentHashMap<>();
 
+  private volatile int framesPerSecond = FRAMES_PER_SECOND;
+
   ClientLimits(Codec<Message> codec) {
     inputsTag =
         ByteBuffer.wrap(codec.encode(new SubstationRequest.Inputs(0, new byte[0])), 0, TAG_BYTES);
+  }
+
+  void scaleFrameRate(int factor) {
+    framesPerSecond = factor * FRAMES_PER_SECOND;
   }
 
   void admitConnection(Identity peer, long nowNs) throws ProtocolException {
@@ -72,7 +78,7 @@ final class ClientLimits {
       return;
     }
     int sizeBytes = body.remaining();
-    chargeCost(peer, SECOND_NS / FRAMES_PER_SECOND, nowNs);
+    chargeCost(peer, SECOND_NS / framesPerSecond, nowNs);
     if (sizeBytes > MAX_REQUEST_BYTES
         && !body.slice(body.position(), TAG_BYTES).equals(inputsTag)) {
       throw new ProtocolException(
@@ -89,7 +95,7 @@ final class ClientLimits {
       throw new ProtocolException(
           peer.name()
               + " exceeds its rate limit of "
-              + FRAMES_PER_SECOND
+              + framesPerSecond
               + " frames, "
               + BYTES_PER_SECOND
               + " bytes or "

@@ -132,6 +132,11 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public void scaleClientFrameRate(int factor) {
+    endpoint.clientLimits.scaleFrameRate(factor);
+  }
+
+  @Override
   public boolean mayReadResults(String peer) {
     Identity identity = findIdentity(peer);
     return identity != null && MessagePolicy.mayReadResults(identity);

@@ -16,6 +16,9 @@ final class RateLimiter {
   /** An input costs one more unit for each of this many payload bytes. */
   static final int BYTES_PER_UNIT = 4_096;
 
+  /** The base limits allow the largest input at each tick up to this rate. */
+  private static final int BASE_RATE_HZ = 100;
+
   /** One client's work in the current second. */
   static final class Usage {
     long units;
@@ -25,8 +28,13 @@ final class RateLimiter {
 
   private final Map<String, Usage> usagesByClient = new HashMap<>();
 
-  static long getBudget(int substationCount) {
-    return (long) UNITS_PER_SUBSTATION * Math.max(1, substationCount);
+  /** Returns the multiple of the base limits that a client needs at {@code rateHz}. */
+  static int getRateFactor(int rateHz) {
+    return Math.max(1, Math.ceilDiv(rateHz, BASE_RATE_HZ));
+  }
+
+  static long getBudget(int substationCount, int rateHz) {
+    return (long) UNITS_PER_SUBSTATION * getRateFactor(rateHz) * Math.max(1, substationCount);
   }
 
   Usage getUsage(String client) {

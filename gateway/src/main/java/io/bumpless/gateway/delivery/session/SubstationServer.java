@@ -43,6 +43,7 @@ public final class SubstationServer {
         rateHz = revision.timing().rateHz();
       }
     }
+    transport.scaleClientFrameRate(RateLimiter.getRateFactor(rateHz));
     if (directory.applyAssignment(assignment, assignmentVersion)) {
       for (Session session : sessions.getSessions()) {
         sendStatus(session.client, session.sessionId, session);
@@ -59,7 +60,7 @@ public final class SubstationServer {
 
   public void handleRequest(String client, SubstationRequest request) {
     RateLimiter.Usage usage = limiter.getUsage(client);
-    long budget = RateLimiter.getBudget(sessions.getBindingCount(client));
+    long budget = RateLimiter.getBudget(sessions.getBindingCount(client), rateHz);
     // Without a session, a large client exceeds its budget at once. Only an attach ends that.
     boolean isFirstAttach = request instanceof SubstationRequest.Attach && usage.attachCount++ == 0;
     try {

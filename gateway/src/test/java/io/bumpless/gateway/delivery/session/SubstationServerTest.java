@@ -6,8 +6,11 @@ import io.bumpless.gateway.Gateway;
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.gateway.delivery.log.ResultRetention;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SubstationReply;
@@ -147,6 +150,25 @@ class SubstationServerTest {
     int admittedCount = (RateLimiter.UNITS_PER_SUBSTATION - RateLimiter.QUERY_UNITS) / 2;
     assertThat(submittedSubstations).hasSize(admittedCount + 2).endsWith("b", "a");
     assertThat(getRejections()).hasSize(1);
+  }
+
+  @Test
+  void admitsAnInputAndALateReportPerTickAtTheHighestRate() {
+    var revision =
+        new GatewayAssignment.GroupRevision(
+            new Epoch(1, 1), new Timing(1000, 100_000, 0), List.of(), List.of());
+    var plan =
+        new GatewayAssignment.GroupPlan(1, "group", List.of("gateway"), 1, 0, List.of(revision));
+    server.applyAssignment(
+        new GatewayAssignment(1, List.of(plan), List.of(), List.of(), List.of(), List.of()), 1);
+
+    for (int tick = 0; tick < 1000; tick++) {
+      server.handleRequest("a", createInputs(0, 1));
+      server.handleRequest("a", new SubstationRequest.ReportLate(SESSION_ID, new int[1]));
+    }
+
+    assertThat(submittedSubstations).hasSize(1000);
+    assertThat(replies).noneMatch(SubstationReply.Rejected.class::isInstance);
   }
 
   @Test
