@@ -274,5 +274,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 180: a client with many long names never connected](bug-180-long-names-exceed-a-frame.md)
 - [Bug 181: a leader that could not reach one group kept its role](bug-181-leader-cut-from-one-group.md)
 - [Bug 182: an error of the JVM in the running version blocked its revert](bug-182-jvm-error-blocks-revert.md)
+- [Bug 183: collecting recorded outputs stalls the managers](bug-183-output-collection-stalls-managers.md)
 - [Bug 187: a client of one substation exceeded its limits at high rates](bug-187-high-rate-exceeds-request-limit.md)
 - [Bug 188: one input stopped all workers through Gatherers.windowFixed](bug-188-uncharged-window.md)

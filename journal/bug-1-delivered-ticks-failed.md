@@ -7,7 +7,7 @@ It was a documented limit; a model that checked client histories reproduced it. 
 **Fix.** Workers record the outputs of components from JARs back to the cut. Before it fails one, the manager collects the recordings, and logs the most frequent output of each
 tick that a gateway may have delivered. Every replay takes those instead of what the step computes, so the failure starts after them.
 
-At first a recording ended at 4 MiB, and a resolution at 8 MiB. Older outputs now go to unsynced files. The resolution logs their length and checksum, and a
+At first a recording ended at 4 MiB, and a resolution at 8 MiB. Older outputs now go to unsynced files. Beyond 256 KiB, the resolution logs only an output's length and checksum, and a
 replay fetches each from a worker that has it. If none has, the step's own output counts if it has that checksum.
 
 | rejected option | reason |

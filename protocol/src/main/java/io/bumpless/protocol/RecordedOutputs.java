@@ -2,6 +2,7 @@ package io.bumpless.protocol;
 
 import io.bumpless.model.ValueKind;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecordedOutputs(
     int streamId, long firstTick, List<Output> outputs, List<String> holders) {
+
+  /**
+   * The limit of one status and of one resolution. Statuses and assignments share a connection with
+   * the polls, so a larger one would make its worker count as down.
+   */
+  public static final long MAX_PAYLOAD_BYTES = 256 << 10;
 
   /**
    * The output from the end of the previous one until before {@code endTick}.
@@ -54,8 +61,19 @@ public record RecordedOutputs(
     }
   }
 
-  public RecordedOutputs withOutputs(List<Output> newOutputs) {
-    return new RecordedOutputs(streamId, firstTick, newOutputs, holders);
+  /** Returns these outputs with references for all but the newest {@code maxBytes} of payloads. */
+  public RecordedOutputs limitPayloads(long maxBytes) {
+    List<Output> limited = new ArrayList<>();
+    long sizeBytes = 0;
+    for (Output output : outputs.reversed()) {
+      sizeBytes += output.payload().length;
+      limited.add(sizeBytes <= maxBytes ? output : output.toReference());
+    }
+    return new RecordedOutputs(streamId, firstTick, List.copyOf(limited.reversed()), holders);
+  }
+
+  public long countPayloadBytes() {
+    return outputs.stream().mapToLong(output -> output.payload().length).sum();
   }
 
   /** Returns the outputs after the last reference, or null if there are none. */

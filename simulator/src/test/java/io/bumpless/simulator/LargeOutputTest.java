@@ -6,14 +6,16 @@ import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed component's delivered outputs stay final, although they exceed a worker's memory. */
 class LargeOutputTest {
@@ -28,10 +30,30 @@ class LargeOutputTest {
   private final Testbed testbed = fixture.testbed;
 
   /** Three sources exceed the limit of one resolution too. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void consumersOfDivergingSourcesKeepTheDeliveredTicks(int sourceCount) {
-    checkDivergence(sourceCount, List.of());
+  @Test
+  void consumersOfDivergingSourcesKeepTheDeliveredTicks() {
+    checkDivergence(3, List.of());
+  }
+
+  @Test
+  void statusesAndAssignmentsStaySmall() {
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WorkerReport.Status status) {
+                sizes.accept(Codec.of(WorkerReport.Status.class).encode(status).length);
+              } else if (message instanceof WorkerCommand.Assign assign) {
+                sizes.accept(assign.assignment().length);
+              }
+              return true;
+            });
+
+    checkDivergence(1, List.of());
+
+    assertThat(sizes.getMax()).isBetween((long) OUTPUT_BYTES, 300_000L);
   }
 
   @Test

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Resolution {
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
-  /** Bounds the payloads in one entry, which assignments repeat until the next cut. */
-  private static final long MAX_OUTPUT_BYTES = 8 << 20;
-
   /** What a resolution does. The simulator counts these. */
   public enum Kind {
     QUORUM_LOWERED,
@@ -59,12 +56,9 @@ public final class Resolution {
     if (outputs == null) {
       return null;
     }
-    List<RecordedOutputs.Output> logged = new ArrayList<>();
-    for (RecordedOutputs.Output output : outputs.outputs().reversed()) {
-      outputBytes += output.payload().length;
-      logged.add(outputBytes <= MAX_OUTPUT_BYTES ? output : output.toReference());
-    }
-    return outputs.withOutputs(List.copyOf(logged.reversed()));
+    RecordedOutputs logged = outputs.limitPayloads(RecordedOutputs.MAX_PAYLOAD_BYTES - outputBytes);
+    outputBytes += logged.countPayloadBytes();
+    return logged;
   }
 
   void requeueChange(long epoch) {

@@ -36,7 +36,7 @@ public final class StatusBuilder {
   private final IntArrayList unpreparedStreamIds = new IntArrayList();
   private final List<ReplicaReport.Progress> regions = new ArrayList<>();
   private final List<ReplicaReport.Checksum> haltChecksums = new ArrayList<>();
-  private final List<RecordedOutputs> recordedOutputs = new ArrayList<>();
+  private final List<Integer> collectedStreamIds = new ArrayList<>();
   private final List<StreamReport.Position> crashes = new ArrayList<>();
   private final List<WorkerReport.Failure> failures = new ArrayList<>();
   private final List<WorkerReport.Rehearsal> rehearsals = new ArrayList<>();
@@ -63,7 +63,7 @@ public final class StatusBuilder {
             sortIds(divergedStreamIds),
             crashes,
             haltChecksums,
-            recordedOutputs,
+            copyRecordedOutputs(),
             services.hub().getReport(),
             unmigratedFormats,
             services.store().isVerified()),
@@ -108,9 +108,7 @@ public final class StatusBuilder {
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
     region.getRecoveries().collectProgress(transfers);
-    for (int streamId : region.getPlan().collectedStreamIds()) {
-      services.outputRecorder().copyOutputs(streamId).ifPresent(recordedOutputs::add);
-    }
+    collectedStreamIds.addAll(region.getPlan().collectedStreamIds());
     if (region.isPlanApplied()) {
       if (region.getPlan().haltTick() != Long.MAX_VALUE) {
         region.getReplicas().values().stream()
@@ -124,6 +122,13 @@ public final class StatusBuilder {
     } else if (!region.getPlan().preparations().isEmpty()) {
       unpreparedStreamIds.addAll(region.getReplicas().keySet());
     }
+  }
+
+  private List<RecordedOutputs> copyRecordedOutputs() {
+    long shareBytes = RecordedOutputs.MAX_PAYLOAD_BYTES / Math.max(1, collectedStreamIds.size());
+    return collectedStreamIds.stream()
+        .flatMap(streamId -> services.outputRecorder().copyOutputs(streamId, shareBytes).stream())
+        .toList();
   }
 
   private void addLoadFailures(Replica replica) {

@@ -75,9 +75,10 @@ public final class OutputRecorder {
     }
   }
 
-  public Optional<RecordedOutputs> copyOutputs(int streamId) {
+  public Optional<RecordedOutputs> copyOutputs(int streamId, long maxPayloadBytes) {
     return Optional.ofNullable(recordingsByStream.get(streamId))
-        .flatMap(recording -> recording.copyOutputs(streamId, environment.nodeName()));
+        .flatMap(
+            recording -> recording.copyOutputs(streamId, environment.nodeName(), maxPayloadBytes));
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchOutput request) {

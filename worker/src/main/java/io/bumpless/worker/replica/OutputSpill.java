@@ -98,6 +98,12 @@ final class OutputSpill {
     return entry;
   }
 
+  /** Like {@link #addOutput}, for an output that must not depend on the disk's capacity. */
+  Entry keepInMemory(Output output) {
+    entryCount++;
+    return new Entry(output, null, 0, 0, 0);
+  }
+
   void releaseEntry(Entry entry) {
     entryCount--;
     Batch batch = entry.batch();
@@ -117,7 +123,9 @@ final class OutputSpill {
   /** Passes the stored payload of {@code entry}, which is empty if it was not stored. */
   void readPayload(Entry entry, Consumer<byte[]> onPayload) {
     Batch batch = entry.batch();
-    if (batch != null && batch.payloads != null) {
+    if (!entry.output().isReference()) {
+      onPayload.accept(entry.output().payload());
+    } else if (batch != null && batch.payloads != null) {
       onPayload.accept(batch.payloads.get(entry.index()));
     } else if (batch != null && batch.isWritten) {
       environment.scheduler().submit(Scheduler.Lane.DISK, () -> readFile(batch, entry), onPayload);

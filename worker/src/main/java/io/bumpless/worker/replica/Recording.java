@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The recorded outputs of one stream: the spilled ones, and then those in memory. */
 final class Recording {
@@ -26,28 +27,36 @@ final class Recording {
   /** By first tick, the outputs from before a restart that a resolution may reference. */
   private final NavigableMap<Long, OutputSpill.Entry> collected = new TreeMap<>();
 
-  private boolean isCollected;
+  /** The last result of {@link #copyOutputs} since the restart. Each status repeats it. */
+  private @Nullable RecordedOutputs report;
 
   Recording(OutputSpill spill, long generation) {
     this.spill = spill;
     this.generation = generation;
   }
 
-  /** Returns the outputs for a resolution, and keeps their payloads until the cut passes them. */
-  Optional<RecordedOutputs> copyOutputs(int streamId, String worker) {
+  /**
+   * Returns the outputs for a resolution, with references for all but the newest {@code
+   * maxPayloadBytes}. Their payloads are kept until the cut passes them.
+   */
+  Optional<RecordedOutputs> copyOutputs(int streamId, String worker, long maxPayloadBytes) {
     if (frames.getFrameCount() == 0) {
       return Optional.empty();
     }
-    isCollected = true;
-    List<Output> outputs = new ArrayList<>();
-    spilled.values().forEach(entry -> outputs.add(entry.output()));
-    for (long tick = frames.getFirstTick();
-        tick < frames.getEndTick();
-        tick = outputs.getLast().endTick()) {
-      outputs.add(copyOutput(tick));
+    if (report == null || report.getEndTick() != frames.getEndTick()) {
+      List<Output> outputs = new ArrayList<>();
+      spilled.values().forEach(entry -> outputs.add(entry.output()));
+      for (long tick = frames.getFirstTick();
+          tick < frames.getEndTick();
+          tick = outputs.getLast().endTick()) {
+        outputs.add(copyOutput(tick));
+      }
+      long firstTick = spilled.isEmpty() ? frames.getFirstTick() : spilled.firstKey();
+      report =
+          new RecordedOutputs(streamId, firstTick, outputs, List.of(worker))
+              .limitPayloads(maxPayloadBytes);
     }
-    long firstTick = spilled.isEmpty() ? frames.getFirstTick() : spilled.firstKey();
-    return Optional.of(new RecordedOutputs(streamId, firstTick, outputs, List.of(worker)));
+    return Optional.of(report);
   }
 
   /** Passes the payload that {@code reference} stands for, or an empty one. */
@@ -79,9 +88,9 @@ final class Recording {
   }
 
   void restartAt(long newGeneration, long tick) {
-    if (isCollected) {
-      while (frames.getFrameCount() > 0) {
-        spillOldestFrame();
+    if (report != null) {
+      for (; frames.getFrameCount() > 0; frames.discardOldestFrame()) {
+        spilled.put(frames.getFirstTick(), spill.keepInMemory(copyOutput(frames.getFirstTick())));
       }
       spilled.forEach(
           (firstTick, entry) ->
@@ -90,7 +99,7 @@ final class Recording {
       spilled.clear();
     }
     releaseEntries(spilled, Long.MAX_VALUE);
-    isCollected = false;
+    report = null;
     generation = newGeneration;
     frames.restartAt(tick);
   }

@@ -150,10 +150,21 @@ public final class CheckpointWriter {
           isFinished -> {
             if (isFinished) {
               environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, this::addToStore);
+            } else if (allImages.stream()
+                .noneMatch(image -> getPendingImages(image.getStreamId()).contains(image))) {
+              environment.scheduler().execute(Scheduler.Lane.DISK, this::discardFile, () -> {});
             } else {
               environment.scheduler().schedule(SLICE_INTERVAL_NS, this::submitSlice);
             }
           });
+    }
+
+    /** An open image retains the memory of a state that its replica has discarded. */
+    private void discardFile() throws IOException {
+      for (SnapshotImage image : images) {
+        image.close();
+      }
+      file.discard();
     }
 
     private void addToStore(CheckpointFile.Index index) {
