@@ -275,5 +275,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 181: a leader that could not reach one group kept its role](bug-181-leader-cut-from-one-group.md)
 - [Bug 182: an error of the JVM in the running version blocked its revert](bug-182-jvm-error-blocks-revert.md)
 - [Bug 183: collecting recorded outputs stalls the managers](bug-183-output-collection-stalls-managers.md)
+- [Bug 184: a resolution fails ticks that a delayed input has passed on](bug-184-delayed-input-skips-disputed-tick.md)
 - [Bug 187: a client of one substation exceeded its limits at high rates](bug-187-high-rate-exceeds-request-limit.md)
 - [Bug 188: one input stopped all workers through Gatherers.windowFixed](bug-188-uncharged-window.md)

@@ -2,6 +2,7 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.RecordedOutputs.Output;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ final class OutputVote {
   /**
    * Returns the newest consecutive outputs after the cut and before {@code endTick}, or null. Each
    * is the most frequent one. It needs a quorum from {@code deliveredEndTick} on, and wherever the
-   * recordings of the replicas differ.
+   * recordings of the replicas differ. One that never had a quorum is failed, if a computed one
+   * follows.
    */
   static @Nullable RecordedOutputs mergeRecordings(
       Evidence evidence, DeployedComponent component, long deliveredEndTick, long endTick) {
@@ -28,6 +30,8 @@ final class OutputVote {
     Hosting hosting = evidence.getOverlapHosting(component);
     long firstTick = Math.max(component.cutTick() + 1, findFirstTick(recordings.values(), endTick));
     List<Output> merged = new ArrayList<>();
+    // The first disputed output that no computed one follows, or -1.
+    int disputedIndex = -1;
     for (long tick = firstTick; tick < endTick; tick = merged.getLast().endTick()) {
       Map<String, Output> copies = new TreeMap<>();
       for (var entry : recordings.entrySet()) {
@@ -47,13 +51,24 @@ final class OutputVote {
       boolean isContested =
           hosting.hosts().stream()
               .anyMatch(host -> !copies.getOrDefault(host, winner).hasSameValue(winner));
+      boolean hasAllCopies = copies.keySet().containsAll(hosting.hosts());
       copies.values().removeIf(copy -> !copy.hasSameValue(winner));
+      if (hasAllCopies && !hosting.hasQuorum(copies::containsKey)) {
+        // Nobody has accepted this output, but a delayed input may have skipped it for later ones.
+        disputedIndex = disputedIndex < 0 ? merged.size() : disputedIndex;
+        merged.add(new Output(tick + 1, ValueKind.FAILED, new byte[0]));
+        continue;
+      }
       if ((isContested || tick >= deliveredEndTick) && !hosting.hasQuorum(copies::containsKey)) {
         break;
       }
       Output complete =
           copies.values().stream().filter(copy -> !copy.isReference()).findFirst().orElse(winner);
       merged.add(complete.withEndTick(Math.min(winner.endTick(), endTick)));
+      disputedIndex = winner.kind() == ValueKind.PRESENT ? -1 : disputedIndex;
+    }
+    if (disputedIndex >= 0) {
+      merged.subList(disputedIndex, merged.size()).clear();
     }
     return merged.isEmpty()
         ? null
