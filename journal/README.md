@@ -261,6 +261,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 166: a size limit of the JDK counted as a failure of the machine](bug-166-jdk-size-limit.md)
 - [Bug 167: nondeterministic components in series lose delivered ticks](bug-167-nondeterministic-stages-in-series.md)
 - [Bug 168: the cut after a failure rests on one disk](bug-168-unvoted-cut-on-one-disk.md)
+- [Bug 169: a component that fails every step is only degraded](bug-169-failing-component-only-degraded.md)
 - [Bug 170: two replicas that differ confirm a restore point](bug-170-restore-point-of-differing-pair.md)
 - [Bug 171: a repeated export id returns another component's state](bug-171-export-id-of-another-component.md)
 - [Bug 172: one faulty read deletes a good snapshot](bug-172-faulty-read-deletes-snapshot.md)

@@ -73,6 +73,20 @@ class HealthTest {
   }
 
   @Test
+  void regionIsUnavailableWhileEveryStepOfAComponentFails() {
+    int streamId = fixture.getComponent("filter-0").streamId();
+    var failure =
+        new StepStatistics.Problem(
+            streamId, 1, StepStatistics.ProblemKind.FAILING, 7, 40, "", 0, true);
+    fixture.workers.getFirst().steps = new StepStatistics(3, List.of(failure), List.of());
+
+    assertThat(getProblem(Problem.Kind.STEPS_FAILING).severity())
+        .isEqualTo(Problem.Severity.CRITICAL);
+    assertThat(getRegion().health()).isEqualTo(ClusterStatus.Health.UNAVAILABLE);
+    assertThat(getRegion().unavailableCount()).isEqualTo(1);
+  }
+
+  @Test
   void namesADeadGatewayAndTheRestartedOneThatWaitsForIt() {
     fixture.crashNodes("gateway-0");
     fixture.gateways.get(1).isVoter = false;

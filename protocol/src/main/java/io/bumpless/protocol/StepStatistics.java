@@ -53,6 +53,7 @@ public record StepStatistics(
    *
    * @param detail the exception or the step time, for an operator
    * @param stepTimeNs the CPU time of the last step that overran; 0 for a failure
+   * @param isTotalFailure true if no step has succeeded for a second
    */
   public record Problem(
       int streamId,
@@ -61,7 +62,19 @@ public record StepStatistics(
       long firstTick,
       long lastTick,
       String detail,
-      long stepTimeNs) {
+      long stepTimeNs,
+      boolean isTotalFailure) {
+    public Problem(
+        int streamId,
+        long revisionEpoch,
+        ProblemKind kind,
+        long firstTick,
+        long lastTick,
+        String detail,
+        long stepTimeNs) {
+      this(streamId, revisionEpoch, kind, firstTick, lastTick, detail, stepTimeNs, false);
+    }
+
     public static final Comparator<Problem> STREAM_ORDER =
         Comparator.comparingInt(Problem::streamId).thenComparing(Problem::kind);
 
@@ -74,7 +87,14 @@ public record StepStatistics(
 
     public Problem withoutDetail() {
       return new Problem(
-          streamId, revisionEpoch, kind, firstTick, lastTick, "no detail", stepTimeNs);
+          streamId,
+          revisionEpoch,
+          kind,
+          firstTick,
+          lastTick,
+          "no detail",
+          stepTimeNs,
+          isTotalFailure);
     }
   }
 

@@ -34,8 +34,25 @@ public record ComponentHealth(DeployedComponent component, Observation observati
         < component.spec().replicas();
   }
 
+  /** Returns true if the component produces nothing. */
   boolean isUnavailable() {
-    return !hasQuorum(this::isCaughtUp);
+    return !hasQuorum(this::isCaughtUp)
+        || component.trust().failures().stream().anyMatch(this::isInForce)
+        || isFailingEveryStep();
+  }
+
+  private boolean isInForce(WorkerAssignment.ForcedFailure failure) {
+    return failure.lastEpoch() >= component.revisions().getLast().epoch();
+  }
+
+  private boolean isFailingEveryStep() {
+    return hasQuorum(
+        host -> {
+          WorkerReport.Status status = observation.workers().get(host);
+          return status != null
+              && status.steps().findProblems(component.streamId()).stream()
+                  .anyMatch(StepStatistics.Problem::isTotalFailure);
+        });
   }
 
   /** A worker that only archives snapshots may hold the last durable copy, so it counts too. */
@@ -61,7 +78,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
 
   void collectProblems(ProblemList problems) {
     String name = getName();
-    if (isUnavailable()) {
+    if (!hasQuorum(this::isCaughtUp)) {
       problems.addProblem(
           Problem.Kind.NO_REPLICA_QUORUM,
           name,
@@ -93,7 +110,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
   private void collectResolutions(ProblemList problems) {
     String name = getName();
     for (WorkerAssignment.ForcedFailure failure : component.trust().failures()) {
-      if (failure.lastEpoch() >= component.revisions().getLast().epoch()) {
+      if (isInForce(failure)) {
         problems.addProblem(
             Problem.Kind.COMPONENT_FAILED,
             name,
@@ -125,6 +142,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
           case FAILING ->
               problems.addProblem(
                   Problem.Kind.STEPS_FAILING,
+                  isFailingEveryStep() ? Problem.Severity.CRITICAL : Problem.Severity.WARNING,
                   name,
                   name + " fails since tick " + problem.firstTick() + ": " + problem.detail());
           case OVERRUNNING ->

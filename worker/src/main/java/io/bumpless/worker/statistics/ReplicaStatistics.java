@@ -17,6 +17,8 @@ public final class ReplicaStatistics {
   private static final int MAX_OVERRUN_SCORE = 8;
 
   private static final long FAILURE_EXPIRY_NS = 3_000_000_000L;
+  private static final long MIN_TOTAL_FAILURE_NS = 1_000_000_000;
+
   private static final int MAX_DETAIL_LENGTH = 300;
 
   /** Cold caches alone make a step of a few microseconds take several times as long. */
@@ -39,6 +41,10 @@ public final class ReplicaStatistics {
   private long firstFailedTick = NO_TICK;
   private long lastFailedTick;
   private long lastFailureNs;
+
+  /** The time of the first failure since the last successful step, or {@link Long#MAX_VALUE}. */
+  private long totalFailureStartNs = Long.MAX_VALUE;
+
   private String failureDetail = "";
   private @Nullable Problem firstEndedFailure;
   private long overrunCount;
@@ -76,6 +82,8 @@ public final class ReplicaStatistics {
     }
     if (kind == ValueKind.FAILED && !instance.hasFailedInput()) {
       recordFailure(instance, tick);
+    } else if (kind == ValueKind.PRESENT) {
+      totalFailureStartNs = Long.MAX_VALUE;
     }
   }
 
@@ -167,12 +175,14 @@ public final class ReplicaStatistics {
           requireNonNullElse(
               failed.getLastFailure(), "an earlier step exhausted its execution budget");
       firstFailedTick = tick;
+      totalFailureStartNs = nowNs;
       failureDetail = trace.substring(0, Math.min(trace.length(), MAX_DETAIL_LENGTH));
       worker.logFailure(failed.getDefinition(), tick, trace);
     }
     failedCount++;
     lastFailedTick = tick;
     lastFailureNs = nowNs;
+    totalFailureStartNs = Math.min(totalFailureStartNs, nowNs);
     worker.countFailedStep();
   }
 
@@ -203,7 +213,8 @@ public final class ReplicaStatistics {
         firstFailedTick,
         lastFailedTick,
         failureDetail,
-        0);
+        0,
+        totalFailureStartNs <= lastFailureNs - MIN_TOTAL_FAILURE_NS);
   }
 
   private Problem describeOverrun() {

@@ -43,6 +43,19 @@ class WorkerStatisticsTest {
   }
 
   @Test
+  void failureIsTotalAfterASecondWithoutASuccessfulStep() {
+    runStep(ValueKind.PRESENT);
+    assertThat(statistics.createReport().problems().getFirst().isTotalFailure()).isFalse();
+
+    nowNs += Duration.ofSeconds(1).toNanos();
+    runStep(ValueKind.PRESENT);
+    assertThat(statistics.createReport().problems().getFirst().isTotalFailure()).isTrue();
+
+    recordSteps(1, WCET_NS);
+    assertThat(statistics.createReport().problems().getFirst().isTotalFailure()).isFalse();
+  }
+
+  @Test
   void newRevisionStartsWithoutProblems() {
     runStep(ValueKind.PRESENT);
     replica.recordStep(createThrowingInstance(), 2, tick, 1, 1, ValueKind.PRESENT);
