@@ -11,10 +11,15 @@ import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recomputes a missing restore point, or outputs that a consumer needs and no publisher retains. It
@@ -36,15 +41,15 @@ final class Replay {
     this.live = live;
     this.requestedTick = requestedTick;
     Deque<Replica> frontier = new ArrayDeque<>();
-    Arrays.stream(streamIds)
-        .mapToObj(live.getReplicas()::get)
+    addIntermediates(streamIds, streamId -> listInputIds(live.getReplicas().get(streamId))).stream()
+        .map(live.getReplicas()::get)
         .filter(Objects::nonNull)
         .forEach(frontier::add);
     while (!frontier.isEmpty()) {
-      WorkerAssignment.ComponentPlan plan = frontier.remove().getPlan();
+      Replica original = frontier.remove();
+      WorkerAssignment.ComponentPlan plan = original.getPlan();
       if (replicas.putIfAbsent(plan.streamId(), new Replica(plan, services, null)) == null) {
-        plan.revisions().stream()
-            .flatMap(revision -> revision.inputStreamIds().stream())
+        listInputIds(original).stream()
             .flatMap(streamId -> Stream.ofNullable(live.getReplicas().get(streamId)))
             .filter(
                 producer ->
@@ -55,6 +60,36 @@ final class Replay {
     }
     runner = new RegionRunner(services, live.getPlan(), null, () -> {});
     followPlan();
+  }
+
+  /**
+   * Returns {@code streamIds} and the streams on a path between two of them. A fragment without
+   * those would wait for an input that is computed from its own output.
+   */
+  static Set<Integer> addIntermediates(int[] streamIds, IntFunction<List<Integer>> listInputs) {
+    Set<Integer> selectedIds = new TreeSet<>();
+    Arrays.stream(streamIds).forEach(selectedIds::add);
+    Set<Integer> upstreamIds = new TreeSet<>();
+    for (Deque<Integer> frontier = new ArrayDeque<>(selectedIds); !frontier.isEmpty(); ) {
+      listInputs.apply(frontier.remove()).stream().filter(upstreamIds::add).forEach(frontier::add);
+    }
+    for (boolean hasGrown = true; hasGrown; ) {
+      hasGrown = false;
+      for (int streamId : upstreamIds) {
+        hasGrown |=
+            listInputs.apply(streamId).stream().anyMatch(selectedIds::contains)
+                && selectedIds.add(streamId);
+      }
+    }
+    return selectedIds;
+  }
+
+  private static List<Integer> listInputIds(@Nullable Replica replica) {
+    return replica == null
+        ? List.of()
+        : replica.getPlan().revisions().stream()
+            .flatMap(revision -> revision.inputStreamIds().stream())
+            .toList();
   }
 
   /** Returns true if this replay has computed {@code streamId} at {@code tick}, or still will. */
