@@ -279,3 +279,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 184: a resolution fails ticks that a delayed input has passed on](bug-184-delayed-input-skips-disputed-tick.md)
 - [Bug 187: a client of one substation exceeded its limits at high rates](bug-187-high-rate-exceeds-request-limit.md)
 - [Bug 188: one input stopped all workers through Gatherers.windowFixed](bug-188-uncharged-window.md)
+- [Bug 189: re-imaging all workers loses the archived snapshots](bug-189-reimaging-loses-archived-snapshots.md)
+- [Bug 190: two replays wait for each other](bug-190-replays-wait-for-each-other.md)

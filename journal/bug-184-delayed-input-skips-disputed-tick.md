@@ -9,4 +9,8 @@ step from the differing one on. After the correction, that region saw a counter 
 
 **Cost.** The component's state contains the step whose output is failed.
 
+**Not covered.** The later outputs must be of the same revision. Without that condition, commands of a correcting change contained failed steps (`EpochBarrierTest`). So a delayed
+input that skips the disputed tick, and then accepts an output of the next revision, can still pass on a state that the resolution changes. One of 200 simulated runs with two
+nondeterministic stages showed that.
+
 **Test.** `SkippedDisputeTest`.

@@ -10,13 +10,13 @@ state of another format.
 its settings. **The steps until that revert still fail**, and are reported as failed. If the old version refuses the revert, an operator must act.
 
 No design avoids them. The rejected record can be written in the last old tick, when the activation is sealed in every region of the change, and the
-converter defines no new state. Two options were built as patches, and run with a counter that feeds a second changed component. The
+converter defines no new state. The first option below was built as a patch, and run with a counter that feeds a second changed component. The
 automatic revert failed 14 cycles of that run, mixed no versions and kept the count.
 
 | option | result |
 | --- | --- |
 | Zero the rejected record | No cycle failed, but the counter fell from 165 to 1 |
-| Let the old version run on | It mixes versions within a cycle |
+| Let the old version run on | Not measured: the other changed components have switched, so it mixes versions within a cycle |
 | Decide the activation after the last old step | Not built: the record can stay rejected, so a committed change would roll back or never end |
 | Fail the old steps that write a rejected record | Not built: it moves the failed steps before the activation. A record written before the replicas learn of the commit remains |
 | Let the new version overwrite a rejected record | Not built: it saves only a step that overwrites the whole record without reading it |

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps growing tables from exhausting the machine. Their pages are mapped on first use, so no
@@ -22,6 +23,7 @@ public final class GrowthGuard {
   /** A smaller table is not the cause of a shortage. */
   private static final long MIN_TABLE_BYTES = 64 << 20;
 
+  private static final long MAX_WAIT_NS = 10_000_000_000L;
   private static final long LIMIT_EXPIRY_NS = 600_000_000_000L;
 
   /** The size at which a table was first refused. */
@@ -49,7 +51,7 @@ public final class GrowthGuard {
     }
     long nowNs = System.nanoTime();
     limitsByTable.values().removeIf(limit -> nowNs - limit.expiryNs() > 0);
-    if (!reclaimMemory(newBytes - oldBytes)) {
+    if (!reclaimMemory(newBytes - oldBytes + RESERVED_BYTES)) {
       limitsByTable.putIfAbsent(table, new Limit(oldBytes, nowNs + LIMIT_EXPIRY_NS));
     }
     Limit limit = limitsByTable.get(table);
@@ -58,13 +60,19 @@ public final class GrowthGuard {
           "a table cannot grow to sizeBytes=%d: the machine had less than %d MiB available at sizeBytes=%d"
               .formatted(newBytes, RESERVED_BYTES >> 20, limit.sizeBytes()));
     }
+    // A transfer may still hold the discarded state. A step that waits leaves the event loop.
+    while (limit != null
+        && !reclaimMemory(newBytes - oldBytes + RESERVED_BYTES / 2)
+        && System.nanoTime() - nowNs < MAX_WAIT_NS) {
+      LockSupport.parkNanos(MAX_WAIT_NS / 100);
+    }
   }
 
   /** Unmaps discarded states if necessary. Returns true if {@code sizeBytes} are available then. */
   private boolean reclaimMemory(long sizeBytes) {
-    if (readAvailableBytes() - sizeBytes < RESERVED_BYTES) {
+    if (readAvailableBytes() < sizeBytes) {
       FreedMemory.release(Long.MAX_VALUE);
-      return readAvailableBytes() - sizeBytes >= RESERVED_BYTES;
+      return readAvailableBytes() >= sizeBytes;
     }
     return true;
   }

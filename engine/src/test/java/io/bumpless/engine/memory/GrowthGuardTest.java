@@ -20,7 +20,7 @@ class GrowthGuardTest {
     writeFile("proc/meminfo", "MemFree: 1 kB\nMemAvailable:    1000000 kB\n");
     growTable(guard, 100);
 
-    writeFile("proc/meminfo", "MemAvailable:     100000 kB\n");
+    writeFile("proc/meminfo", "MemAvailable:     150000 kB\n");
 
     guard.checkGrowth("small", 0, GROWTH_BYTES);
     assertThatThrownBy(() -> growTable(guard, 116)).isInstanceOf(OutOfMemoryError.class);

@@ -1,6 +1,7 @@
 package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.RecordedOutputs;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +29,11 @@ final class OutputVote {
   static @Nullable RecordedOutputs mergeRecordings(
       Evidence evidence, DeployedComponent component, long deliveredEndTick, long endTick) {
     Map<String, RecordedOutputs> recordings = evidence.getRecordedOutputs(component);
+    Deployment deployment = evidence.layout.getDesired().deployment();
     Hosting hosting = evidence.getOverlapHosting(component);
     long firstTick = Math.max(component.cutTick() + 1, findFirstTick(recordings.values(), endTick));
     List<Output> merged = new ArrayList<>();
-    // The first disputed output that no computed one follows, or -1.
+    // The first disputed output that no computed one of its revision follows, or -1.
     int disputedIndex = -1;
     for (long tick = firstTick; tick < endTick; tick = merged.getLast().endTick()) {
       Map<String, Output> copies = new TreeMap<>();
@@ -65,7 +68,14 @@ final class OutputVote {
       Output complete =
           copies.values().stream().filter(copy -> !copy.isReference()).findFirst().orElse(winner);
       merged.add(complete.withEndTick(Math.min(winner.endTick(), endTick)));
-      disputedIndex = winner.kind() == ValueKind.PRESENT ? -1 : disputedIndex;
+      // Gateways withhold a later revision's outputs until the dispute is resolved.
+      if (disputedIndex >= 0
+          && winner.kind() == ValueKind.PRESENT
+          && Objects.equals(
+              deployment.findRevisionAt(component, tick),
+              deployment.findRevisionAt(component, merged.get(disputedIndex).endTick() - 1))) {
+        disputedIndex = -1;
+      }
     }
     if (disputedIndex >= 0) {
       merged.subList(disputedIndex, merged.size()).clear();
