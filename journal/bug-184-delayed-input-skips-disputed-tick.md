@@ -1,16 +1,13 @@
 # Bug 184: a resolution fails ticks that a delayed input has passed on
 
-Found by the simulator, with a component whose replicas differed at single ticks. Another region had used its later outputs, but the resolution then failed every
-step from the differing one on. After the correction, that region saw a counter fall.
+Found by the simulator, in one of 200 runs in which a filter and its consumer were both nondeterministic. After the filter was failed, the consumer differed at a single
+tick. A revert then activated, and another region read the consumer's next outputs as a delayed input. A later resolution failed the differing tick, which changed
+the state behind those outputs.
 
-**Cause.** A delayed input skips a tick without a quorum. The logged outputs ended before that tick, so the dispute repeated until the failure started there.
+**Cause.** By reading, a delayed input skips ticks that it has not accepted, so its barrier does not wait for the disputed one.
 
-**Fix.** If every replica has recorded a tick and no quorum agrees, the resolution logs that output as failed, and continues with the later ones.
+**Open.** One attempt logged the disputed output as failed and kept the step. Across revisions, that gave a correcting change a state with failed steps
+(`EpochBarrierTest`). Within one revision, no test showed any effect, so it was removed.
 
-**Cost.** The component's state contains the step whose output is failed.
-
-**Not covered.** The later outputs must be of the same revision. Without that condition, commands of a correcting change contained failed steps (`EpochBarrierTest`). So a delayed
-input that skips the disputed tick, and then accepts an output of the next revision, can still pass on a state that the resolution changes. One of 200 simulated runs with two
-nondeterministic stages showed that.
-
-**Test.** `SkippedDisputeTest`.
+**Test.** None. Two directed tests with differences at single ticks did not show it. The run was seed 1065, with `DefectScenario` changed to give `DIVERGE_IN_FIELD`
+to the estimator too, unless the remedy is a reset or a removal.

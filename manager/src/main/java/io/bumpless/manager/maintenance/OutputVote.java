@@ -1,9 +1,7 @@
 package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.state.DeployedComponent;
-import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
-import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.RecordedOutputs.Output;
 import java.util.ArrayList;
@@ -12,7 +10,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +20,14 @@ final class OutputVote {
   /**
    * Returns the newest consecutive outputs after the cut and before {@code endTick}, or null. Each
    * is the most frequent one. It needs a quorum from {@code deliveredEndTick} on, and wherever the
-   * recordings of the replicas differ. One that never had a quorum is failed, if a computed one
-   * follows.
+   * recordings of the replicas differ.
    */
   static @Nullable RecordedOutputs mergeRecordings(
       Evidence evidence, DeployedComponent component, long deliveredEndTick, long endTick) {
     Map<String, RecordedOutputs> recordings = evidence.getRecordedOutputs(component);
-    Deployment deployment = evidence.layout.getDesired().deployment();
     Hosting hosting = evidence.getOverlapHosting(component);
     long firstTick = Math.max(component.cutTick() + 1, findFirstTick(recordings.values(), endTick));
     List<Output> merged = new ArrayList<>();
-    // The first disputed output that no computed one of its revision follows, or -1.
-    int disputedIndex = -1;
     for (long tick = firstTick; tick < endTick; tick = merged.getLast().endTick()) {
       Map<String, Output> copies = new TreeMap<>();
       for (var entry : recordings.entrySet()) {
@@ -54,31 +47,13 @@ final class OutputVote {
       boolean isContested =
           hosting.hosts().stream()
               .anyMatch(host -> !copies.getOrDefault(host, winner).hasSameValue(winner));
-      boolean hasAllCopies = copies.keySet().containsAll(hosting.hosts());
       copies.values().removeIf(copy -> !copy.hasSameValue(winner));
-      if (hasAllCopies && !hosting.hasQuorum(copies::containsKey)) {
-        // Nobody has accepted this output, but a delayed input may have skipped it for later ones.
-        disputedIndex = disputedIndex < 0 ? merged.size() : disputedIndex;
-        merged.add(new Output(tick + 1, ValueKind.FAILED, new byte[0]));
-        continue;
-      }
       if ((isContested || tick >= deliveredEndTick) && !hosting.hasQuorum(copies::containsKey)) {
         break;
       }
       Output complete =
           copies.values().stream().filter(copy -> !copy.isReference()).findFirst().orElse(winner);
       merged.add(complete.withEndTick(Math.min(winner.endTick(), endTick)));
-      // Gateways withhold a later revision's outputs until the dispute is resolved.
-      if (disputedIndex >= 0
-          && winner.kind() == ValueKind.PRESENT
-          && Objects.equals(
-              deployment.findRevisionAt(component, tick),
-              deployment.findRevisionAt(component, merged.get(disputedIndex).endTick() - 1))) {
-        disputedIndex = -1;
-      }
-    }
-    if (disputedIndex >= 0) {
-      merged.subList(disputedIndex, merged.size()).clear();
     }
     return merged.isEmpty()
         ? null
