@@ -196,6 +196,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 99: plans fill the JAR store](bug-99-plans-fill-jar-store.md)
 - [Bug 100: a lost warning and duplicate names](bug-100-lost-warning-and-duplicate-names.md)
 - [Bug 101: A takeover refuses punctual inputs if the deadline is long](bug-101-takeover-refuses-inputs.md)
+- [Bug 102: `pmu decode --json` lacked `stations[].name`](bug-102-decode-lacks-station-name.md)
 - [Bug 103: the status page shows false values](bug-103-status-page-shows-false-values.md)
 - [Bug 104: an installed Raft snapshot was never synced](bug-104-installed-snapshot-not-synced.md)
 - [Bug 105: After a power loss, a gateway has results without their inputs](bug-105-results-without-inputs.md)
@@ -277,6 +278,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 182: an error of the JVM in the running version blocked its revert](bug-182-jvm-error-blocks-revert.md)
 - [Bug 183: collecting recorded outputs stalls the managers](bug-183-output-collection-stalls-managers.md)
 - [Bug 184: a resolution fails ticks that a delayed input has passed on](bug-184-delayed-input-skips-disputed-tick.md)
+- [Bug 185: `status` did not name a manager that still ran the old release](bug-185-old-manager-is-not-named.md)
+- [Bug 186: a defect stalled the leader after many watched changes](bug-186-watched-changes-stall-the-leader.md)
 - [Bug 187: a client of one substation exceeded its limits at high rates](bug-187-high-rate-exceeds-request-limit.md)
 - [Bug 188: one input stopped all workers through Gatherers.windowFixed](bug-188-uncharged-window.md)
 - [Bug 189: re-imaging all workers loses the archived snapshots](bug-189-reimaging-loses-archived-snapshots.md)

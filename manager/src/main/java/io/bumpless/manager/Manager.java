@@ -11,6 +11,7 @@ import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.LogLineage;
 import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
@@ -199,7 +200,20 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   }
 
   private ApiException createNotLeaderException() {
-    return new ApiException(
-        ApiException.Code.UNAVAILABLE, environment.nodeName() + " is not the leader", leaderName);
+    StringBuilder message = new StringBuilder(environment.nodeName() + " is not the leader");
+    // A manager of another release prevents the first election, so no status can name it.
+    for (String peer : topology.getNames(NodeRole.MANAGER)) {
+      environment
+          .transport()
+          .findVersionMismatch(peer)
+          .ifPresent(
+              cause ->
+                  message
+                      .append("; ")
+                      .append(peer)
+                      .append(" runs another release: ")
+                      .append(cause));
+    }
+    return new ApiException(ApiException.Code.UNAVAILABLE, message.toString(), leaderName);
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.StepStatistics;
@@ -11,6 +12,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -326,6 +328,28 @@ class AutomaticRevertTest {
     cluster.runSeconds(3);
 
     assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void defectAddsLittleWorkAfterManyWatchedChanges() {
+    enableSafeguard(Safeguard.AUTO_REVERT);
+    for (int count = 2; count < 100; count++) {
+      cluster.network.getComponent("filter-0").version = "" + count;
+      cluster.applyChange("watched-" + count);
+    }
+    long idleBytes = measureAllocatedBytes();
+
+    cluster.reportProblem("filter-1", ProblemKind.FAILING, 2);
+
+    assertThat(measureAllocatedBytes()).isLessThan(3 * idleBytes);
+  }
+
+  /** Unlike time, the allocation of 10 s of polls does not depend on the machine's load. */
+  private long measureAllocatedBytes() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    cluster.runSeconds(10);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private void applyUpgrade(long autoRevertMs) {

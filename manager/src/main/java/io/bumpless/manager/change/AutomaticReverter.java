@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +33,7 @@ public final class AutomaticReverter {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final LeaderContext context;
+  private final RemainingEdits remainingEdits = new RemainingEdits();
 
   public AutomaticReverter(LeaderContext context) {
     this.context = context;
@@ -54,17 +54,17 @@ public final class AutomaticReverter {
             .allMatch(status -> status.replicas().unmigratedFormats().isEmpty())) {
       return Map.of();
     }
+    remainingEdits.updateIndex(context.getState().getChanges());
     Deployment deployment = context.getState().getDesired().deployment();
     DefectDetector detector = new DefectDetector(deployment, observation);
-    Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange = new HashMap<>();
     Map<DefectDetector.Defect, List<Change>> candidatesByDefect = new LinkedHashMap<>();
     for (DefectDetector.Defect defect : detector.findFailedMigrations()) {
-      findMigratingChange(defect, editsByChange)
+      findMigratingChange(defect)
           .ifPresent(change -> candidatesByDefect.put(defect, List.of(change)));
     }
     if (isWatching) {
       for (DefectDetector.Defect defect : detector.findDefects()) {
-        List<Change> watching = findWatchingChanges(defect, editsByChange);
+        List<Change> watching = findWatchingChanges(defect);
         if (!watching.isEmpty()) {
           candidatesByDefect.merge(
               defect,
@@ -99,9 +99,7 @@ public final class AutomaticReverter {
    * Returns the change whose migration has failed after its commit. A restore has no version to
    * return to, and reverting an automatic revert could alternate between two versions.
    */
-  private Optional<Change> findMigratingChange(
-      DefectDetector.Defect defect,
-      Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
+  private Optional<Change> findMigratingChange(DefectDetector.Defect defect) {
     return context.getState().getChanges().getRevertible().stream()
         .filter(
             change ->
@@ -110,9 +108,7 @@ public final class AutomaticReverter {
         .findFirst()
         .filter(
             change ->
-                findEditInEffect(change, defect, editsByChange)
-                    .filter(edit -> edit.before() != null)
-                    .isPresent());
+                findEditInEffect(change, defect).filter(edit -> edit.before() != null).isPresent());
   }
 
   /**
@@ -142,34 +138,20 @@ public final class AutomaticReverter {
    * Returns the changes in whose period {@code defect} began, and of which the component still has
    * an edit, newest first.
    */
-  private List<Change> findWatchingChanges(
-      DefectDetector.Defect defect,
-      Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
+  private List<Change> findWatchingChanges(DefectDetector.Defect defect) {
     return context.getState().getChanges().getRevertible().reversed().stream()
         .filter(
             change ->
                 isInPeriod(change, defect.firstTick())
-                    && findEditInEffect(change, defect, editsByChange).isPresent())
+                    && findEditInEffect(change, defect).isPresent())
         .toList();
   }
 
   private Optional<NetworkDiff.ComponentEdit> findEditInEffect(
-      Change change,
-      DefectDetector.Defect defect,
-      Map<String, Map<String, NetworkDiff.ComponentEdit>> editsByChange) {
-    return Optional.ofNullable(
-            editsByChange
-                .computeIfAbsent(change.getId(), this::indexRemainingEdits)
-                .get(defect.component().name()))
+      Change change, DefectDetector.Defect defect) {
+    return remainingEdits
+        .findEdit(change.getId(), defect.component().name())
         .filter(edit -> edit.isInEffect(defect.component()));
-  }
-
-  private Map<String, NetworkDiff.ComponentEdit> indexRemainingEdits(String changeId) {
-    ChangeQueue changes = context.getState().getChanges();
-    return changes.findEffectiveRevert(changeId).isPresent()
-        ? Map.of()
-        : requireNonNull(changes.findRemainingDiff(changeId)).components().stream()
-            .collect(Collectors.toMap(NetworkDiff.ComponentEdit::name, edit -> edit));
   }
 
   private boolean isInPeriod(Change change, long tick) {

@@ -99,7 +99,8 @@ public final class ChangeQueue {
       } else if (diff != null
           && !change.isRevert()
           && findEffectiveRevert(change.getId()).isEmpty()) {
-        diff = diff.removeOverwritten(requireNonNull(findDiff(change.getId())));
+        NetworkDiff later = requireNonNull(findDiff(change.getId()));
+        diff = diff.editsSameEntry(later) ? diff.removeOverwritten(later) : diff;
       }
     }
     return diff;
