@@ -5,7 +5,8 @@ started, and the first was no longer watched when its defect showed.
 
 **Cause.** Since the fix of bug 154, only ticks that were not computed counted as an outage.
 
-**Fix.** So does the time in which a group has failed cycles and none on time.
+**Fix.** So does the time in which a group has failed cycles and none on time. It is logged every 3 s while it lasts. The first attempt
+logged it only at its end, which never came if the new version then failed too.
 
 **Cost.** A rollout waits until such a region is corrected, or until it is cancelled.
 

@@ -181,8 +181,6 @@ class RolloutTest {
     cluster.runSeconds(2);
     cluster.gateways.forEach(gateway -> gateway.recent = new RecentCycles(0, 0, 60, 0, List.of()));
     cluster.runSeconds(40);
-    cluster.gateways.forEach(gateway -> gateway.recent = RecentCycles.NONE);
-    cluster.runSeconds(3);
 
     assertThat(getRollout().waves().get(1).state()).isNull();
     cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2);

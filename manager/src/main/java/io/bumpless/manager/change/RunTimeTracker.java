@@ -87,6 +87,14 @@ public final class RunTimeTracker {
                 : 0);
     if (sealedTick.getAsLong() - knownTick
         <= context.getState().getDesired().getTiming().countTicks(maxGapUs)) {
+      // While cycles fail, the gap grows and is logged, so the defect that follows is still in the
+      // period.
+      boolean isFailing =
+          change.selectGroups(context.getState().getDesired().deployment()).stream()
+              .anyMatch(group -> failsEveryCycle(group, observation));
+      if (isFailing) {
+        return observedTick;
+      }
       return Math.max(knownTick, sealedTick.getAsLong());
     }
     context.propose(new LogEntry.RecordOutage(change.getId(), knownTick, sealedTick.getAsLong()));
@@ -114,8 +122,7 @@ public final class RunTimeTracker {
   }
 
   /**
-   * Returns nothing while a group of {@code change} is stalled or fails. If none is left, any group
-   * counts.
+   * Returns nothing while a group of {@code change} is stalled. If none is left, any group counts.
    */
   private OptionalLong findSealedTick(Change change, Observation observation) {
     Deployment deployment = context.getState().getDesired().deployment();
@@ -129,11 +136,7 @@ public final class RunTimeTracker {
     if (groups.isEmpty()) {
       return deployment.groups().values().stream().mapToLong(sealedTick).max();
     }
-    return groups.stream()
-            .anyMatch(
-                group ->
-                    GroupHealth.isStalled(group, observation)
-                        || failsEveryCycle(group, observation))
+    return groups.stream().anyMatch(group -> GroupHealth.isStalled(group, observation))
         ? OptionalLong.empty()
         : groups.stream().mapToLong(sealedTick).min();
   }
