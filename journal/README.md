@@ -118,6 +118,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 16: a single fault sometimes causes a stall](bug-16-unexplained-stall.md)
 - [Bug 17: a full collection made a tick late during a fault](bug-17-collection-during-a-fault.md)
 - [Bug 18: Cycles are late at the first cut after a diverging version](bug-18-late-cycles-after-revert.md)
+- [Bug 19: an overloaded rig client reported cycles over a second after their deadline](bug-19-overloaded-client-reports-late.md)
+- [Bug 20: cycles were missed with one site cut off and packet loss](bug-20-packet-loss-with-a-site-cut-off.md)
 - [Bug 21: overloaded machines reverted a good change](bug-21-overloaded-machines-revert-good-change.md)
 - [Bug 22: a repeated command has other content](bug-22-repeated-command-has-other-content.md)
 - [Bug 26: a follower acknowledged entries that it had not stored](bug-26-unstored-entries-acknowledged.md)
