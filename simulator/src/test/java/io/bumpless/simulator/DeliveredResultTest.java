@@ -89,6 +89,18 @@ class DeliveredResultTest {
         .containsExactly("source");
   }
 
+  @Test
+  void twoReplicasAreComparedByASingleConsumerBesideOneOfThem() {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            createPair("source", 1, Defect.DIVERGE_IN_OUTPUT, testbed.getCurrentTick() + 100),
+            new ComponentSpec(
+                Probes.createProbe("a-relay", 1, "source").definition(), 1, List.of("worker-3"))));
+
+    waitForProblem(Problem.Kind.COMPONENT_FAILED);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"worker-3", "worker-4"})
   void twoReplicasRecomputeTheStateAfterOneWrongStep(String wrongWorker) {

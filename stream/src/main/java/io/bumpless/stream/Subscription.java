@@ -234,7 +234,8 @@ public final class Subscription {
           publisher.wasTrustedAlone && publisher.recentEndTick >= Math.max(1, getEndTick());
     }
     for (Publisher publisher : publishers) {
-      if (isOwnPipelineCurrent && !publisher.isInOwnPipeline) {
+      // Nobody else may compare the copies of replicas that do not vote.
+      if (isOwnPipelineCurrent && !publisher.isInOwnPipeline && !route.hasUnvotedReplicas()) {
         sendUnsubscribe(publisher);
       } else if (!publisher.isSubscribed) {
         sendSubscribe(publisher, false);
