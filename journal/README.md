@@ -287,3 +287,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 189: re-imaging all workers loses the archived snapshots](bug-189-reimaging-loses-archived-snapshots.md)
 - [Bug 190: two replays wait for each other](bug-190-replays-wait-for-each-other.md)
 - [Bug 191: two replicas were never compared](bug-191-two-replicas-never-compared.md)
+- [Bug 192: without `quality_column`, a PMU's flagged values count as good](bug-192-flagged-values-without-quality-column.md)

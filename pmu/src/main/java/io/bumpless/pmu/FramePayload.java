@@ -116,6 +116,10 @@ public final class FramePayload {
       switch (expected.channels().get(channel).kind()) {
         case VOLTAGE, CURRENT -> {
           DataFrame.Phasor phasor = index < 0 ? ABSENT_PHASOR : station.phasors().get(index);
+          // Concentrators fill in zeros for an offline PMU, which would look like a fault.
+          if (phasor.magnitude() == 0 && (station.status() & STATUS_DATA_ERROR_MASK) != 0) {
+            phasor = ABSENT_PHASOR;
+          }
           values.add(phasor.angleDegrees());
           values.add(phasor.magnitude());
         }

@@ -93,6 +93,18 @@ class FramePayloadTest {
         .isEqualTo(parseNumbers("1 50 0 0 1 0 50 0 0 1 1 NaN NaN NaN NaN"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0x8000, 1 50 0 NaN NaN", "0, 0 50 0 0 0"})
+  void zerosWithADataErrorAreAbsent(int status, String expectedValues) {
+    DataFrame.Station dead = decodeFrame("North", "Vbus", 0, 50, 0).stations().getFirst();
+    var station =
+        new DataFrame.Station(dead.identity(), status, dead.phasors(), 50, 0, List.of(), List.of());
+    DataFrame frame = new DataFrame(1, 0, 0, 0, List.of(station));
+
+    assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
+        .isEqualTo(parseNumbers(expectedValues));
+  }
+
   private static DataFrame decodeFrame(
       String station, String names, int milliseconds, float frequencyHz, double... magnitudes) {
     List<DataFrame> frames = new ArrayList<>();

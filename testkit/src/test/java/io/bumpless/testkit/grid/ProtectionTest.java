@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtectionTest {
   private static final byte[] NORMAL = encodeLongs(0);
@@ -152,6 +153,18 @@ class ProtectionTest {
       try (ComponentHarness harness = new ComponentHarness(definition.setWcetUs(1_000_000))) {
         harness.assertRehearsalPasses();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 192: without quality_column, a PMU's flagged values count as good")
+  void aggregatorWithoutAQualityColumnFlagsAPmuInTestMode() {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("phasor-aggregator")
+            .setParameter("columns", List.of(3))
+            .setParameter("bases", List.of(120));
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      assertThat(decodeDoubles(harness.step(encodeDoubles(1, 50, 0, 0, 60)))[4]).isNotZero();
     }
   }
 
