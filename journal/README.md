@@ -115,6 +115,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 11: a busy cluster stays late after a fault](bug-11-lateness-after-a-fault.md)
 - [Bug 12: a partly stalled group stops its healthy commands](bug-12-partly-stalled-group.md)
 - [Bug 14: the managers of a local cluster elected no leader on busy cores](bug-14-local-managers-starve.md)
+- [Bug 15: an outside check of power cuts failed now and then](bug-15-power-cuts-check-fails.md)
 - [Bug 16: a single fault sometimes causes a stall](bug-16-unexplained-stall.md)
 - [Bug 17: a full collection made a tick late during a fault](bug-17-collection-during-a-fault.md)
 - [Bug 18: Cycles are late at the first cut after a diverging version](bug-18-late-cycles-after-revert.md)

@@ -13,3 +13,6 @@ Within an automatic revert period, a consumer that keeps failing reverts the las
 needs live inputs, because a consumer may reject samples.
 
 **Tests.** `ConsumerRehearsalTest`, in which `checksAConsumerWhoseSubstationIsSilent` is expected to fail, and `AutomaticRevertTest`.
+
+A model that tested the fix found that a pause of 3 s gave an old failure a new first tick, which reverted a good change of its producer. An earlier lasting failure
+that the workers still report now rules that out (`blamesNoProducerForAConsumerThatFailedBeforeItsChange`). Workers forget it when they all restart.

@@ -10,3 +10,6 @@ further changes, a defect of the successor made the managers revert the first ch
 **Cost.** They and their JARs stay in memory for that time.
 
 **Test.** `AutomaticRevertTest.watchThatLaterEditsEndedStaysEndedAfterManyChanges`.
+
+A model that tested this fix found that a dropped change of a consumer shifted the blame to its watched producer. The consumer's revision now shows that
+change (`blamesNoProducerForAConsumerWhoseOwnChangeIsNoLongerKept`).

@@ -11,3 +11,6 @@ logged it only at its end, which never came if the new version then failed too.
 **Cost.** A rollout waits until such a region is corrected, or until it is cancelled.
 
 **Test.** `RolloutTest.failingCyclesDoNotUseUpTheWaitOrTheRevertPeriod`.
+
+A model that tested this fix repeated the bug in a group with a healthy neighbor. The time in which a component upstream of an edited one keeps throwing now counts as an
+outage too (`AutomaticRevertTest.periodDoesNotElapseWhileAProducerFails`).

@@ -352,6 +352,64 @@ class AutomaticRevertTest {
     return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
+  @Test
+  void blamesNoProducerForAConsumerWhoseOwnChangeIsNoLongerKept() {
+    applyUpgrade(600_000);
+    cluster.network.getComponent("control-0").version = "2";
+    cluster.applyChange("consumer");
+    for (int count = 0; count < ChangeQueue.MAX_REVERTIBLE_COUNT; count++) {
+      cluster.applyChange("unrelated-" + count);
+    }
+
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void blamesNoProducerForAConsumerThatFailedBeforeItsChange() {
+    var earlier =
+        new StepStatistics.Problem(
+            cluster.getComponent("control-0").streamId(),
+            1,
+            ProblemKind.FAILING,
+            cluster.getTick() - 1,
+            cluster.getTick() + 40,
+            "",
+            0);
+    applyUpgrade(600_000);
+    cluster.runSeconds(6);
+
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.workers.forEach(
+        worker ->
+            worker.steps =
+                new StepStatistics(0, worker.steps.problems(), List.of(), List.of(earlier)));
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void periodDoesNotElapseWhileAProducerFails() {
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(2);
+    cluster.network.getComponent("control-0").version = "2";
+    cluster.awaitResult(
+        cluster.service.submitChange(
+            ManagerFixture.USER,
+            new ChangeRequest("consumer", cluster.network.build(), null, false, "")
+                .withAutoRevertMs(20_000)));
+    cluster.runSeconds(60);
+
+    cluster.workers.forEach(worker -> worker.steps = StepStatistics.EMPTY);
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(cluster.getComponent("control-0").spec().definition().version()).isEqualTo("1");
+  }
+
   private void applyUpgrade(long autoRevertMs) {
     cluster.network.getComponent("filter-0").version = "2";
     cluster.awaitResult(

@@ -76,6 +76,9 @@ public final class AutomaticReverter {
       for (DefectDetector.Defect defect : detector.findSustainedFailures()) {
         graph = graph == null ? new NetworkGraph(deployment.network()) : graph;
         findProducerChange(defect, graph)
+            .filter(
+                change ->
+                    !detector.hasFailedBefore(defect, change.result().epoch().activationTick()))
             .ifPresent(change -> candidatesByDefect.putIfAbsent(defect, List.of(change)));
       }
     }
@@ -131,7 +134,25 @@ public final class AutomaticReverter {
         .filter(
             change ->
                 isInPeriod(change, defect.firstTick())
-                    && changes.findEffectiveRevert(change.getId()).isEmpty());
+                    && changes.findEffectiveRevert(change.getId()).isEmpty()
+                    && !hasDroppedSuccessor(change, producers));
+  }
+
+  /**
+   * Returns true if a later change, whose edits are no longer kept, has revised one of {@code
+   * names}.
+   */
+  private boolean hasDroppedSuccessor(Change change, Set<String> names) {
+    Set<Long> keptEpochs = new HashSet<>();
+    context
+        .getState()
+        .getChanges()
+        .getRevertible()
+        .forEach(kept -> keptEpochs.add(kept.result().epoch().number()));
+    return context.getState().getDesired().deployment().listRunningComponents().stream()
+        .filter(component -> names.contains(component.spec().name()))
+        .map(component -> component.revisions().getLast().epoch())
+        .anyMatch(epoch -> epoch > change.result().epoch().number() && !keptEpochs.contains(epoch));
   }
 
   /**

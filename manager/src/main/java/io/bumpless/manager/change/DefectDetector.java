@@ -172,4 +172,18 @@ final class DefectDetector {
   private long getTickNs() {
     return 1000 * deployment.network().timing().getStartUs(1);
   }
+
+  /** A pause of the steps splits a lasting failure into series, of which workers keep the first. */
+  boolean hasFailedBefore(Defect defect, long tick) {
+    return observation.workers().values().stream()
+        .flatMap(status -> status.steps().endedProblems().stream())
+        .filter(
+            problem ->
+                problem.kind() == StepStatistics.ProblemKind.FAILING
+                    && problem.revisionEpoch() == defect.revisionEpoch()
+                    && problem.firstTick() < tick
+                    && isSustained(problem))
+        .flatMap(problem -> Stream.ofNullable(deployment.components().get(problem.streamId())))
+        .anyMatch(component -> component.spec().name().equals(defect.component().name()));
+  }
 }

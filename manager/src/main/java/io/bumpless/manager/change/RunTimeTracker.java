@@ -8,13 +8,16 @@ import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.Timing;
+import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ public final class RunTimeTracker {
   private final LeaderContext context;
   private final Deployment initialDeployment;
   private Map<String, Long> observedTicksByChange = new HashMap<>();
+
+  /** The components downstream of a failing one, as of the last observation. */
+  private Set<String> skippedNames = Set.of();
 
   public RunTimeTracker(LeaderContext context) {
     this.context = context;
@@ -52,6 +58,7 @@ public final class RunTimeTracker {
                             .find(rollout.getChangeId(rollout.startedWaveCount() - 1))))
             .filter(wave -> wave.state() == ChangeState.APPLIED);
     Observation observation = context.monitor().observe();
+    skippedNames = findSkippedNames(observation);
     Map<String, Long> ticksByChange = new HashMap<>();
     waves.forEach(
         wave -> ticksByChange.compute(wave.getId(), (_, _) -> observeChange(wave, observation)));
@@ -92,7 +99,7 @@ public final class RunTimeTracker {
       boolean isFailing =
           change.selectGroups(context.getState().getDesired().deployment()).stream()
               .anyMatch(group -> failsEveryCycle(group, observation));
-      if (isFailing) {
+      if (isFailing || editsSkippedComponent(change)) {
         return observedTick;
       }
       return Math.max(knownTick, sealedTick.getAsLong());
@@ -149,5 +156,26 @@ public final class RunTimeTracker {
             .toList();
     return reports.stream().allMatch(recent -> recent.onTimeCount() == 0)
         && reports.stream().anyMatch(recent -> recent.failedCount() > 0);
+  }
+
+  private Set<String> findSkippedNames(Observation observation) {
+    Deployment deployment = context.getState().getDesired().deployment();
+    List<String> failingNames =
+        new DefectDetector(deployment, observation)
+            .findSustainedFailures().stream().map(defect -> defect.component().name()).toList();
+    if (failingNames.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> names =
+        new HashSet<>(new NetworkGraph(deployment.network()).findDownstream(failingNames));
+    failingNames.forEach(names::remove);
+    return names;
+  }
+
+  private boolean editsSkippedComponent(Change change) {
+    Change.Details details = change.result().details();
+    return details != null
+        && details.diff().components().stream()
+            .anyMatch(edit -> skippedNames.contains(edit.name()) && edit.changesDefinition());
   }
 }

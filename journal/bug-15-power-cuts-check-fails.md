@@ -1,0 +1,8 @@
+# Bug 15: an outside check of power cuts failed now and then
+
+A check with its own client kills every node around commits and activations. Its failures were not diagnosed. **They are neither reproduced nor refuted.**
+
+**Likely cause.** [Bug 31](bug-31-partial-activation.md), which has that trigger and is fixed.
+
+**Attempt.** One run, on four loaded cores instead of six idle ones and without the start-up cache. After two kills, one during a preparation and one after a
+commit, the change was applied and all regions were on time again. The run exceeded its time limit after the third kill, before it had checked the history.
