@@ -289,3 +289,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 190: two replays wait for each other](bug-190-replays-wait-for-each-other.md)
 - [Bug 191: two replicas were never compared](bug-191-two-replicas-never-compared.md)
 - [Bug 192: without `quality_column`, a PMU's flagged values count as good](bug-192-flagged-values-without-quality-column.md)
+- [Bug 194: one wrong worker cost cycles when a change ended the pipelines](bug-194-wrong-worker-and-its-pipeline.md)

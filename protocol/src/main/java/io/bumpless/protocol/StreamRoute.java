@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import io.bumpless.model.Since;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  * @param isPipelined true if no worker has two replica indexes in the region, so that a consumer
  *     may trust the publisher of its own index alone
  * @param generation rises when a resolution invalidates what the publishers have computed so far
+ * @param isLocalCopyVoted true if a consumer needs a quorum even for its own worker's frames
  */
 public record StreamRoute(
     List<String> publishers,
@@ -21,9 +23,25 @@ public record StreamRoute(
     int quorum,
     boolean isPipelined,
     long generation,
-    List<Integer> streamIds) {
+    List<Integer> streamIds,
+    @Since(3) boolean isLocalCopyVoted) {
   /** The pipeline of a node that is in none. */
   public static final int NO_PIPELINE = -1;
+
+  public StreamRoute(
+      List<String> publishers,
+      List<Integer> replicaIndexes,
+      int quorum,
+      boolean isPipelined,
+      long generation,
+      List<Integer> streamIds) {
+    this(publishers, replicaIndexes, quorum, isPipelined, generation, streamIds, false);
+  }
+
+  public StreamRoute withLocalCopyVoted(boolean isVoted) {
+    return new StreamRoute(
+        publishers, replicaIndexes, quorum, isPipelined, generation, streamIds, isVoted);
+  }
 
   /** Returns a route on which the first copy counts. */
   public static StreamRoute createUnvoted(List<String> publishers, List<Integer> streamIds) {
@@ -33,7 +51,13 @@ public record StreamRoute(
 
   public StreamRoute withStreamIds(List<Integer> newStreamIds) {
     return new StreamRoute(
-        publishers, replicaIndexes, quorum, isPipelined, generation, newStreamIds);
+        publishers,
+        replicaIndexes,
+        quorum,
+        isPipelined,
+        generation,
+        newStreamIds,
+        isLocalCopyVoted);
   }
 
   /** Returns a route on which nothing is accepted. */

@@ -128,14 +128,44 @@ final class FaultFixture {
     corruptCopies(worker, true);
   }
 
+  /** From now on, corrupts every copy of the newest input of substation a at {@code worker}. */
+  void corruptEveryInput(String worker) {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, message) -> {
+              if (receiver.equals(worker)
+                  && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)) {
+                flipPayloadBit(batch, sizeBytes, getSentPayload(testbed.feed.getLastTick()));
+              }
+              return true;
+            });
+  }
+
+  private byte[] getSentPayload(long tick) {
+    return requireNonNull(
+        testbed.feed.getSentPayloads().get(new SubstationFeed.CycleId("a", tick)));
+  }
+
+  /** Returns true if {@code batch} contained {@code payload}. */
+  private static boolean flipPayloadBit(byte[] batch, int sizeBytes, byte[] payload) {
+    boolean isFound = false;
+    for (int end = payload.length; end <= sizeBytes; end++) {
+      if (Arrays.equals(batch, end - payload.length, end, payload, 0, payload.length)) {
+        batch[end - 1] ^= 1;
+        isFound = true;
+      }
+    }
+    return isFound;
+  }
+
   private long corruptCopies(String worker, boolean isPermanent) {
     long lastTick = testbed.feed.getLastTick();
     assertThat(
             simulation.runUntil(() -> testbed.feed.getLastTick() > lastTick, Duration.ofSeconds(1)))
         .isTrue();
     long tick = testbed.feed.getLastTick();
-    byte[] payload =
-        requireNonNull(testbed.feed.getSentPayloads().get(new SubstationFeed.CycleId("a", tick)));
+    byte[] payload = getSentPayload(tick);
     AtomicBoolean isCorrupted = new AtomicBoolean();
     Runnable removeFilter =
         simulation
@@ -144,13 +174,7 @@ final class FaultFixture {
                 (_, receiver, message) -> {
                   if (receiver.equals(worker)
                       && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)) {
-                    for (int end = payload.length; end <= sizeBytes; end++) {
-                      if (Arrays.equals(
-                          batch, end - payload.length, end, payload, 0, payload.length)) {
-                        batch[end - 1] ^= 1;
-                        isCorrupted.set(true);
-                      }
-                    }
+                    isCorrupted.compareAndSet(false, flipPayloadBit(batch, sizeBytes, payload));
                   }
                   return true;
                 });

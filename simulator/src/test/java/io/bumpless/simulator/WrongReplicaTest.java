@@ -3,6 +3,7 @@ package io.bumpless.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.maintenance.Resolution;
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,40 @@ class WrongReplicaTest {
                 .count())
         .as("missed cycles")
         .isZero();
+  }
+
+  @Test
+  void changeThatEndsPipelinesBesideAWrongWorkerCostsNoCycle() {
+    FaultFixture fixture = new FaultFixture(1, 6);
+    ComponentSpec source = Probes.createProbe("source", 1, "a", 0, 1, 2);
+    ComponentSpec unread = Probes.createProbe("unread", 1, "source", 3, 4, 5);
+    fixture.applyNetwork(
+        Probes.createNetwork(source, unread, Probes.createProbe("a-relay", 1, "a", 0, 1, 2)));
+    fixture.waitForCutAfter(0);
+    fixture.corruptEveryInput("worker-1");
+    fixture.runSeconds(1);
+
+    var reader =
+        new ComponentDefinition(
+            "reader",
+            "probe",
+            null,
+            "1",
+            List.of("a", "unread"),
+            List.of(),
+            200,
+            new TreeMap<>(),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            source,
+            unread,
+            new ComponentSpec(reader, 3, List.of("worker-3", "worker-4", "worker-1")),
+            Probes.createProbe("a-relay", 1, "reader", 0, 1, 2)));
+    fixture.runSeconds(2);
+
+    assertThat(fixture.testbed.feed.getResults().values()).noneMatch(SubstationFeed::isMissed);
   }
 
   /** The corrupt worker writes a snapshot before the dispute is resolved. */

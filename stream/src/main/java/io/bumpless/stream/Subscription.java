@@ -295,7 +295,7 @@ public final class Subscription {
           Objects.requireNonNullElseGet(findPublisher(peer), () -> new Publisher(peer));
       publisher.voteMask = route.getVoteMask(name);
       publisher.isInOwnPipeline =
-          peer.isLocal
+          (peer.isLocal && !route.isLocalCopyVoted())
               || (pipeline != StreamRoute.NO_PIPELINE && route.getPipeline(name) == pipeline);
       publisher.wasTrustedAlone = false;
       updated.add(publisher);

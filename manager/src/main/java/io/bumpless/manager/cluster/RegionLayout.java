@@ -108,9 +108,16 @@ final class RegionLayout {
   private void addRoutes(Region region) {
     boolean isPipelined = region.isPipelined();
     for (DeployedComponent component : region.components()) {
+      // Until a cut has compared the states, a faulty worker may have spoiled its former pipeline.
       routesByStream.put(
           component.streamId(),
-          component.hosting().createRoute(isPipelined, component.trust().generation()));
+          component
+              .hosting()
+              .createRoute(isPipelined, component.trust().generation())
+              .withLocalCopyVoted(
+                  !isPipelined
+                      && component.trust().wasPipelined()
+                      && component.hosting().getHostQuorum() > 1));
     }
     for (GatewayAssignment.GroupPlan group : region.groups()) {
       StreamRoute route = StreamRoute.createUnvoted(group.gateways(), List.of());

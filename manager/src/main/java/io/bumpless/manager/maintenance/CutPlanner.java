@@ -118,7 +118,10 @@ final class CutPlanner {
             region.groups().stream().map(GatewayAssignment.GroupPlan::groupId).toList(),
             digests,
             components.stream().mapToLong(observation::getStateBytes).max().orElse(0),
-            region.isPipelined()));
+            // The tick can precede the end of the pipelines.
+            region.isPipelined()
+                || components.stream()
+                    .anyMatch(component -> component.hosting().hasUnconfirmedHosts())));
   }
 
   private Optional<Integer> findDigest(DeployedComponent component, long tick) {
