@@ -254,6 +254,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 154: a rollout waited for ever in a region without commands](bug-154-rollout-waits-without-commands.md)
 - [Bug 155: a change during a partial stall stops the whole group](bug-155-change-stops-partly-stalled-group.md)
 - [Bug 156: two edits of one list of inputs crashed every leader](bug-156-input-edits-crash-every-leader.md)
+- [Bug 157: a repeated id ignores its base epoch](bug-157-repeated-id-ignores-base-epoch.md)
 - [Bug 158: a later wave deleted state that nobody had confirmed](bug-158-unconfirmed-state-is-deleted.md)
 - [Bug 159: a watched change was dropped by the wall clock](bug-159-watched-change-is-dropped.md)
 - [Bug 160: the log of a release replayed to restore points that it had deleted](bug-160-replay-revives-restore-points.md)

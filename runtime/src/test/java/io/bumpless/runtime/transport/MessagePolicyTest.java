@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
@@ -16,6 +17,8 @@ import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.security.Identity.Kind;
 import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,8 @@ class MessagePolicyTest {
       Map.ofEntries(
           Map.entry(StreamMessage.class, "(GATEWAY|WORKER)>(GATEWAY|WORKER)"),
           Map.entry(WorkerPeerMessage.class, "WORKER>WORKER"),
+          Map.entry(LineageMessage.QueryActivation.class, "(GATEWAY|WORKER)>MANAGER"),
+          Map.entry(LineageMessage.Activation.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(WorkerCommand.class, "MANAGER>WORKER"),
           Map.entry(WorkerReport.class, "WORKER>MANAGER"),
           Map.entry(GatewayPeerMessage.class, "GATEWAY>GATEWAY"),
@@ -39,7 +44,10 @@ class MessagePolicyTest {
 
   @Test
   void allowsEachFamilyOnlyBetweenItsKinds() throws Exception {
-    for (Class<?> family : Message.class.getPermittedSubclasses()) {
+    List<Class<?>> families = new ArrayList<>(List.of(Message.class.getPermittedSubclasses()));
+    families.remove(LineageMessage.class);
+    families.addAll(List.of(LineageMessage.class.getPermittedSubclasses()));
+    for (Class<?> family : families) {
       Message message = createMessage(family);
       for (Kind sender : Kind.values()) {
         for (Kind receiver : Kind.values()) {
