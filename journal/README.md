@@ -291,3 +291,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 191: two replicas were never compared](bug-191-two-replicas-never-compared.md)
 - [Bug 192: without `quality_column`, a PMU's flagged values count as good](bug-192-flagged-values-without-quality-column.md)
 - [Bug 194: one wrong worker cost cycles when a change ended the pipelines](bug-194-wrong-worker-and-its-pipeline.md)
+- [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)

@@ -197,13 +197,18 @@ final class ManagerFixture {
 
   /** Makes {@code replicaCount} replicas report a problem that lasts a second from now. */
   void reportProblem(String name, StepStatistics.ProblemKind kind, int replicaCount) {
+    reportProblem(name, kind, replicaCount, getTick());
+  }
+
+  void reportProblem(
+      String name, StepStatistics.ProblemKind kind, int replicaCount, long firstTick) {
     DeployedComponent component = getComponent(name);
     var problem =
         new StepStatistics.Problem(
             component.streamId(),
             component.revisions().getLast().epoch(),
             kind,
-            getTick(),
+            firstTick,
             getTick() + 20,
             "test problem",
             2_000_000);

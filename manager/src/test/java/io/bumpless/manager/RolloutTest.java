@@ -188,6 +188,22 @@ class RolloutTest {
     assertThat(countUpgradedRegions()).isZero();
   }
 
+  @Test
+  void failureAfterThePeriodOfAPausedWaveRevertsNothing() {
+    startRollout(List.of(), List.of());
+    cluster.runSeconds(2);
+    setState(RolloutState.PAUSED);
+    cluster.runSeconds(20);
+    cluster.gateways.forEach(gateway -> gateway.recent = new RecentCycles(0, 0, 60, 0, List.of()));
+    long failureTick = cluster.getTick();
+    cluster.runSeconds(40);
+
+    cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2, failureTick);
+    cluster.runSeconds(3);
+
+    assertThat(countUpgradedRegions()).isOne();
+  }
+
   private void assertSecondWaveWaits() {
     startRollout(List.of(), List.of("group-sub-0"));
     cluster.runSeconds(9);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RolloutDriver {
   /** Time for a defect in the last tick of a wait to be detected and reported. */
-  private static final long DETECTION_TIME_MS = 2000;
+  static final long DETECTION_TIME_MS = 2000;
 
   private final LeaderContext context;
   private final RunTimeTracker runTimes;

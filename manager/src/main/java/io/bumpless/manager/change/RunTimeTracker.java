@@ -7,6 +7,7 @@ import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.Rollout;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -18,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,26 +49,31 @@ public final class RunTimeTracker {
   public void observeChanges() {
     ClusterState state = context.getState();
     Timing timing = state.getDesired().getTiming();
-    Stream<Change> waves =
-        state.getRollouts().getUnfinished().stream()
-            .flatMap(
-                rollout ->
-                    Stream.ofNullable(
-                        state
-                            .getChanges()
-                            .find(rollout.getChangeId(rollout.startedWaveCount() - 1))))
-            .filter(wave -> wave.state() == ChangeState.APPLIED);
     Observation observation = context.monitor().observe();
     skippedNames = findSkippedNames(observation);
     Map<String, Long> ticksByChange = new HashMap<>();
-    waves.forEach(
-        wave -> ticksByChange.compute(wave.getId(), (_, _) -> observeChange(wave, observation)));
+    // An outage after the period would move later defects back into it.
+    BiConsumer<Change, Long> observeWithinPeriod =
+        (change, periodMs) -> {
+          String id = change.getId();
+          boolean isWatched =
+              periodMs > 0 && countRunTicks(change) < timing.countTicks(1000 * periodMs);
+          ticksByChange.computeIfAbsent(
+              id,
+              _ -> isWatched ? observeChange(change, observation) : observedTicksByChange.get(id));
+        };
+    for (Rollout rollout : state.getRollouts().getUnfinished()) {
+      Change wave = state.getChanges().find(rollout.getChangeId(rollout.startedWaveCount() - 1));
+      if (wave != null && wave.state() == ChangeState.APPLIED) {
+        observeWithinPeriod.accept(
+            wave,
+            Math.max(
+                wave.submission().autoRevertMs(),
+                rollout.waitMs() + RolloutDriver.DETECTION_TIME_MS));
+      }
+    }
     for (Change change : state.getChanges().getRevertible()) {
-      long periodTicks = timing.countTicks(1000 * change.submission().autoRevertMs());
-      boolean isWatched = periodTicks > 0 && countRunTicks(change) < periodTicks;
-      ticksByChange.computeIfAbsent(
-          change.getId(),
-          id -> isWatched ? observeChange(change, observation) : observedTicksByChange.get(id));
+      observeWithinPeriod.accept(change, change.submission().autoRevertMs());
     }
     observedTicksByChange = ticksByChange;
   }
