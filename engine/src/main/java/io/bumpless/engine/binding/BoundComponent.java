@@ -50,6 +50,7 @@ public final class BoundComponent {
   private LeakDetector leakDetector = new LeakDetector();
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
+  private long stepTick;
   private @Nullable ComponentLog log;
 
   /**
@@ -186,6 +187,7 @@ public final class BoundComponent {
     }
     context.reset(tick, inputs, inputCount, log);
     boundTables = tables;
+    stepTick = tick;
     ExecutionBudget.armStep(wcetUs, seed, timing, context);
     try {
       component.step(context);
@@ -236,6 +238,10 @@ public final class BoundComponent {
       RetainedMemory.releaseStaticFields(previousType);
     }
     leakDetector = new LeakDetector();
+  }
+
+  long getStepTick() {
+    return stepTick;
   }
 
   TableSet getBoundTables() {

@@ -42,7 +42,11 @@ final class TableHandle implements Table {
               .formatted(layout.name(), recordCount, layout.maxRecordCount(), addedRecordCount));
     }
     GrowthGuard.SYSTEM.checkGrowth(
-        layout, table.getSizeBytes(), table.getSizeBytes() + addedRecordCount * recordBytes);
+        owner.getDefinition(),
+        layout.name(),
+        owner.getStepTick(),
+        table.getSizeBytes(),
+        table.getSizeBytes() + addedRecordCount * recordBytes);
     // A migration must convert the new records, also those that stay zero.
     prepareWrite(table.getSizeBytes(), addedRecordCount * recordBytes);
     table.setRecordCount(recordCount + addedRecordCount);

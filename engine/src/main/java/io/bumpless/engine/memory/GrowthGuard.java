@@ -24,13 +24,13 @@ public final class GrowthGuard {
   private static final long MIN_TABLE_BYTES = 64 << 20;
 
   private static final long MAX_WAIT_NS = 10_000_000_000L;
-  private static final long LIMIT_EXPIRY_NS = 600_000_000_000L;
+  private static final long REFUSAL_EXPIRY_NS = 600_000_000_000L;
 
-  /** The size at which a table was first refused. */
-  private record Limit(long sizeBytes, long expiryNs) {}
+  /** One refused growth. {@code component} is equal for every copy of the table. */
+  private record Refusal(Object component, String table, long tick) {}
 
   private final Path root;
-  private final Map<Object, Limit> limitsByTable = new ConcurrentHashMap<>();
+  private final Map<Refusal, Long> expiryNsByRefusal = new ConcurrentHashMap<>();
 
   /** {@code root} contains {@code proc} and {@code sys}. */
   GrowthGuard(Path root) {
@@ -38,30 +38,34 @@ public final class GrowthGuard {
   }
 
   /**
-   * Must precede each growth of a table. A refusal repeats at the same size, however much memory is
-   * free then, so that the recomputation of the dispute reaches the same step.
+   * Must precede each growth of a table. A refusal repeats at the same tick, however much memory is
+   * free then, and none is added before it, so that the recomputation of the dispute reaches the
+   * same step.
    *
-   * @param table equal for every copy of the table
+   * @param component equal for every instance of one version of one component
    * @throws OutOfMemoryError if the machine, or a control group of this process, is nearly full
    */
-  public void checkGrowth(Object table, long oldBytes, long newBytes) {
+  public void checkGrowth(Object component, String table, long tick, long oldBytes, long newBytes) {
     if (newBytes < MIN_TABLE_BYTES
         || newBytes / CHECK_INTERVAL_BYTES == oldBytes / CHECK_INTERVAL_BYTES) {
       return;
     }
     long nowNs = System.nanoTime();
-    limitsByTable.values().removeIf(limit -> nowNs - limit.expiryNs() > 0);
-    if (!reclaimMemory(newBytes - oldBytes + RESERVED_BYTES)) {
-      limitsByTable.putIfAbsent(table, new Limit(oldBytes, nowNs + LIMIT_EXPIRY_NS));
+    expiryNsByRefusal.values().removeIf(expiryNs -> nowNs - expiryNs > 0);
+    Refusal refusal = new Refusal(component, table, tick);
+    boolean isReplay =
+        expiryNsByRefusal.keySet().stream()
+            .anyMatch(known -> known.tick() > tick && known.component().equals(component));
+    if (!isReplay && !reclaimMemory(newBytes - oldBytes + RESERVED_BYTES)) {
+      expiryNsByRefusal.putIfAbsent(refusal, nowNs + REFUSAL_EXPIRY_NS);
     }
-    Limit limit = limitsByTable.get(table);
-    if (limit != null && newBytes > limit.sizeBytes()) {
+    if (expiryNsByRefusal.containsKey(refusal)) {
       throw new OutOfMemoryError(
-          "a table cannot grow to sizeBytes=%d: the machine had less than %d MiB available at sizeBytes=%d"
-              .formatted(newBytes, RESERVED_BYTES >> 20, limit.sizeBytes()));
+          "a table cannot grow to sizeBytes=%d: the machine had less than %d MiB available at tick=%d"
+              .formatted(newBytes, RESERVED_BYTES >> 20, tick));
     }
     // A transfer may still hold the discarded state. A step that waits leaves the event loop.
-    while (limit != null
+    while (isReplay
         && !reclaimMemory(newBytes - oldBytes + RESERVED_BYTES / 2)
         && System.nanoTime() - nowNs < MAX_WAIT_NS) {
       LockSupport.parkNanos(MAX_WAIT_NS / 100);

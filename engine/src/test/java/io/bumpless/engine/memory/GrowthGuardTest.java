@@ -22,11 +22,27 @@ class GrowthGuardTest {
 
     writeFile("proc/meminfo", "MemAvailable:     150000 kB\n");
 
-    guard.checkGrowth("small", 0, GROWTH_BYTES);
+    guard.checkGrowth("small", "table", 0, 0, GROWTH_BYTES);
     assertThatThrownBy(() -> growTable(guard, 116)).isInstanceOf(OutOfMemoryError.class);
     growTable(guard, 100);
     writeFile("proc/meminfo", "MemAvailable:    1000000 kB\n");
     assertThatThrownBy(() -> growTable(guard, 116)).isInstanceOf(OutOfMemoryError.class);
+  }
+
+  @Test
+  void refusesNoOtherComponentAndNoOtherTickOnceMemoryIsFree() throws IOException {
+    GrowthGuard guard = new GrowthGuard(root);
+    writeFile("proc/meminfo", "MemAvailable:     150000 kB\n");
+    assertThatThrownBy(() -> growTable(guard, 116)).isInstanceOf(OutOfMemoryError.class);
+
+    writeFile("proc/meminfo", "MemAvailable:    1000000 kB\n");
+
+    assertThatCode(
+            () -> {
+              guard.checkGrowth("other", "table", 116, 116 << 20, 132 << 20);
+              growTable(guard, 132);
+            })
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -49,8 +65,9 @@ class GrowthGuardTest {
     assertThatCode(() -> growTable(new GrowthGuard(root), 100)).doesNotThrowAnyException();
   }
 
+  /** The table grows by 1 MiB per tick on average. */
   private static void growTable(GrowthGuard guard, long sizeMib) {
-    guard.checkGrowth("large", sizeMib << 20, (sizeMib << 20) + GROWTH_BYTES);
+    guard.checkGrowth("large", "table", sizeMib, sizeMib << 20, (sizeMib << 20) + GROWTH_BYTES);
   }
 
   private void writeFile(String name, String content) throws IOException {
