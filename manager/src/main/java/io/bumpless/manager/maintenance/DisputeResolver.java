@@ -186,14 +186,21 @@ final class DisputeResolver {
             cause.component,
             Math.min(dispute.tick(), acceptedEndTick),
             Math.max(dispute.tick(), acceptedEndTick));
-    // Replicas differ again if only some of them get a referenced payload, and the dispute must
-    // end.
-    if (cause.component.trust().hasOutputReferences() && !cause.isHistoryAgreed()) {
+    outputs = resolution.reserveOutputs(outputs);
+    WorkerAssignment.ForcedFailure chosen =
+        cause.chooseFailure(LongStream.of(acceptedEndTicks), outputs);
+    // Replicas differ again if only some of them get a referenced payload. The dispute must end,
+    // so the references are dropped once there is no further step to fail.
+    boolean dropsReferences =
+        cause.component.trust().hasOutputReferences()
+            && !cause.isHistoryAgreed()
+            && cause.component.trust().coversFailure(chosen);
+    if (dropsReferences) {
       resolution.updateTrust(cause.component, ComponentTrust::withoutOutputReferences);
       outputs = outputs == null ? null : outputs.withoutReferences();
     }
     WorkerAssignment.ForcedFailure failure =
-        cause.chooseFailure(LongStream.of(acceptedEndTicks), resolution.reserveOutputs(outputs));
+        dropsReferences ? cause.chooseFailure(LongStream.of(acceptedEndTicks), outputs) : chosen;
     resolution.updateTrust(cause.component, trust -> trust.withFailure(failure, false));
     String reason =
         cause.hasCrashed()

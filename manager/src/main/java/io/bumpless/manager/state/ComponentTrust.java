@@ -88,6 +88,15 @@ public record ComponentTrust(
         .anyMatch(failure -> failure.firstTick() > cutTick && failure.firstTick() <= lastTick);
   }
 
+  /** Returns true if an earlier failure includes every step of {@code failure}. */
+  public boolean coversFailure(WorkerAssignment.ForcedFailure failure) {
+    return failures.stream()
+        .anyMatch(
+            known ->
+                known.firstTick() <= failure.firstTick()
+                    && known.lastEpoch() >= failure.lastEpoch());
+  }
+
   /** Returns true if the revision of {@code epoch} is failed, and its true state may be lost. */
   public boolean hasPlaceholderState(long epoch) {
     return failures.stream()

@@ -299,11 +299,16 @@ public final class Fragment extends Job {
     scheduleIfReady();
   }
 
-  /** Returns null while the fragment only recomputes ticks. */
+  /** Returns null in a temporary replay. */
   private @Nullable FragmentRecorder createRecorder() {
-    return host.isTemporary() || host.getPlan().haltTick() != Long.MAX_VALUE
+    return host.isTemporary()
         ? null
-        : new FragmentRecorder(services, revisions, inputStreamIds, inputs.set);
+        : new FragmentRecorder(
+            services,
+            revisions,
+            inputStreamIds,
+            inputs.set,
+            host.getPlan().haltTick() != Long.MAX_VALUE);
   }
 
   private void scheduleUnlessClosed() {
@@ -313,7 +318,8 @@ public final class Fragment extends Job {
   }
 
   private void scheduleIfReady() {
-    if (recorder != null) {
+    // Inputs that are ahead of the replicas would leave a gap, which restarts the recording.
+    if (recorder != null && replicas[0].getNextTick() >= nextTick) {
       recorder.recordInputs(nextTick, replicas[0].getPlan().cutTick());
     }
     if (getBacklogTicks() > 0) {

@@ -28,14 +28,15 @@ final class FragmentRecorder {
       ReplicaServices services,
       List<ReplicaRevision> revisions,
       Set<Integer> inputStreamIds,
-      SubscriptionSet inputSet) {
+      SubscriptionSet inputSet,
+      boolean isRecomputing) {
     OutputRecorder recorder = services.outputRecorder();
     for (int streamId : inputStreamIds) {
       if (recorder.isRemoteComponent(streamId, services.environment().nodeName())) {
         SubscriptionSet.Location location = inputSet.locateStream(streamId);
         inputs.add(
             new Input(
-                recorder.openWriter(streamId),
+                recorder.openWriter(streamId, isRecomputing),
                 inputSet.getSubscriptions().get(location.subscriptionIndex()),
                 location.slot()));
       }
@@ -44,7 +45,7 @@ final class FragmentRecorder {
       int streamId = revisions.get(slot).getReplica().getStreamId();
       if (requireNonNull(revisions.get(slot).getDefinition()).artifactSha256() != null
           || services.hub().getRoute(streamId).hasUnvotedReplicas()) {
-        steps.add(new Step(recorder.openWriter(streamId), slot));
+        steps.add(new Step(recorder.openWriter(streamId, isRecomputing), slot));
       }
     }
   }

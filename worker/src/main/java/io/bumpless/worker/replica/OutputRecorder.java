@@ -33,6 +33,10 @@ public final class OutputRecorder {
   private final Environment environment;
   private final OutputSpill spill;
   private final Map<Integer, Recording> recordingsByStream = new HashMap<>();
+
+  /** The outputs of a recomputation. The recorded ones stay the evidence until it has agreed. */
+  private final Map<Integer, Recording> recomputationsByStream = new HashMap<>();
+
   private final Map<String, Boolean> isWorkerByNode = new HashMap<>();
   private final FrameBuilder builder = new FrameBuilder();
   private final Frame view = new Frame();
@@ -58,19 +62,39 @@ public final class OutputRecorder {
             node -> environment.transport().getNodeNames(NodeRole.WORKER).contains(node));
   }
 
-  /** Returns a writer for the stream's present generation. */
-  public Writer openWriter(int streamId) {
+  /**
+   * Returns a writer for the stream's present generation. If that generation has outlasted its
+   * recomputation, the states derive from the recomputed outputs, which replace the recorded ones.
+   */
+  public Writer openWriter(int streamId, boolean isRecomputing) {
     long generation = hub.getRoute(streamId).generation();
-    return new Writer(
-        recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation)),
-        generation);
+    Recording recording =
+        recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation));
+    if (isRecomputing) {
+      return new Writer(
+          recomputationsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation)),
+          generation,
+          true);
+    }
+    Recording recomputed = recomputationsByStream.remove(streamId);
+    if (recomputed != null
+        && recomputed.generation == generation
+        && recomputed.frames.getFrameCount() > 0) {
+      recomputed.takeCollectedOutputs(recording);
+      recordingsByStream.put(streamId, recomputed);
+      recording = recomputed;
+    } else if (recomputed != null) {
+      recomputed.close();
+    }
+    return new Writer(recording, generation, false);
   }
 
   /** Frees the recordings of the streams that the assignment no longer names. */
   public void discardUnassignedStreams() {
     for (int streamId : new TreeSet<>(recordingsByStream.keySet())) {
       if (hub.getRoute(streamId).publishers().isEmpty()) {
-        requireNonNull(recordingsByStream.remove(streamId)).discardBefore(Long.MAX_VALUE);
+        requireNonNull(recordingsByStream.remove(streamId)).close();
+        Optional.ofNullable(recomputationsByStream.remove(streamId)).ifPresent(Recording::close);
       }
     }
   }
@@ -104,8 +128,10 @@ public final class OutputRecorder {
     private final Recording recording;
     private final FrameLog frames;
     private final long generation;
+    private final boolean isRecomputing;
 
-    private Writer(Recording recording, long generation) {
+    private Writer(Recording recording, long generation, boolean isRecomputing) {
+      this.isRecomputing = isRecomputing;
       this.recording = recording;
       this.frames = recording.frames;
       this.generation = generation;
@@ -113,7 +139,7 @@ public final class OutputRecorder {
 
     /** Records this worker's own step. A replay after a restart is no evidence of the first run. */
     public void recordStep(Frame frame, int slot, boolean isLive, long cutTick) {
-      if ((isLive || frame.getTick() <= frames.getEndTick())
+      if ((isLive || isRecomputing || frame.getTick() <= frames.getEndTick())
           && seekTo(frame.getTick())
           && frame.getEndTick() > frames.getEndTick()) {
         appendSlot(frame, slot, cutTick);
@@ -142,7 +168,8 @@ public final class OutputRecorder {
 
     private void appendSlot(Frame frame, int slot, long cutTick) {
       recording.discardBefore(cutTick + 1);
-      int maxBytes = Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingsByStream.size() + 1));
+      int recordingCount = recordingsByStream.size() + recomputationsByStream.size();
+      int maxBytes = Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingCount + 1));
       while (frames.getSizeBytes() > maxBytes) {
         recording.spillOldestFrame();
       }

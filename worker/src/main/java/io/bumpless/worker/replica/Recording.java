@@ -104,6 +104,20 @@ final class Recording {
     frames.restartAt(tick);
   }
 
+  /** Closes {@code predecessor}, and keeps its outputs that a resolution may reference. */
+  void takeCollectedOutputs(Recording predecessor) {
+    predecessor.restartAt(predecessor.generation, 0);
+    collected.putAll(predecessor.collected);
+    predecessor.collected.clear();
+    predecessor.close();
+  }
+
+  /** Frees all outputs, and makes every writer outdated. */
+  void close() {
+    discardBefore(Long.MAX_VALUE);
+    generation = Long.MAX_VALUE;
+  }
+
   private void releaseEntries(NavigableMap<Long, OutputSpill.Entry> entries, long endTick) {
     while (!entries.isEmpty() && entries.firstEntry().getValue().output().endTick() <= endTick) {
       spill.releaseEntry(entries.pollFirstEntry().getValue());

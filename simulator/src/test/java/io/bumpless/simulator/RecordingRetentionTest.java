@@ -1,0 +1,159 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.manager.ManagerSettings;
+import io.bumpless.manager.maintenance.Resolution;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.simulator.DefectiveType.Defect;
+import io.bumpless.simulator.SimulatedOperator.Activation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A failure keeps the delivered ticks, whatever else has happened since the cut. */
+class RecordingRetentionTest {
+  private static final List<String> HOSTS = List.of("worker-0", "worker-1", "worker-2");
+  private static final List<String> PAIR_HOSTS = List.of("worker-3", "worker-4");
+  private static final int LARGE_OUTPUT_BYTES = 96 << 10;
+
+  /** No second cut, not even at a disputed tick, follows the first within a test. */
+  private static final ManagerSettings SETTINGS = new ManagerSettings(Duration.ofSeconds(10), Duration.ofSeconds(30));
+
+  private final FaultFixture fixture =
+      new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), SETTINGS);
+  private final Testbed testbed = fixture.testbed;
+
+  @ParameterizedTest
+  @ValueSource(ints = {Long.BYTES, LARGE_OUTPUT_BYTES})
+  void failureAfterAnAgreedRecomputation(int outputBytes) {
+    long cutTick = startNetwork(HOSTS, outputBytes);
+    long defectTick = cutTick + 240;
+    fixture.applyNetwork(createNetwork(HOSTS, 2, Defect.DIVERGE_IN_FIELD, defectTick, outputBytes));
+    fixture.runUntilJustBefore(cutTick + 120);
+    corruptInputsOfTwoWorkers();
+    waitForResolutions(Resolution.Kind.RECOMPUTATION_AGREED, 1);
+    assertThat(testbed.getCurrentTick()).isLessThan(defectTick);
+    waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1);
+    assertThat(fixture.fetchCutTick()).isEqualTo(cutTick);
+    fixture.runSeconds(3);
+
+    fixture.applyNetwork(createNetwork(HOSTS, 3, Defect.NONE, 0, outputBytes));
+    fixture.runSeconds(1);
+
+    expectNetwork(1, createNetwork(HOSTS, 2, Defect.THROW, defectTick, outputBytes));
+    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  @Test
+  void secondFailureOfAComponentWithReferencedOutputs() {
+    long cutTick = startNetwork(HOSTS, LARGE_OUTPUT_BYTES);
+    long[] defectTicks = {cutTick + 100, cutTick + 190};
+    for (int index = 0; index < defectTicks.length; index++) {
+      fixture.applyNetwork(
+          createNetwork(
+              HOSTS, 2 + index, Defect.DIVERGE_IN_FIELD, defectTicks[index], LARGE_OUTPUT_BYTES));
+      assertThat(testbed.getCurrentTick()).isLessThan(defectTicks[index]);
+      waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1 + index);
+      expectNetwork(
+          1 + index,
+          createNetwork(HOSTS, 2 + index, Defect.THROW, defectTicks[index], LARGE_OUTPUT_BYTES));
+    }
+    assertThat(fixture.fetchCutTick()).isEqualTo(cutTick);
+    fixture.runSeconds(3);
+
+    fixture.applyNetwork(createNetwork(HOSTS, 4, Defect.NONE, 0, LARGE_OUTPUT_BYTES));
+    fixture.runSeconds(1);
+
+    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  /** The consumers replay across the activation, and so record their inputs again. */
+  @Test
+  void lostStateAfterAnActivationAndAReplayOfItsConsumers() {
+    long cutTick = startNetwork(PAIR_HOSTS, Long.BYTES);
+    ComponentSpec relay = Probes.createProbe("a-relay", 2, "source", 0, 1, 2);
+    fixture.applyNetwork(
+        Probes.createNetwork(createSource(PAIR_HOSTS, 1, Defect.NONE, 0, Long.BYTES), relay));
+    fixture.runSeconds(1);
+    fixture.restartNodes(HOSTS);
+    long lossTick = cutTick + 170;
+    assertThat(lossTick - testbed.getCurrentTick()).isGreaterThan(40);
+    fixture.runUntilJustBefore(lossTick);
+    PAIR_HOSTS.forEach(fixture::replaceDisk);
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.restartNodes(HOSTS.subList(0, 2));
+    fixture.runSeconds(2);
+
+    fixture.applyNetwork(
+        Probes.createNetwork(createSource(PAIR_HOSTS, 2, Defect.NONE, 0, Long.BYTES), relay));
+    fixture.runSeconds(1);
+
+    ComponentSpec failed = createSource(PAIR_HOSTS, 1, Defect.THROW, lossTick, Long.BYTES);
+    expectNetwork(0, createNetwork(PAIR_HOSTS, 1, Defect.THROW, lossTick, Long.BYTES));
+    expectNetwork(1, Probes.createNetwork(failed, relay));
+    HistoryChecker checker = new HistoryChecker(testbed.feed);
+    checker.expectReset("source", fixture.activations.getLast().status().activationTick());
+    checker.checkHistory(fixture.activations);
+  }
+
+  /** Returns the tick of the first cut. */
+  private long startNetwork(List<String> sourceHosts, int outputBytes) {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(createNetwork(sourceHosts, 1, Defect.NONE, 0, outputBytes));
+    fixture.waitForCutAfter(0);
+    return fixture.fetchCutTick();
+  }
+
+  /** The three replicas then differ at one tick, but not when they recompute it. */
+  private void corruptInputsOfTwoWorkers() {
+    Map<String, Byte> masks = new HashMap<>(Map.of("worker-0", (byte) 1, "worker-1", (byte) 2));
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) -> {
+              if (sender.startsWith("gateway")
+                  && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)
+                  && masks.containsKey(receiver)) {
+                batch[sizeBytes - 1] ^= masks.remove(receiver);
+              }
+              return true;
+            });
+  }
+
+  private void waitForResolutions(Resolution.Kind kind, int count) {
+    testbed.waitUntil(
+        () -> fixture.simulation.getPathCount(kind) >= count,
+        () -> "fewer than %d resolutions are of kind %s".formatted(count, kind));
+  }
+
+  private void expectNetwork(int index, Network network) {
+    fixture.activations.set(
+        index, new Activation(network, fixture.activations.get(index).status()));
+  }
+
+  private static Network createNetwork(
+      List<String> sourceHosts, int version, Defect defect, long defectTick, int outputBytes) {
+    return Probes.createNetwork(
+        createSource(sourceHosts, version, defect, defectTick, outputBytes),
+        Probes.createProbe("a-relay", 1, "source", 0, 1, 2));
+  }
+
+  private static ComponentSpec createSource(
+      List<String> hosts, int version, Defect defect, long defectTick, int outputBytes) {
+    ComponentDefinition probe = Probes.createProbe("source", version, "a").definition();
+    return new ComponentSpec(
+        DefectiveArtifact.createDefinition(probe, version, defect, defectTick, outputBytes),
+        hosts.size(),
+        hosts);
+  }
+}
