@@ -11,6 +11,7 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.Topology;
 import io.bumpless.runtime.Environment;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** What the parts of a leader share. All of it but the replicated state ends with the term. */
@@ -22,6 +23,7 @@ public record LeaderContext(
     ShadowCoordinator shadows,
     RepairCache repairs,
     UtilizationCheck utilization,
+    Map<String, String> waitReasonsByQueuedChange,
     ReplicatedLog log,
     Supplier<ClusterState> state) {
 

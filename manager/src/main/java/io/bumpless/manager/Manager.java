@@ -23,6 +23,7 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Transport;
+import java.util.HashMap;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -181,6 +182,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
                   new ShadowCoordinator(environment, topology, monitor),
                   new RepairCache(),
                   new UtilizationCheck(),
+                  new HashMap<>(),
                   log,
                   () -> state));
       leader.start();

@@ -120,6 +120,34 @@ class DefectiveVersionTest {
 
   @Test
   void changeDuringARecomputationDoesNotSpreadItToAnotherRegion() {
+    startLongRecomputation();
+
+    fixture.applyNetwork(createConnectedRegions(2, Defect.NONE, 0));
+
+    long activationTick = fixture.activations.getLast().status().activationTick();
+    testbed.feed.drainCycles();
+    testbed.checkDeadlines(
+        result -> result.substation().equals("b") && result.tick() < activationTick);
+  }
+
+  @Test
+  void changeThatWaitsForADisputeNamesIt() {
+    startLongRecomputation();
+    ChangeRequest request =
+        new ChangeRequest("connect", createConnectedRegions(2, Defect.NONE, 0), null, true, "");
+    Supplier<ChangeStatus> status =
+        () -> testbed.callLeader(service -> service.submitChange("operator", request));
+
+    testbed.waitUntil(
+        () -> status.get().reason().matches("the dispute of region a\\S* must end first.*"),
+        () -> "the change is " + status.get());
+    assertThat(status.get().state()).isEqualTo(ChangeState.QUEUED);
+    testbed.waitUntil(
+        () -> status.get().state() != ChangeState.QUEUED, () -> "the change is " + status.get());
+    assertThat(status.get().reason()).doesNotContain("dispute");
+  }
+
+  private void startLongRecomputation() {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
     fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
@@ -129,13 +157,6 @@ class DefectiveVersionTest {
     testbed.waitUntil(
         () -> fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED) > 0,
         () -> "there is no dispute");
-
-    fixture.applyNetwork(createConnectedRegions(2, Defect.NONE, 0));
-
-    long activationTick = fixture.activations.getLast().status().activationTick();
-    testbed.feed.drainCycles();
-    testbed.checkDeadlines(
-        result -> result.substation().equals("b") && result.tick() < activationTick);
   }
 
   @Test

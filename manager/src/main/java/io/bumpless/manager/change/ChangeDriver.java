@@ -228,7 +228,13 @@ final class ChangeDriver {
         refuse(refusals);
         return;
       }
-      if (RegionConnections.spreadsDispute(context.getState().getDesired(), plan.transition())) {
+      Optional<String> waitReason =
+          RegionConnections.describeSpreadDispute(
+              context.getState().getDesired(), plan.transition());
+      context
+          .waitReasonsByQueuedChange()
+          .compute(change.getId(), (_, _) -> waitReason.orElse(null));
+      if (waitReason.isPresent()) {
         planningStep = PlanningStep.INSPECTED;
         nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
         return;

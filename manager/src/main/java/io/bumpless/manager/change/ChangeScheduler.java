@@ -58,6 +58,7 @@ public final class ChangeScheduler {
       }
     }
     driversById = drivers;
+    context.waitReasonsByQueuedChange().keySet().retainAll(drivers.keySet());
     drivers.values().forEach(driver -> driver.advance(layout));
   }
 

@@ -7,6 +7,7 @@ import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -14,16 +15,26 @@ import java.util.stream.Collectors;
 public final class RegionConnections {
   private RegionConnections() {}
 
-  /** Returns true if {@code planned} would connect a region that is recomputing to another. */
-  public static boolean spreadsDispute(DesiredState desired, Transition planned) {
+  /** Returns why {@code planned} must wait, if it would connect a recomputing region to another. */
+  public static Optional<String> describeSpreadDispute(DesiredState desired, Transition planned) {
     Deployment deployment = desired.deployment();
-    return deployment.components().values().stream()
-            .anyMatch(component -> component.trust().dispute() != null)
-        && Region.findAll(deployment.merge(planned, Epoch.NOT_ACTIVATED, deployment.network()))
-            .stream()
-            .anyMatch(
-                region ->
-                    region.findDispute() != null && listAppliedRegions(desired, region).size() > 1);
+    if (deployment.components().values().stream()
+        .allMatch(component -> component.trust().dispute() == null)) {
+      return Optional.empty();
+    }
+    return Region.findAll(deployment.merge(planned, Epoch.NOT_ACTIVATED, deployment.network()))
+        .stream()
+        .filter(region -> region.findDispute() != null)
+        .map(region -> listAppliedRegions(desired, region))
+        .filter(parts -> parts.size() > 1)
+        .flatMap(List::stream)
+        .filter(part -> part.findDispute() != null)
+        .findFirst()
+        .map(
+            part ->
+                "the dispute of region "
+                    + part.getName()
+                    + " must end first, because the change connects it to another region");
   }
 
   /** Returns the changes of {@code region} if it is several regions without them. */

@@ -37,7 +37,9 @@ final class ChangeViews {
       Change blocker =
           change.state() == ChangeState.QUEUED ? state.getOrder().findBlocker(change) : null;
       return change.createStatus(
-          blocker == null ? "" : "change " + blocker.getId() + " must finish first",
+          blocker == null
+              ? context.waitReasonsByQueuedChange().getOrDefault(change.getId(), "")
+              : "change " + blocker.getId() + " must finish first",
           List.of(),
           List.of(),
           revertedBy);
