@@ -62,8 +62,49 @@ class EpochBarrierTest {
             createDelayedConsumer("source")));
   }
 
+  /** No gateway reads the source before the change, so only its consumer's states differ. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 8})
+  void formerlyUnreadComponentKeepsTheStateOfItsDeliveredCommands(int leadTicks) {
+    ComponentSpec monitor = createProbe("monitor", 1, "source");
+    checkChange(
+        leadTicks,
+        (defect, tick) ->
+            createNetwork(createSource(1, defect, tick), createProbe("a-relay", 1, "a"), monitor),
+        createNetwork(
+            createSource(2, Defect.NONE, 0), createProbe("a-relay", 1, "source"), monitor),
+        Defect.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 8})
+  void inputOfARemovedDelayedProducerKeepsTheStateOfItsDeliveredCommands(int leadTicks) {
+    checkChange(
+        leadTicks,
+        (defect, tick) ->
+            createNetwork(
+                createSource(1, defect, tick),
+                createProbe("summary", 1, "source"),
+                createProbe("a-relay", 1, "a"),
+                createDelayedConsumer("summary")),
+        createNetwork(
+            createSource(2, Defect.NONE, 0),
+            createProbe("a-relay", 1, "source"),
+            createProbe("b-relay", 1, "b")),
+        Defect.NONE);
+  }
+
   private void checkChange(
       int leadTicks, BiFunction<Defect, Long, Network> oldNetwork, Network newNetwork) {
+    checkChange(leadTicks, oldNetwork, newNetwork, Defect.THROW);
+  }
+
+  /** {@code expectedDefect} describes the differing steps after the resolution. */
+  private void checkChange(
+      int leadTicks,
+      BiFunction<Defect, Long, Network> oldNetwork,
+      Network newNetwork,
+      Defect expectedDefect) {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 120;
     fixture.applyNetwork(oldNetwork.apply(Defect.DIVERGE_IN_OUTPUT, defectTick));
@@ -78,7 +119,7 @@ class EpochBarrierTest {
         .checkHistory(
             List.of(
                 new Activation(
-                    oldNetwork.apply(Defect.THROW, defectTick),
+                    oldNetwork.apply(expectedDefect, defectTick),
                     fixture.activations.getFirst().status()),
                 fixture.activations.getLast()));
     testbed.checkDeadlines(result -> result.tick() >= recoveredTick);

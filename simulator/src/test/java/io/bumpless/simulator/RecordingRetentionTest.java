@@ -26,7 +26,8 @@ class RecordingRetentionTest {
   private static final int LARGE_OUTPUT_BYTES = 96 << 10;
 
   /** No second cut, not even at a disputed tick, follows the first within a test. */
-  private static final ManagerSettings SETTINGS = new ManagerSettings(Duration.ofSeconds(10), Duration.ofSeconds(30));
+  private static final ManagerSettings SETTINGS =
+      new ManagerSettings(Duration.ofSeconds(10), Duration.ofSeconds(30));
 
   private final FaultFixture fixture =
       new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), SETTINGS);

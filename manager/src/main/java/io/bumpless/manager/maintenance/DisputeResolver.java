@@ -3,6 +3,7 @@ package io.bumpless.manager.maintenance;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
@@ -186,6 +187,9 @@ final class DisputeResolver {
             cause.component,
             Math.min(dispute.tick(), acceptedEndTick),
             Math.max(dispute.tick(), acceptedEndTick));
+    if (fixUnreadOutputs(cause.component, dispute, acceptedEndTick, outputs)) {
+      return acceptedEndTick;
+    }
     outputs = resolution.reserveOutputs(outputs);
     WorkerAssignment.ForcedFailure chosen =
         cause.chooseFailure(LongStream.of(acceptedEndTicks), outputs);
@@ -214,6 +218,53 @@ final class DisputeResolver {
             + " fails until a change replaces, resets or removes the component",
         cause.component.spec().name());
     return failure.getFirstVisibleTick();
+  }
+
+  /**
+   * Keeps the steps whose outputs differed while no gateway read them, if gateways have accepted
+   * later values that depend on those steps. It logs one replica's outputs, and fails only the
+   * revision that differed, after the accepted values. Returns false if that does not apply.
+   *
+   * @param agreed the outputs before the first one without a quorum
+   */
+  private boolean fixUnreadOutputs(
+      DeployedComponent component,
+      ComponentTrust.Dispute dispute,
+      long acceptedEndTick,
+      @Nullable RecordedOutputs agreed) {
+    Deployment deployment = evidence.layout.getDesired().deployment();
+    GatewayReaders readers = new GatewayReaders(deployment);
+    RecordedOutputs outputs =
+        OutputVote.mergeRecordings(
+            evidence,
+            component,
+            Math.min(dispute.tick(), acceptedEndTick),
+            acceptedEndTick,
+            tick -> !readers.isRead(component, tick));
+    if (outputs == null || outputs.getEndTick() < acceptedEndTick) {
+      return false;
+    }
+    long differingTick = agreed == null ? outputs.firstTick() : agreed.getEndTick();
+    WorkerAssignment.Revision revision = deployment.findRevisionAt(component, differingTick);
+    // The dispute must end, so outputs that differ in spite of the log are not logged again.
+    if (differingTick >= acceptedEndTick
+        || revision == null
+        || component.trust().hasLoggedOutput(differingTick)) {
+      return false;
+    }
+    WorkerAssignment.ForcedFailure failure =
+        new WorkerAssignment.ForcedFailure(
+            acceptedEndTick, revision.epoch(), resolution.reserveOutputs(outputs));
+    resolution.updateTrust(component, trust -> trust.withFailure(failure, false));
+    resolution.describe(
+        Resolution.Kind.COMPONENT_FAILED,
+        "the replicas of %s differ at tick "
+            + differingTick
+            + "; if that version still runs, every step from tick "
+            + acceptedEndTick
+            + " fails until a change replaces, resets or removes the component",
+        component.spec().name());
+    return true;
   }
 
   private boolean areGatewaysFenced() {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the workers' recordings of one component into the outputs that its failure preserves. */
@@ -24,6 +25,16 @@ final class OutputVote {
    */
   static @Nullable RecordedOutputs mergeRecordings(
       Evidence evidence, DeployedComponent component, long deliveredEndTick, long endTick) {
+    return mergeRecordings(evidence, component, deliveredEndTick, endTick, _ -> false);
+  }
+
+  /** Takes any replica's output where they differ at a tick that {@code isUnread} accepts. */
+  static @Nullable RecordedOutputs mergeRecordings(
+      Evidence evidence,
+      DeployedComponent component,
+      long deliveredEndTick,
+      long endTick,
+      LongPredicate isUnread) {
     Map<String, RecordedOutputs> recordings = evidence.getRecordedOutputs(component);
     Hosting hosting = evidence.getOverlapHosting(component);
     long firstTick = Math.max(component.cutTick() + 1, findFirstTick(recordings.values(), endTick));
@@ -48,7 +59,8 @@ final class OutputVote {
           hosting.hosts().stream()
               .anyMatch(host -> !copies.getOrDefault(host, winner).hasSameValue(winner));
       copies.values().removeIf(copy -> !copy.hasSameValue(winner));
-      if ((isContested || tick >= deliveredEndTick) && !hosting.hasQuorum(copies::containsKey)) {
+      if (!hosting.hasQuorum(copies::containsKey)
+          && (isContested ? !isUnread.test(tick) : tick >= deliveredEndTick)) {
         break;
       }
       Output complete =

@@ -163,6 +163,12 @@ public record ComponentTrust(
     return editFailures(failure -> failure.withCut(cutTick));
   }
 
+  public boolean hasLoggedOutput(long tick) {
+    return failures.stream()
+        .flatMap(failure -> Stream.ofNullable(failure.outputs()))
+        .anyMatch(outputs -> outputs.findOutput(tick) != null);
+  }
+
   public boolean hasOutputReferences() {
     return failures.stream()
         .flatMap(failure -> Stream.ofNullable(failure.outputs()))
