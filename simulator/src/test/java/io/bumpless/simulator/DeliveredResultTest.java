@@ -8,8 +8,11 @@ import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.engine.Interpreter;
 import io.bumpless.manager.ManagerSettings;
+import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -87,6 +90,38 @@ class DeliveredResultTest {
         .filteredOn(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED)
         .flatMap(Problem::subjects)
         .containsExactly("source");
+  }
+
+  @Test
+  void noCutNamesOneOfTwoDifferingStatesWhileAMoveLoadsItsReplica() {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 300;
+    ComponentSpec pair = createPair("a-relay", 1, Defect.DIVERGE_IN_STATE, defectTick);
+    fixture.applyNetwork(Probes.createNetwork(pair));
+    fixture.runUntilJustBefore(defectTick);
+    Runnable allowCopies =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, receiver, message) ->
+                    !receiver.equals("worker-0") || !(message instanceof TransferMessage.Chunk));
+    Network moved =
+        Probes.createNetwork(
+            new ComponentSpec(pair.definition(), 2, List.of("worker-3", "worker-0")));
+    testbed.callLeader(
+        service ->
+            service.submitChange("operator", new ChangeRequest("move", moved, null, true, "")));
+
+    testbed.waitUntil(
+        () ->
+            fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED) > 0
+                || fixture.fetchCutTick() >= defectTick,
+        () -> "there is neither a dispute nor a cut");
+
+    assertThat(fixture.fetchCutTick()).isLessThan(defectTick);
+    allowCopies.run();
+    waitForProblem(Problem.Kind.COMPONENT_FAILED);
   }
 
   @Test

@@ -130,9 +130,11 @@ final class DisputeDetector {
           || SnapshotVote.isAgreed(hosting, digests)) {
         break;
       }
+      // No further snapshot can settle a difference between unvoted replicas.
       if (hosting.hasQuorum(digests::containsKey)
-          && hosting.hosts().stream()
-              .allMatch(host -> digests.containsKey(host) || !isProgressing(host))) {
+          && (hosting.createRoute(false, 0).hasUnvotedReplicas()
+              || hosting.hosts().stream()
+                  .allMatch(host -> digests.containsKey(host) || !isProgressing(host)))) {
         return tick;
       }
     }
