@@ -77,4 +77,7 @@ public sealed interface GroupMessage {
 
   /** From the deciding group, which has sealed {@code outcome}. */
   record Resolve(ActivationAttempt.Outcome outcome) implements GroupMessage {}
+
+  /** Between members of the deciding group, because the manager may not reach the proposer. */
+  record ForwardActivate(GatewayCommand.Activate request) implements GroupMessage {}
 }

@@ -16,9 +16,34 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change that cannot finish harms nothing that runs. */
 class StalledChangeTest {
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-0", "gateway-1", "gateway-2"})
+  void changeActivatesWhileNoManagerReachesOneGateway(String gateway) {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    fixture.applyNetwork(createNetwork(createProbe("a-relay", 1, "a")));
+    Runnable heal =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, _) ->
+                    !(sender.startsWith("manager") && receiver.equals(gateway))
+                        && !(sender.equals(gateway) && receiver.startsWith("manager")));
+    fixture.runSeconds(2);
+
+    fixture.applyNetwork(createNetwork(createProbe("a-relay", 2, "a")));
+    fixture.runSeconds(3);
+
+    heal.run();
+    new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
+    fixture.testbed.checkDeadlines(_ -> true);
+  }
 
   @Test
   void aMoveToWorkersThatReachNoGatewayIsRolledBack() {

@@ -7,6 +7,7 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GroupMessage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ final class ActivationParticipant {
     if (request == null || activate.epoch() >= request.epoch()) {
       request = activate;
     }
+  }
+
+  /** Returns the manager's request, until this group has sealed a go for it. */
+  Optional<GatewayCommand.Activate> findPendingRequest() {
+    return Optional.ofNullable(request)
+        .filter(pending -> pending.epoch() > log.getState().newest().number());
   }
 
   void handleRequestVote(ActivationAttempt attempt) {

@@ -158,6 +158,7 @@ final class GroupMember implements Proposer.Host {
       case GroupMessage.RequestVote request -> activation.handleRequestVote(request.attempt());
       case GroupMessage.Vote vote -> activation.handleVote(gateway, vote);
       case GroupMessage.Resolve resolve -> activation.handleResolve(resolve.outcome());
+      case GroupMessage.ForwardActivate forward -> activation.handleActivate(forward.request());
     }
     requestPoll();
   }
@@ -197,6 +198,10 @@ final class GroupMember implements Proposer.Host {
     sendProgress();
     recovery.requestStates();
     activation.announceOpenAttempt();
+    activation
+        .findPendingRequest()
+        .map(GroupMessage.ForwardActivate::new)
+        .ifPresent(members::sendToPeers);
   }
 
   /** Returns the monotonic time at which something is due, if no event comes before. */
