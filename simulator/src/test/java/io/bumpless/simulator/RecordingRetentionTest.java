@@ -7,14 +7,19 @@ import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.Sha256;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +109,39 @@ class RecordingRetentionTest {
     HistoryChecker checker = new HistoryChecker(testbed.feed);
     checker.expectReset("source", fixture.activations.getLast().status().activationTick());
     checker.checkHistory(fixture.activations);
+  }
+
+  /** All replicas count the recomputed steps a second time, and so agree with each other. */
+  @Test
+  void agreedRecomputationThatDiffersFromTheDeliveredOutputs() {
+    byte[] jar = DefectiveArtifact.createJar(FieldCounterType.class);
+    String sha256 = Sha256.computeHex(jar);
+    testbed.callLeader(service -> service.storeArtifact(sha256, jar));
+    long firstTick = testbed.getCurrentTick() + 200;
+    ComponentDefinition counter =
+        Probes.createDefinition(
+            "a-relay", "1", "a", 200, Map.of("first_tick", Long.toString(firstTick)));
+    fixture.applyNetwork(
+        Probes.createNetwork(new ComponentSpec(counter.withArtifact(sha256), 3, HOSTS)));
+    fixture.runUntilJustBefore(firstTick + 40);
+
+    corruptInputsOfTwoWorkers();
+    waitForResolutions(Resolution.Kind.RECOMPUTATION_STARTED, 1);
+    fixture.runSeconds(3);
+
+    List<Long> counts =
+        testbed.feed.getResults().values().stream()
+            .filter(result -> result.tick() >= firstTick)
+            .flatMap(result -> Stream.ofNullable(result.command()))
+            .map(
+                command ->
+                    ByteBuffer.wrap(command.payload()).order(ByteOrder.LITTLE_ENDIAN).getLong())
+            .sorted()
+            .toList();
+    assertThat(counts)
+        .isNotEmpty()
+        .isEqualTo(LongStream.rangeClosed(1, counts.size()).boxed().toList());
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
   }
 
   /** Returns the tick of the first cut. */

@@ -68,10 +68,15 @@ final class DisputeResolver {
       recompute(dispute);
       return;
     }
+    // A recording from before a failure differs from the recomputation through no fault.
+    boolean areRecordingsCurrent =
+        components.stream().allMatch(component -> component.trust().failures().isEmpty());
     List<RecomputationVote> unconfirmed =
         components.stream()
             .map(component -> new RecomputationVote(evidence, component, dispute))
-            .filter(vote -> !vote.isConfirmed())
+            .filter(
+                vote ->
+                    !vote.isConfirmed() || (areRecordingsCurrent && vote.contradictsRecordings()))
             .toList();
     if (unconfirmed.isEmpty()) {
       components.forEach(
@@ -209,7 +214,9 @@ final class DisputeResolver {
     String reason =
         cause.hasCrashed()
             ? "the steps of %s exhaust their workers again"
-            : "the replicas of %s differ again";
+            : cause.isConfirmed()
+                ? "the replicas of %s do not reproduce their outputs"
+                : "the replicas of %s differ again";
     resolution.describe(
         Resolution.Kind.COMPONENT_FAILED,
         reason

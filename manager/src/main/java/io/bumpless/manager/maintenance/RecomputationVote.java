@@ -8,6 +8,7 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -56,6 +57,20 @@ final class RecomputationVote {
     return findLastRevision(disputedTick) == null
         || (SnapshotVote.isAgreed(hosting, votes)
             && (!hasUnvotedReplicas() || isComplete(host -> !evidence.canRecompute(host))));
+  }
+
+  /**
+   * Returns true if a quorum of at least two replicas has recorded one output that it did not
+   * reproduce. Gateways may have delivered it, however well the replicas agree now.
+   */
+  boolean contradictsRecordings() {
+    Map<String, Integer> recordedValues = new TreeMap<>();
+    evidence
+        .getHaltChecksums(component)
+        .forEach((host, checksum) -> recordedValues.put(host, checksum.recordedValue()));
+    return SnapshotVote.findQuorumValue(hosting, recordedValues)
+        .filter(value -> value != 0 && Collections.frequency(recordedValues.values(), value) > 1)
+        .isPresent();
   }
 
   /** Returns true if the component's own workers record its outputs. */

@@ -113,6 +113,10 @@ public final class StatusBuilder {
       if (region.getPlan().haltTick() != Long.MAX_VALUE) {
         region.getReplicas().values().stream()
             .flatMap(replica -> Stream.ofNullable(replica.getChecksums().getResult()))
+            .map(
+                checksum ->
+                    checksum.withRecordedValue(
+                        services.outputRecorder().getUnreproducedHash(checksum.streamId())))
             .forEach(haltChecksums::add);
       }
       region

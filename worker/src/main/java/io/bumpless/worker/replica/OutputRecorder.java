@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps, back to the cut, the outputs that a replay may be unable to compute again. A resolution
@@ -74,7 +75,7 @@ public final class OutputRecorder {
       return new Writer(
           recomputationsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation)),
           generation,
-          true);
+          recording);
     }
     Recording recomputed = recomputationsByStream.remove(streamId);
     if (recomputed != null
@@ -86,7 +87,7 @@ public final class OutputRecorder {
     } else if (recomputed != null) {
       recomputed.close();
     }
-    return new Writer(recording, generation, false);
+    return new Writer(recording, generation, null);
   }
 
   /** Frees the recordings of the streams that the assignment no longer names. */
@@ -103,6 +104,12 @@ public final class OutputRecorder {
     return Optional.ofNullable(recordingsByStream.get(streamId))
         .flatMap(
             recording -> recording.copyOutputs(streamId, environment.nodeName(), maxPayloadBytes));
+  }
+
+  /** Returns a hash of the last recorded output that a recomputation has not reproduced, or 0. */
+  public int getUnreproducedHash(int streamId) {
+    Recording recomputed = recomputationsByStream.get(streamId);
+    return recomputed == null ? 0 : recomputed.unreproducedHash;
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchOutput request) {
@@ -128,10 +135,12 @@ public final class OutputRecorder {
     private final Recording recording;
     private final FrameLog frames;
     private final long generation;
-    private final boolean isRecomputing;
 
-    private Writer(Recording recording, long generation, boolean isRecomputing) {
-      this.isRecomputing = isRecomputing;
+    /** What a recomputation is compared with; null outside one. */
+    private final @Nullable Recording original;
+
+    private Writer(Recording recording, long generation, @Nullable Recording original) {
+      this.original = original;
       this.recording = recording;
       this.frames = recording.frames;
       this.generation = generation;
@@ -139,10 +148,13 @@ public final class OutputRecorder {
 
     /** Records this worker's own step. A replay after a restart is no evidence of the first run. */
     public void recordStep(Frame frame, int slot, boolean isLive, long cutTick) {
-      if ((isLive || isRecomputing || frame.getTick() <= frames.getEndTick())
+      if ((isLive || original != null || frame.getTick() <= frames.getEndTick())
           && seekTo(frame.getTick())
           && frame.getEndTick() > frames.getEndTick()) {
         appendSlot(frame, slot, cutTick);
+        if (original != null) {
+          recording.compareOutput(frame.getTick(), original);
+        }
       }
     }
 

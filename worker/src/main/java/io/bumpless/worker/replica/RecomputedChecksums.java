@@ -24,7 +24,7 @@ public final class RecomputedChecksums {
     if (isHalt || frame.getEndTick() >= replica.getRemovalTick()) {
       result =
           new ReplicaReport.Checksum(
-              replica.getStreamId(), history, isHalt ? frame.getChecksum(slot) : 0);
+              replica.getStreamId(), history, isHalt ? frame.getChecksum(slot) : 0, 0);
     }
   }
 

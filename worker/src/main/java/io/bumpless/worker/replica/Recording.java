@@ -6,9 +6,11 @@ import io.bumpless.protocol.RecordedOutputs.Output;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameLog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Recording {
   final FrameLog frames = new FrameLog();
   long generation;
+
+  /** In a recomputation, covers the last recorded output that it has not reproduced, or is 0. */
+  int unreproducedHash;
 
   private final OutputSpill spill;
 
@@ -72,6 +77,20 @@ final class Recording {
     onPayload.accept(isInMemory ? copyOutput(tick).payload() : new byte[0]);
   }
 
+  /** Compares the output of {@code tick} with that of {@code original}, if both have one. */
+  void compareOutput(long tick, Recording original) {
+    Output expected = original.findOutput(tick);
+    Output actual = findOutput(tick);
+    if (expected != null && actual != null && !expected.hasSameValue(actual)) {
+      unreproducedHash =
+          Objects.hash(
+                  tick,
+                  expected.kind().ordinal(),
+                  Arrays.hashCode(expected.toReference().payload()))
+              | 1;
+    }
+  }
+
   void spillOldestFrame() {
     spilled.put(frames.getFirstTick(), spill.addOutput(copyOutput(frames.getFirstTick())));
     frames.discardOldestFrame();
@@ -100,6 +119,7 @@ final class Recording {
     }
     releaseEntries(spilled, Long.MAX_VALUE);
     report = null;
+    unreproducedHash = 0;
     generation = newGeneration;
     frames.restartAt(tick);
   }
@@ -122,6 +142,14 @@ final class Recording {
     while (!entries.isEmpty() && entries.firstEntry().getValue().output().endTick() <= endTick) {
       spill.releaseEntry(entries.pollFirstEntry().getValue());
     }
+  }
+
+  private @Nullable Output findOutput(long tick) {
+    if (tick >= frames.getFirstTick()) {
+      return tick < frames.getEndTick() ? copyOutput(tick) : null;
+    }
+    Map.Entry<Long, OutputSpill.Entry> entry = spilled.floorEntry(tick);
+    return entry == null ? null : entry.getValue().output();
   }
 
   private Output copyOutput(long tick) {
