@@ -120,7 +120,8 @@ public final class Gateway implements Role {
       case GatewayCommand.Assign(long version, byte[] assignment) ->
           assignments.receive(version, assignment);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
-      case GatewayCommand.Poll(long sequence, boolean isMasked) -> {
+      case GatewayCommand.Poll(long sequence, boolean isMasked, long referenceUnixUs) -> {
+        sealer.setReferenceTime(referenceUnixUs);
         isPauseMasked = isMasked;
         manager = sender;
         pollSequence = sequence;

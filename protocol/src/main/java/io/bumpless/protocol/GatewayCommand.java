@@ -9,8 +9,15 @@ public sealed interface GatewayCommand extends Message {
   /**
    * Asks for a {@link GatewayReport.Status}. {@code isPauseMasked} is false while any gateway is
    * down or recovering.
+   *
+   * @param referenceUnixUs the highest wall clock of the leader and its workers; 0 without a worker
    */
-  record Poll(long sequence, boolean isPauseMasked) implements GatewayCommand {}
+  record Poll(long sequence, boolean isPauseMasked, long referenceUnixUs)
+      implements GatewayCommand {
+    public Poll(long sequence, boolean isPauseMasked) {
+      this(sequence, isPauseMasked, 0);
+    }
+  }
 
   /**
    * Asks the deciding group for an attempt to activate a committed epoch. The manager repeats it

@@ -2,6 +2,7 @@ package io.bumpless.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.GatewayPeerMessage;
@@ -9,12 +10,14 @@ import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.runtime.simulation.MemoryStorage;
+import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,19 +78,60 @@ class GatewayRecoveryTest {
 
   @Test
   void statusNamesTicksThatFastClocksHaveSealed() {
-    FaultFixture fixture = new FaultFixture(1, 3);
-    fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
-    fixture.testbed.feed.setSubstations(List.of());
-    List<String> gateways = fixture.testbed.getNames(NodeRole.GATEWAY);
-    fixture.crashNodes(NodeRole.GATEWAY);
-    gateways.forEach(name -> fixture.simulation.getNode(name).setClockOffsetUs(60_000_000));
-    fixture.startNodes(NodeRole.GATEWAY);
-    fixture.runSeconds(6);
-    gateways.forEach(name -> fixture.simulation.getNode(name).setClockOffsetUs(0));
-    fixture.runSeconds(2);
+    FaultFixture fixture = restartSilentGateways(NodeRole.GATEWAY, NodeRole.WORKER);
 
     assertThat(fixture.testbed.fetchStatus().problems())
         .anyMatch(problem -> problem.description().contains("while their clocks were fast"));
+  }
+
+  @Test
+  void gatewaysThatStartWithFastClocksAndNoInputsSealNoFutureTick() {
+    FaultFixture fixture = restartSilentGateways(NodeRole.GATEWAY);
+
+    long firstTick = fixture.testbed.getCurrentTick() + 20;
+    fixture.testbed.feed.setSubstations(List.of("a"));
+    fixture.runSeconds(3);
+
+    fixture.testbed.feed.drainCycles();
+    assertThat(fixture.testbed.feed.getResults().values())
+        .filteredOn(result -> result.tick() >= firstTick && result.tick() < firstTick + 20)
+        .hasSize(20)
+        .allMatch(result -> result.status() == CycleStatus.ON_TIME);
+  }
+
+  @Test
+  void slowManagersDelayNoSilentGroupAfterARestart() {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
+    fixture.testbed.feed.setSubstations(List.of());
+    fixture
+        .testbed
+        .getNames(NodeRole.MANAGER)
+        .forEach(name -> fixture.simulation.getNode(name).setClockOffsetUs(-3_600_000_000L));
+    fixture.crashNodes(NodeRole.GATEWAY);
+    fixture.runSeconds(3);
+    fixture.startNodes(NodeRole.GATEWAY);
+
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+  }
+
+  /** The clocks of the nodes of {@code fastRoles} are a minute fast for the first 6 s. */
+  private static FaultFixture restartSilentGateways(NodeRole... fastRoles) {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
+    fixture.testbed.feed.setSubstations(List.of());
+    List<SimulatedNode> nodes =
+        Stream.of(fastRoles)
+            .flatMap(role -> fixture.testbed.getNames(role).stream())
+            .map(fixture.simulation::getNode)
+            .toList();
+    fixture.crashNodes(NodeRole.GATEWAY);
+    nodes.forEach(node -> node.setClockOffsetUs(60_000_000));
+    fixture.startNodes(NodeRole.GATEWAY);
+    fixture.runSeconds(6);
+    nodes.forEach(node -> node.setClockOffsetUs(0));
+    fixture.runSeconds(2);
+    return fixture;
   }
 
   /** Only managers know which components a worker runs. */

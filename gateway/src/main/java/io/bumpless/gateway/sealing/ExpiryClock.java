@@ -12,6 +12,12 @@ final class ExpiryClock {
   /** The time in which running substations find a restarted gateway. */
   private static final long RECONNECTION_TIMEOUT_US = 2_000_000;
 
+  /** A wall clock that is further ahead of the reference is not trusted after a start. */
+  private static final long MAX_REFERENCE_LEAD_US = 500_000;
+
+  /** The reference outlasts an election of the managers. */
+  private static final long REFERENCE_EXPIRY_US = 10_000_000;
+
   /** An unconfirmed step is then followed at this fraction of the elapsed time. */
   private static final double SLEW_RATE = 0.1;
 
@@ -24,7 +30,19 @@ final class ExpiryClock {
   private long startLimitUs;
 
   private long startTimeoutUs = Long.MAX_VALUE;
+  private boolean hasTimedOut;
   private boolean hasStarted;
+
+  /** The difference between the time of the other nodes and the monotonic clock. */
+  private long referenceOffsetUs;
+
+  private long referenceExpiryUs = Long.MIN_VALUE;
+
+  /** Takes the time of the other nodes, which applies if no input judges the first wall clock. */
+  void setReference(long unixUs, long monotonicNs) {
+    referenceOffsetUs = unixUs - monotonicNs / 1000;
+    referenceExpiryUs = monotonicNs / 1000 + REFERENCE_EXPIRY_US;
+  }
 
   /**
    * Decides whether to trust the wall clock after a start, when there is no earlier reading.
@@ -38,15 +56,24 @@ final class ExpiryClock {
       startLimitUs = tickStartUs;
       startTimeoutUs = monotonicUs + RECONNECTION_TIMEOUT_US;
     }
-    hasStarted |= isTickRecent || monotonicUs > startTimeoutUs;
+    hasTimedOut |= monotonicUs > startTimeoutUs;
+    hasStarted |= isTickRecent;
   }
 
   /** Returns the time to use when the clocks read {@code unixUs} and {@code monotonicNs}. */
   long getTimeUs(long unixUs, long monotonicNs) {
-    if (!hasStarted) {
-      return Math.min(unixUs, startLimitUs);
-    }
     long monotonicUs = monotonicNs / 1000;
+    if (!hasStarted) {
+      long referenceUs = monotonicUs + referenceOffsetUs;
+      boolean hasReference = monotonicUs < referenceExpiryUs;
+      if (hasTimedOut && hasReference && unixUs > referenceUs + MAX_REFERENCE_LEAD_US) {
+        return Math.min(unixUs, Math.max(startLimitUs, referenceUs));
+      }
+      if (!hasTimedOut || monotonicUs <= startTimeoutUs) {
+        return Math.min(unixUs, startLimitUs);
+      }
+      hasStarted = true;
+    }
     long offsetUs = unixUs - monotonicUs;
     long slewUs = (long) (SLEW_RATE * Math.max(0, monotonicUs - slewStartUs));
     slewStartUs = Math.max(slewStartUs, monotonicUs);

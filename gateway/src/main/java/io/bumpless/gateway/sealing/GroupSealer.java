@@ -110,6 +110,13 @@ public final class GroupSealer implements Sealer {
     context.links().handleMessage(peer, message);
   }
 
+  /** See {@link GatewayCommand.Poll}. */
+  public void setReferenceTime(long unixUs) {
+    if (unixUs != 0) {
+      context.expiryClock().setReference(unixUs, context.environment().clock().getMonotonicNs());
+    }
+  }
+
   public void handleActivate(GatewayCommand.Activate request) {
     GroupMember group = groups.get(request.decidingGroupId());
     if (group != null) {

@@ -47,7 +47,7 @@ class ClockStepTest {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 9: a fast clock is trusted after 2 s without inputs",
+      value = "Bug 9: a fast clock is trusted after 2 s without inputs or a reference",
       withExceptions = AssertionError.class)
   void aStartWithFastClocksAndSilentSubstationsSealsNoFutureTick() {
     cluster.feed.setSentMask(0);

@@ -92,10 +92,11 @@ public final class NodeMonitor {
 
   public void pollGateways() {
     boolean isPauseMasked = isFullyRedundant(NodeRole.GATEWAY);
+    long referenceUnixUs = estimateReferenceUnixUs();
     for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
       environment
           .transport()
-          .send(gateway, new GatewayCommand.Poll(getMonotonicNs(), isPauseMasked));
+          .send(gateway, new GatewayCommand.Poll(getMonotonicNs(), isPauseMasked, referenceUnixUs));
     }
   }
 
@@ -196,6 +197,15 @@ public final class NodeMonitor {
       state.sender.sendIfDue();
     }
     return state;
+  }
+
+  /** A reference delays sealing only if it is too low, which one slow clock must not cause. */
+  private long estimateReferenceUnixUs() {
+    return nodes.values().stream()
+        .filter(state -> state.workerStatus != null && failures.isUp(state))
+        .mapToLong(state -> environment.clock().getUnixUs() + Math.max(0, state.clockOffsetUs))
+        .max()
+        .orElse(0);
   }
 
   private boolean isFullyRedundant(NodeRole role) {
