@@ -292,3 +292,10 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 192: without `quality_column`, a PMU's flagged values count as good](bug-192-flagged-values-without-quality-column.md)
 - [Bug 194: one wrong worker cost cycles when a change ended the pipelines](bug-194-wrong-worker-and-its-pipeline.md)
 - [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)
+- [Bug 195: A recomputation that agrees discards the recorded outputs](bug-195-agreed-recomputation-discards-recordings.md)
+- [Bug 196: A past shortage of memory fails other components](bug-196-growth-limit-fails-other-components.md)
+- [Bug 197: A second failure drops the logged outputs](bug-197-second-failure-drops-references.md)
+- [Bug 200: A change stays committed while the leader cannot reach the proposer](bug-200-change-stays-committed.md)
+- [Bug 201: A replay across an activation restarts a consumer's recording](bug-201-activation-restarts-recording.md)
+- [Bug 202: A cut names one of two differing states during a move](bug-202-cut-names-differing-state.md)
+- [Bug 203: An agreed recomputation differs from the delivered outputs](bug-203-recomputation-contradicts-delivered-outputs.md)

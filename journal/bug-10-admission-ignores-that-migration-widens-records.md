@@ -10,7 +10,7 @@ But the kernel would kill the workers of a table that fills the machine. `Growth
 Below 192 MiB it treats the step as a failure of the machine, and a resolution fails that component alone.
 
 The first guard judged each step anew. The recomputation then found free memory and passed, and disputes repeated until memory ran out. So a refusal
-now repeats at the same size, and a dispute names the crash that ends the quorum, not the earliest. Memory then still ran out in the recomputation, while
+now repeats at the same tick, and a dispute names the crash that ends the quorum, not the earliest. Memory then still ran out in the recomputation, while
 the discarded state was retained. So a discarded snapshot is no longer written, and a table that grows again waits up to 10 s for memory.
 
 **Not covered.** Control groups of version 1, records that are written long after their growth, and loading a state, which is not checked. Only an emulated

@@ -10,6 +10,6 @@ was submitted during a recomputation.
 **Fix.** A change that would connect a recomputing region to another stays queued until the resolution. A prepared revert goes back to the queue, in the log entry that starts the recomputation.
 With two entries it could be prepared again in between.
 
-**Cost.** The operator must submit a rolled-back change again. A connecting revert waits for the resolution.
+**Cost.** The operator must submit a rolled-back change again. A connecting revert waits for the resolution, and its `reason` names the region.
 
-**Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`.
+**Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`, and `changeThatWaitsForADisputeNamesIt`.

@@ -17,7 +17,8 @@ accepted all earlier ticks, and asks another group's gateways if necessary. With
 **Cost.** A list in the assignment and two messages, in formats that are unreleased. A newly connected group's first command waits for one round trip between gateways,
 beside its computation. The first value of a newly connected delayed input can be absent. So is one of an epoch that the gateway's assignment does not describe yet.
 
-**Not covered.** By reading, a component has no earlier reader if nothing read it, or only a delayed producer that the change removes.
+**Without an earlier reader.** No barrier covers a component that no gateway read, or only through a delayed producer that the change removes. The simulator showed wrong commands, and the failure of the correct new version.
+If later values were accepted, the resolution now keeps those steps: it logs one replica's outputs for the unread ticks, and fails only the version that differed, after the accepted ticks.
 
 **Tests.** `EpochBarrierTest`, and `DefectiveVersionTest.changeDuringADisputeDeliversNoCommandFromFailedSteps`. The simulator starts half of its remedies at the onset of the defect,
 and half of its replacements add a delayed input.
