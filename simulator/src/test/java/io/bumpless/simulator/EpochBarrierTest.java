@@ -12,6 +12,7 @@ import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EpochBarrierTest {
   private final FaultFixture fixture = new FaultFixture(1, 3);
   private final Testbed testbed = fixture.testbed;
+  private Runnable onActivation = () -> {};
 
   @ParameterizedTest
   @ValueSource(ints = {2, 5, 8})
@@ -94,6 +96,20 @@ class EpochBarrierTest {
         Defect.NONE);
   }
 
+  /** The restarted gateway's link subscribes after the disputed ticks. */
+  @ParameterizedTest
+  @CsvSource({"gateway-0, true", "gateway-1, true", "gateway-0, false", "gateway-1, false"})
+  void restartedLinkPassesNoValueFromFailedSteps(String gateway, boolean isCommanding) {
+    onActivation = () -> fixture.restartNodes(List.of(gateway));
+    ComponentSpec relay = createProbe("a-relay", 1, isCommanding ? "source" : "a");
+    checkChange(
+        2,
+        (defect, tick) ->
+            createNetwork(createSource(1, defect, tick), relay, createDelayedConsumer("source")),
+        createNetwork(createSource(2, Defect.NONE, 0), relay, createDelayedConsumer("source")),
+        isCommanding ? Defect.THROW : Defect.NONE);
+  }
+
   private void checkChange(
       int leadTicks, BiFunction<Defect, Long, Network> oldNetwork, Network newNetwork) {
     checkChange(leadTicks, oldNetwork, newNetwork, Defect.THROW);
@@ -111,6 +127,7 @@ class EpochBarrierTest {
     testbed.waitUntil(
         () -> testbed.getCurrentTick() >= defectTick - leadTicks, () -> "time has stopped");
     fixture.applyNetwork(newNetwork);
+    onActivation.run();
     fixture.runSeconds(5);
     long recoveredTick = testbed.getCurrentTick();
     fixture.runSeconds(1);

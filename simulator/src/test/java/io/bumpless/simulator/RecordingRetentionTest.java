@@ -9,13 +9,16 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -120,9 +123,11 @@ class RecordingRetentionTest {
     long firstTick = testbed.getCurrentTick() + 200;
     ComponentDefinition counter =
         Probes.createDefinition(
-            "a-relay", "1", "a", 200, Map.of("first_tick", Long.toString(firstTick)));
+            "a-relay", "1", "source", 200, Map.of("first_tick", Long.toString(firstTick)));
     fixture.applyNetwork(
-        Probes.createNetwork(new ComponentSpec(counter.withArtifact(sha256), 3, HOSTS)));
+        Probes.createNetwork(
+            Probes.createProbe("source", 1, "a", 0, 1, 2),
+            new ComponentSpec(counter.withArtifact(sha256), 3, HOSTS)));
     fixture.runUntilJustBefore(firstTick + 40);
 
     corruptInputsOfTwoWorkers();
@@ -142,6 +147,41 @@ class RecordingRetentionTest {
         .isNotEmpty()
         .isEqualTo(LongStream.rangeClosed(1, counts.size()).boxed().toList());
     fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+  }
+
+  @Test
+  void statusesReportABoundedCountOfDownstreamOutputs() {
+    IntSummaryStatistics outputCounts = new IntSummaryStatistics();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WorkerReport.Status status) {
+                outputCounts.accept(
+                    status.replicas().recordedOutputs().stream()
+                        .mapToInt(recorded -> recorded.outputs().size())
+                        .sum());
+              }
+              return true;
+            });
+    long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
+    List<ComponentSpec> components =
+        new ArrayList<>(
+            createNetwork(HOSTS, 2, Defect.DIVERGE_IN_FIELD, defectTick, Long.BYTES).components());
+    for (int index = 0; index < 80; index++) {
+      ComponentDefinition probe =
+          Probes.createDefinition("consumer-" + index, "1", "source", 10, Map.of());
+      components.add(
+          new ComponentSpec(
+              DefectiveArtifact.createDefinition(probe, 1, Defect.NONE, 0), 3, HOSTS));
+    }
+
+    fixture.applyNetwork(Probes.createNetwork(components.toArray(ComponentSpec[]::new)));
+    fixture.runUntilJustBefore(defectTick);
+    waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1);
+
+    assertThat(outputCounts.getMax()).isBetween(10_000, 25_000);
   }
 
   /** Returns the tick of the first cut. */

@@ -32,6 +32,7 @@ final class BarrierPlanner {
   private final Map<Integer, Integer> indexesByStream = new HashMap<>();
   private final Map<Integer, BitSet> oldUpstreamSets = new HashMap<>();
   private final Map<Integer, BitSet> dependencySets = new HashMap<>();
+  private final BitSet commandedSet = new BitSet();
   private final Set<StreamReader> oldReaders = new LinkedHashSet<>();
   private final Set<StreamReader> newReaders = new LinkedHashSet<>();
 
@@ -42,6 +43,7 @@ final class BarrierPlanner {
       indexesByStream.put(component.streamId(), indexesByStream.size());
     }
     region.groups().forEach(this::addCommandReaders);
+    oldReaders.forEach(reader -> commandedSet.or(findOldUpstream(reader.streamId())));
     groups.forEach(this::addLinkReaders);
   }
 
@@ -94,10 +96,13 @@ final class BarrierPlanner {
   private List<StreamReader> choosePredecessors(StreamReader reader) {
     BitSet uncovered = (BitSet) findDependencies(reader.streamId()).clone();
     List<StreamReader> predecessors = new ArrayList<>();
-    // A link keeps its subscription, which passes no disputed tick.
-    if (oldReaders.contains(reader)
-        && removeCovered(uncovered, reader)
-        && !reader.isDelayedLink()) {
+    boolean isOldLink = reader.isDelayedLink() && oldReaders.contains(reader);
+    if (isOldLink) {
+      // A link skips disputed ticks after a restart, so it covers only what no command does.
+      BitSet linkOnly = (BitSet) findOldUpstream(reader.streamId()).clone();
+      linkOnly.andNot(commandedSet);
+      uncovered.andNot(linkOnly);
+    } else if (oldReaders.contains(reader) && removeCovered(uncovered, reader)) {
       predecessors.add(reader);
     }
     if (!uncovered.isEmpty()) {
@@ -107,6 +112,11 @@ final class BarrierPlanner {
               .filter(this::canReachActivation)
               .sorted(
                   Comparator.comparing(StreamReader::isDelayedLink)
+                      .thenComparing(
+                          old ->
+                              isOldLink
+                                  && !findOldUpstream(old.streamId())
+                                      .get(indexesByStream.get(reader.streamId())))
                       .thenComparing(old -> old.groupId() != reader.groupId())
                       .thenComparing(old -> findOldUpstream(old.streamId()).cardinality()))
               .toList();

@@ -8,12 +8,14 @@ import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class DisputeResolver {
   /** Two replicas that differ may have one transient fault, which a third would have outvoted. */
   private static final int MAX_RETRY_COUNT = 5;
+
+  /**
+   * The outputs of components that are not failed. Every status repeats them until the resolution.
+   */
+  private static final int MAX_PRESERVED_OUTPUT_COUNT = 20_000;
 
   private final Evidence evidence;
   private final Observation observation;
@@ -97,8 +104,7 @@ final class DisputeResolver {
     List<RecomputationVote> causes =
         candidates.stream().filter(vote -> vote.isComplete(isExcused)).toList();
     if (!causes.isEmpty()) {
-      List<RecomputationVote> recorded =
-          unconfirmed.stream().filter(RecomputationVote::isRecorded).toList();
+      List<RecomputationVote> recorded = selectRecordedVotes(unconfirmed, causes, dispute);
       if (collectOutputs(recorded) && areGatewaysFenced()) {
         long failureTick = Long.MAX_VALUE;
         for (RecomputationVote cause : causes) {
@@ -136,6 +142,23 @@ final class DisputeResolver {
         unconfirmed.stream().filter(vote -> !readsAny(vote.component, streamIds)).toList();
     // A change that reverses an edge can leave no such component.
     return first.isEmpty() ? unconfirmed : first;
+  }
+
+  /** Returns the causes, and the other components within the limit, direct consumers first. */
+  private List<RecomputationVote> selectRecordedVotes(
+      List<RecomputationVote> unconfirmed,
+      List<RecomputationVote> causes,
+      ComponentTrust.Dispute dispute) {
+    Set<Integer> causeIds =
+        causes.stream().map(vote -> vote.component.streamId()).collect(Collectors.toSet());
+    long tickCount = Math.max(1, dispute.tick() - region.getCutTick());
+    return Stream.concat(
+            causes.stream().filter(RecomputationVote::isRecorded),
+            unconfirmed.stream()
+                .filter(vote -> vote.isRecorded() && !causeIds.contains(vote.component.streamId()))
+                .sorted(Comparator.comparing(vote -> !readsAny(vote.component, causeIds)))
+                .limit(MAX_PRESERVED_OUTPUT_COUNT / tickCount))
+        .toList();
   }
 
   /** Requests the recorded outputs, and returns true once the hosts that are up report them. */
@@ -240,7 +263,7 @@ final class DisputeResolver {
       long acceptedEndTick,
       @Nullable RecordedOutputs agreed) {
     Deployment deployment = evidence.layout.getDesired().deployment();
-    GatewayReaders readers = new GatewayReaders(deployment);
+    GatewayReaders readers = new GatewayReaders(evidence);
     RecordedOutputs outputs =
         OutputVote.mergeRecordings(
             evidence,

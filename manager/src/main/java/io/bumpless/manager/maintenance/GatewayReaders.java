@@ -2,70 +2,96 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
-import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * Tells whether a gateway votes on an output of a component, or on one downstream of it. If none
- * does, no barrier withholds a later epoch's values while that output is disputed.
+ * Tells whether a gateway waits for a quorum on an output of a component, or on one downstream of
+ * it. If none does, gateways pass on later values while that output is disputed.
  */
 final class GatewayReaders {
+  private final Evidence evidence;
   private final Deployment deployment;
   private final NavigableSet<Long> activationTicks = new TreeSet<>(Set.of(0L));
   private final Map<Long, Set<Integer>> readIdsByActivationTick = new HashMap<>();
 
-  GatewayReaders(Deployment deployment) {
-    this.deployment = deployment;
+  GatewayReaders(Evidence evidence) {
+    this.evidence = evidence;
+    deployment = evidence.layout.getDesired().deployment();
     for (GroupPlan group : deployment.groups().values()) {
       group.revisions().forEach(revision -> activationTicks.add(revision.epoch().activationTick()));
     }
   }
 
+  /** The first {@code tick} of each epoch that is passed decides for that epoch. */
   boolean isRead(DeployedComponent component, long tick) {
     return readIdsByActivationTick
         .computeIfAbsent(activationTicks.floor(tick), _ -> findReadStreamIds(tick))
         .contains(component.streamId());
   }
 
+  /** A link may have skipped {@code tick}, and no barrier waits for that of a removed producer. */
   private Set<Integer> findReadStreamIds(long tick) {
-    Deque<Integer> pendingIds = new ArrayDeque<>();
-    for (GroupPlan group : deployment.groups().values()) {
-      group.revisions().reversed().stream()
-          .filter(revision -> revision.epoch().activationTick() <= tick)
-          .findFirst()
-          .ifPresent(revision -> addStreamIds(revision, pendingIds));
-    }
-    Set<Integer> readIds = new HashSet<>();
+    List<GroupRevision> revisions =
+        deployment.groups().values().stream()
+            .flatMap(
+                group ->
+                    group.revisions().reversed().stream()
+                        .filter(revision -> revision.epoch().activationTick() <= tick)
+                        .limit(1))
+            .toList();
+    List<DeployedComponent> producers =
+        revisions.stream()
+            .flatMap(revision -> revision.delayedLinks().stream())
+            .flatMap(
+                link -> Stream.ofNullable(deployment.components().get(link.producerStreamId())))
+            .toList();
+    Set<Integer> readIds =
+        findUpstreamIds(
+            producers.stream()
+                .filter(producer -> !producer.isRemoved())
+                .map(DeployedComponent::streamId),
+            tick);
+    readIds.removeAll(
+        findUpstreamIds(
+            producers.stream()
+                .map(DeployedComponent::streamId)
+                .filter(id -> evidence.getFencedEndTicks(id).stream().anyMatch(end -> end > tick)),
+            tick));
+    readIds.addAll(
+        findUpstreamIds(
+            revisions.stream()
+                .flatMap(revision -> revision.substations().stream())
+                .map(SubstationPlan::commandStreamId),
+            tick));
+    return readIds;
+  }
+
+  /** Returns the components of {@code streamIds}, and those upstream of them at {@code tick}. */
+  private Set<Integer> findUpstreamIds(Stream<Integer> streamIds, long tick) {
+    Deque<Integer> pendingIds = new ArrayDeque<>(streamIds.toList());
+    Set<Integer> upstreamIds = new HashSet<>();
     while (!pendingIds.isEmpty()) {
       DeployedComponent component = deployment.components().get(pendingIds.remove());
-      if (component != null && readIds.add(component.streamId())) {
+      if (component != null && upstreamIds.add(component.streamId())) {
         WorkerAssignment.Revision revision = deployment.findRevisionAt(component, tick);
         if (revision != null) {
           pendingIds.addAll(revision.inputStreamIds());
         }
       }
     }
-    return readIds;
-  }
-
-  /** No barrier waits for the link of a removed producer. */
-  private void addStreamIds(GroupRevision revision, Deque<Integer> streamIds) {
-    revision.substations().forEach(substation -> streamIds.add(substation.commandStreamId()));
-    for (DelayedLink link : revision.delayedLinks()) {
-      DeployedComponent producer = deployment.components().get(link.producerStreamId());
-      if (producer != null && !producer.isRemoved()) {
-        streamIds.add(producer.streamId());
-      }
-    }
+    return upstreamIds;
   }
 }
