@@ -299,3 +299,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 201: A replay across an activation restarts a consumer's recording](bug-201-activation-restarts-recording.md)
 - [Bug 202: A cut names one of two differing states during a move](bug-202-cut-names-differing-state.md)
 - [Bug 203: An agreed recomputation differs from the delivered outputs](bug-203-recomputation-contradicts-delivered-outputs.md)
+- [Bug 205: Collecting every consumer's outputs overloads the leader](bug-205-collected-outputs-overload-leader.md)
+- [Bug 206: A restarted link passes a disputed tick](bug-206-link-passes-disputed-tick.md)
