@@ -7,10 +7,12 @@ import static io.bumpless.simulator.Probes.createProbe;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,11 +98,28 @@ class EpochBarrierTest {
         Defect.NONE);
   }
 
-  /** The restarted gateway's link subscribes after the disputed ticks. */
+  /** The restarted gateway's link subscribes after the disputed ticks, and before the fence. */
   @ParameterizedTest
   @CsvSource({"gateway-0, true", "gateway-1, true", "gateway-0, false", "gateway-1, false"})
   void restartedLinkPassesNoValueFromFailedSteps(String gateway, boolean isCommanding) {
-    onActivation = () -> fixture.restartNodes(List.of(gateway));
+    onActivation =
+        () -> {
+          fixture.crashNodes(NodeRole.MANAGER);
+          fixture.restartNodes(List.of(gateway));
+          fixture.runSeconds(3);
+          fixture.startNodes(NodeRole.MANAGER);
+          fixture.runSeconds(5);
+        };
+    checkLinkedChange(isCommanding);
+  }
+
+  @Test
+  void resolutionKeepsTheStepsThatOnlyARestartedLinkHasRead() {
+    onActivation = () -> fixture.restartNodes(List.of("gateway-0"));
+    checkLinkedChange(false);
+  }
+
+  private void checkLinkedChange(boolean isCommanding) {
     ComponentSpec relay = createProbe("a-relay", 1, isCommanding ? "source" : "a");
     checkChange(
         2,

@@ -17,10 +17,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -194,7 +195,8 @@ class RecordingRetentionTest {
 
   /** The three replicas then differ at one tick, but not when they recompute it. */
   private void corruptInputsOfTwoWorkers() {
-    Map<String, Byte> masks = new HashMap<>(Map.of("worker-0", (byte) 1, "worker-1", (byte) 2));
+    Map<String, Byte> masks = Map.of("worker-0", (byte) 1, "worker-1", (byte) 2);
+    AtomicLong corruptedTick = new AtomicLong();
     fixture
         .simulation
         .getNetwork()
@@ -202,11 +204,27 @@ class RecordingRetentionTest {
             (sender, receiver, message) -> {
               if (sender.startsWith("gateway")
                   && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)
-                  && masks.containsKey(receiver)) {
-                batch[sizeBytes - 1] ^= masks.remove(receiver);
+                  && masks.containsKey(receiver)
+                  && endsWithLastInput(batch, sizeBytes)) {
+                corruptedTick.compareAndSet(0, testbed.getCurrentTick());
+                if (corruptedTick.get() == testbed.getCurrentTick()) {
+                  batch[sizeBytes - 1] ^= masks.get(receiver);
+                }
               }
               return true;
             });
+  }
+
+  private boolean endsWithLastInput(byte[] batch, int sizeBytes) {
+    byte[] payload =
+        testbed
+            .feed
+            .getSentPayloads()
+            .get(new SubstationFeed.CycleId("a", testbed.getCurrentTick()));
+    return payload != null
+        && payload.length > 0
+        && sizeBytes >= payload.length
+        && Arrays.equals(batch, sizeBytes - payload.length, sizeBytes, payload, 0, payload.length);
   }
 
   private void waitForResolutions(Resolution.Kind kind, int count) {
