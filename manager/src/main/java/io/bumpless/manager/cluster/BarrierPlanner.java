@@ -1,5 +1,7 @@
 package io.bumpless.manager.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.Epoch;
@@ -116,7 +118,7 @@ final class BarrierPlanner {
                           old ->
                               isOldLink
                                   && !findOldUpstream(old.streamId())
-                                      .get(indexesByStream.get(reader.streamId())))
+                                      .get(requireNonNull(indexesByStream.get(reader.streamId()))))
                       .thenComparing(old -> old.groupId() != reader.groupId())
                       .thenComparing(old -> findOldUpstream(old.streamId()).cardinality()))
               .toList();
