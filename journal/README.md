@@ -291,7 +291,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 191: two replicas were never compared](bug-191-two-replicas-never-compared.md)
 - [Bug 192: without `quality_column`, a PMU's flagged values count as good](bug-192-flagged-values-without-quality-column.md)
 - [Bug 194: one wrong worker cost cycles when a change ended the pipelines](bug-194-wrong-worker-and-its-pipeline.md)
-- [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)
 - [Bug 195: A recomputation that agrees discards the recorded outputs](bug-195-agreed-recomputation-discards-recordings.md)
 - [Bug 196: A past shortage of memory fails other components](bug-196-growth-limit-fails-other-components.md)
 - [Bug 197: A second failure drops the logged outputs](bug-197-second-failure-drops-references.md)
@@ -301,3 +300,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 203: An agreed recomputation differs from the delivered outputs](bug-203-recomputation-contradicts-delivered-outputs.md)
 - [Bug 205: Collecting every consumer's outputs overloads the leader](bug-205-collected-outputs-overload-leader.md)
 - [Bug 206: A restarted link passes a disputed tick](bug-206-link-passes-disputed-tick.md)
+- [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)
+- [Bug 210: A late dispute fails the reverted, correct version](bug-210-late-dispute-fails-correct-version.md)
