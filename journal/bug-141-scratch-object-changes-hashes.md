@@ -5,14 +5,12 @@ steps.
 
 **Cause.** An identity hash counts the earlier allocations of its class in the step.
 
-**Fix.** In a step, objects are counted for each chain of constructor and factory calls (`AllocationSites`). Scratch objects then shift no hash that
-another place in the code draws, and have the same hashes whichever step allocates them.
+**Fix.** None. A fix changes the hashes, and an upgrade replays delivered ticks, so it also needs the old formula for the ticks of an earlier release.
 
-Two other ways were rejected. One hash for all objects of a class makes each lookup linear, and would exhaust the budget of components that run today. Numbering
+**Failed attempts.** Counting objects for each chain of constructor and factory calls cured all but growing pools. It was undone, because a model that tested it found two
+worse bugs: the upgrade moved 96 delivered increments to another record, and steps that allocate small objects took 2 to 9 times as long.
+
+One hash for all objects of a class makes each lookup linear, and would exhaust the budget of components that run today. Numbering
 objects at their first `hashCode` call makes the hashes of a reused array of objects depend on which of them earlier steps looked up.
 
-**Still open:** in a pool that grows over several steps, an object's hash depends on how many the pool already had. Only one hash per class would cure that.
-
-**Cost.** Two calls around each such call. Objects that a step allocates have other hashes than in earlier releases, so a `HashSet` of them has another order.
-
-**Test.** `DeterminismTest.lazyScratchObjectChangesNoOtherHash`; `growthOfAScratchPoolChangesNoHash` is expected to fail.
+**Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOtherHash` and `growthOfAScratchPoolChangesNoHash` are expected to fail. `identityHashesEqualThoseOfTheLastRelease` pins the formula.

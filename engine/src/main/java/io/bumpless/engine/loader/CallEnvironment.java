@@ -2,7 +2,6 @@ package io.bumpless.engine.loader;
 
 import io.bumpless.model.Timing;
 import io.bumpless.sdk.Step;
-import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,20 +14,8 @@ final class CallEnvironment {
 
   private static final int CLASS_BUCKET_COUNT = 64;
 
-  /** The multiplicative inverse of {@link #GOLDEN_GAMMA}, modulo 2^64. */
-  private static final long INVERSE_GAMMA = 0xF1DE83E19937733DL;
-
-  /** Outside a step: by class. */
+  /** By class, so that scratch objects that only one replica allocates shift few other hashes. */
   private int @Nullable [] objectCounts;
-
-  /**
-   * In a step: by class and {@link #callPath}. Whether a step allocates scratch objects differs
-   * between replicas, and must not shift the hashes of other objects.
-   */
-  private @Nullable Long2LongCounterMap countsByPath;
-
-  /** A hash of the {@link AllocationSites} that are in progress. */
-  private long callPath;
 
   private @Nullable Timing timing;
   private @Nullable Step step;
@@ -42,8 +29,6 @@ final class CallEnvironment {
     this.step = step;
     randomState = seed;
     objectCounts = null;
-    countsByPath = null;
-    callPath = 0;
     isStopwatchRunning = false;
   }
 
@@ -74,27 +59,12 @@ final class CallEnvironment {
     return mixBits(randomState);
   }
 
-  void enterSite(int siteHash) {
-    callPath = (callPath + siteHash) * GOLDEN_GAMMA;
-  }
-
-  void exitSite(int siteHash) {
-    callPath = callPath * INVERSE_GAMMA - siteHash;
-  }
-
   int drawIdentityHash(int classHash) {
-    if (timing != null) {
-      if (countsByPath == null) {
-        countsByPath = new Long2LongCounterMap(0);
-      }
-      long key = mixBits(callPath + classHash);
-      return (int) mixBits(key + countsByPath.incrementAndGet(key));
-    }
     if (objectCounts == null) {
       objectCounts = new int[CLASS_BUCKET_COUNT];
     }
     long count = ++objectCounts[classHash & (CLASS_BUCKET_COUNT - 1)];
-    return (int) mixBits(((long) classHash << Integer.SIZE) - count);
+    return (int) mixBits(((long) classHash << Integer.SIZE) + (timing == null ? -count : count));
   }
 
   private static long mixBits(long input) {

@@ -35,7 +35,6 @@ final class CallTransform implements CodeTransform {
   private final MethodReference caller;
   private final ClassHierarchy hierarchy;
   private final MethodReferenceBridges bridges;
-  private final AllocationSites sites;
   private final boolean isCompact;
   private boolean followsConstant;
 
@@ -49,7 +48,6 @@ final class CallTransform implements CodeTransform {
     this.caller = caller;
     this.hierarchy = hierarchy;
     this.bridges = bridges;
-    sites = new AllocationSites(caller, hierarchy);
   }
 
   @Override
@@ -63,8 +61,7 @@ final class CallTransform implements CodeTransform {
       }
     }
     switch (element) {
-      case InvokeInstruction call when isCompact -> emitCall(code, call);
-      case InvokeInstruction call -> sites.emitMarkedCall(code, call, () -> emitCall(code, call));
+      case InvokeInstruction call -> emitCall(code, call);
       case InvokeDynamicInstruction call -> emitDynamicCall(code, call);
       default -> {
         if (!isCompact || !(followsConstant || element instanceof NewObjectInstruction)) {

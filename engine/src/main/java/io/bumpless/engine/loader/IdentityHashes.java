@@ -27,14 +27,6 @@ public final class IdentityHashes {
     return Meter.getCurrent().getEnvironment().drawIdentityHash(classHash);
   }
 
-  public static void enterSite(int siteHash) {
-    Meter.getCurrent().getEnvironment().enterSite(siteHash);
-  }
-
-  public static void exitSite(int siteHash) {
-    Meter.getCurrent().getEnvironment().exitSite(siteHash);
-  }
-
   /** Replaces {@link System#identityHashCode}. Objects without an assigned hash share one value. */
   public static int getHash(@Nullable Object object) {
     if (object instanceof Hashed hashed) {

@@ -72,6 +72,7 @@ class DeterminismTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"constructor", "factory", "clone", "array"})
+  @ExpectedToFail("Bug 141: an object's hash counts the earlier allocations of its class")
   void lazyScratchObjectChangesNoOtherHash(String origin) {
     Instance instance =
         TestJars.loadInstance(DeterminismFixtures.LazyScratchType.class, "lazy-scratch", origin);
@@ -87,7 +88,15 @@ class DeterminismTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 141: an object's hash counts the step's earlier allocations at its site")
+  void identityHashesEqualThoseOfTheLastRelease() {
+    Instance instance = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "1");
+
+    // An upgrade replays delivered ticks, so another formula would change their results.
+    assertThat(TestJars.runTextStep(instance, 2)).isEqualTo("-1948514453");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 141: an object's hash counts the earlier allocations of its class")
   void growthOfAScratchPoolChangesNoHash() {
     Instance running = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "1");
     Instance restarted = running.createSibling();
