@@ -39,7 +39,8 @@ record Configuration(int timeBase, List<StationLayout> stations, int dataRate) {
   }
 
   /** Decodes a data frame of {@link #getDataFrameBytes}, positioned after its header. */
-  DataFrame decodeData(ByteBuffer frame) throws MalformedFrameException {
+  DataFrame decodeData(ByteBuffer frame, TimestampRounding rounding)
+      throws MalformedFrameException {
     int fractionField = frame.getInt(Frames.FRACTION_OFFSET);
     int fraction = fractionField & Frames.LOW_24_BITS;
     if (fraction > timeBase) {
@@ -47,11 +48,7 @@ record Configuration(int timeBase, List<StationLayout> stations, int dataRate) {
     }
     long seconds = Integer.toUnsignedLong(frame.getInt(Frames.SECONDS_OFFSET));
     double interval = dataRate > 0 ? (double) timeBase / dataRate : (double) timeBase * -dataRate;
-    // Frames divide the second evenly, and each timestamp is rounded to the time base.
-    double nominalFraction = Math.rint(fraction / interval) * interval;
-    long nextFraction =
-        Math.round(
-            interval + (Math.abs(fraction - nominalFraction) < 1 ? nominalFraction : fraction));
+    long nextFraction = rounding.predictNextFraction(fraction, interval);
     return new DataFrame(
         frame.getChar(Frames.ID_CODE_OFFSET),
         TimeUnit.SECONDS.toMicros(seconds) + Math.round(fraction * 1e6 / timeBase),

@@ -26,6 +26,7 @@ public final class StreamDecoder {
 
   private final Consumer<DataFrame> listener;
   private final Consumer<ByteBuffer> configurationListener;
+  private final TimestampRounding rounding = new TimestampRounding();
   private final ByteBuffer buffer = ByteBuffer.allocate(Frames.MAX_SIZE_BYTES);
   private final AtomicLong dataCount = new AtomicLong();
   private final AtomicLong malformedCount = new AtomicLong();
@@ -145,7 +146,7 @@ public final class StreamDecoder {
 
   private void handleData(ByteBuffer frame) throws MalformedFrameException {
     if (configuration != null) {
-      DataFrame data = configuration.decodeData(frame);
+      DataFrame data = configuration.decodeData(frame, rounding);
       List<Boolean> previousFlags = changeFlags;
       changeFlags = data.getConfigurationChangeFlags();
       if (previousFlags == null || previousFlags.equals(changeFlags)) {

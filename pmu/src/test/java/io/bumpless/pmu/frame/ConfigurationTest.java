@@ -9,14 +9,21 @@ import io.bumpless.pmu.ChannelFile;
 import io.bumpless.pmu.FramePayload;
 import io.bumpless.pmu.TickSampler;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigurationTest {
+  private final TimestampRounding rounding = new TimestampRounding();
+
   @Test
   void eachTickGetsItsLastFrameDespiteMillisecondTimestamps() throws MalformedFrameException {
     Configuration configuration = new Configuration(1000, List.of(), 30);
@@ -25,11 +32,45 @@ class ConfigurationTest {
     for (int milliseconds : new int[] {0, 33, 67, 100, 133, 167, 200, 933, 967}) {
       ByteBuffer frame = ByteBuffer.wrap(SampleFrames.createData(milliseconds, 0));
       sampler
-          .sampleFrame(configuration.decodeData(frame))
+          .sampleFrame(configuration.decodeData(frame, rounding))
           .ifPresent(_ -> sampledMs.add(milliseconds));
     }
 
     assertThat(sampledMs).containsExactly(0, 33, 100, 133, 200, 933);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "60, 30, FLOOR",
+    "60, 30, HALF_UP",
+    "60, 30, CEILING",
+    "120, 60, FLOOR",
+    "120, 60, HALF_UP",
+    "30, 15, FLOOR"
+  })
+  void eachTickGetsItsLastFrameWithAnyRounding(int frameRate, int rateHz, RoundingMode mode)
+      throws MalformedFrameException {
+    Configuration configuration = new Configuration(1000, List.of(), frameRate);
+    Timing timing = new Timing(rateHz, 0, 0);
+    TickSampler sampler = new TickSampler("north", timing);
+    TreeMap<Long, Long> expectedUsByTick = new TreeMap<>();
+    TreeMap<Long, Long> sampledUsByTick = new TreeMap<>();
+    for (int index = 0; index <= frameRate; index++) {
+      int milliseconds =
+          BigDecimal.valueOf(1000L * index).divide(BigDecimal.valueOf(frameRate), mode).intValue();
+      DataFrame frame =
+          configuration.decodeData(
+              ByteBuffer.wrap(SampleFrames.createData(milliseconds, 0)), rounding);
+      expectedUsByTick.put(timing.getTickAt(frame.unixUs() - 100) + 1, frame.unixUs());
+      sampler
+          .sampleFrame(frame)
+          .ifPresent(input -> sampledUsByTick.put(input.tick(), frame.unixUs()));
+    }
+
+    // The first frames reveal the rounding.
+    long firstTick = expectedUsByTick.firstKey() + 2;
+    assertThat(sampledUsByTick.tailMap(firstTick)).isEqualTo(expectedUsByTick.tailMap(firstTick));
+    assertThat(expectedUsByTick).containsAllEntriesOf(sampledUsByTick);
   }
 
   @Test
