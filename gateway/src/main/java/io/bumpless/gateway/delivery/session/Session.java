@@ -18,6 +18,11 @@ final class Session {
   final String client;
   final long sessionId;
   final Int2ObjectHashMap<SubstationRequest.Binding> bindingsByHandle = new Int2ObjectHashMap<>();
+
+  /** The bindings whose substations had reached their limit. They are retried each second. */
+  final Int2ObjectHashMap<SubstationRequest.Binding> deferredBindingsByHandle =
+      new Int2ObjectHashMap<>();
+
   long generation;
   int idleSeconds;
 

@@ -76,7 +76,10 @@ public final class SessionTable {
     return sessionsByClient.values();
   }
 
-  /** Opens a session or replaces its bindings. A rejected request closes the session. */
+  /**
+   * Opens a session or replaces its bindings. A rejected request closes the session, unless only
+   * some of its substations have reached their limit of bindings.
+   */
   void attachSession(String client, SubstationRequest.Attach request)
       throws RequestRejectedException {
     Session previous = touchSession(client, request.sessionId());
@@ -104,13 +107,28 @@ public final class SessionTable {
 
   private void addBindings(Session session, List<Binding> bindings)
       throws RequestRejectedException {
+    Binding deferred = null;
     try {
       for (Binding binding : bindings) {
-        addBinding(session, binding);
+        checkBinding(session, binding);
+        if (!tryAddBinding(session, binding)) {
+          session.deferredBindingsByHandle.put(binding.handle(), binding);
+          deferred = binding;
+        }
       }
     } catch (RequestRejectedException e) {
       closeSession(session.client);
       throw e;
+    }
+    if (deferred != null) {
+      String substation = deferred.substation();
+      if (session.bindingsByHandle.values().stream()
+          .allMatch(binding -> binding.substation().equals(substation))) {
+        closeSession(session.client);
+      }
+      throw new RequestRejectedException(
+          "substation=%s has reached its limit of %d bindings"
+              .formatted(substation, MAX_SESSIONS_PER_SUBSTATION));
     }
   }
 
@@ -122,22 +140,35 @@ public final class SessionTable {
     }
   }
 
-  private void addBinding(Session session, Binding binding) throws RequestRejectedException {
-    if (session.bindingsByHandle.containsKey(binding.handle())) {
+  void retryDeferredBindings() {
+    for (Session session : sessionsByClient.values()) {
+      session
+          .deferredBindingsByHandle
+          .values()
+          .removeIf(binding -> tryAddBinding(session, binding));
+    }
+  }
+
+  private static void checkBinding(Session session, Binding binding)
+      throws RequestRejectedException {
+    if (session.bindingsByHandle.containsKey(binding.handle())
+        || session.deferredBindingsByHandle.containsKey(binding.handle())) {
       throw new RequestRejectedException("handle=" + binding.handle() + " is bound twice");
     }
-    if (session.bindingsByHandle.size() == SubstationRequest.MAX_SUBSTATION_COUNT) {
+    if (session.bindingsByHandle.size() + session.deferredBindingsByHandle.size()
+        == SubstationRequest.MAX_SUBSTATION_COUNT) {
       throw new RequestRejectedException(
           "the session has reached its limit of "
               + SubstationRequest.MAX_SUBSTATION_COUNT
               + " bindings");
     }
+  }
+
+  private boolean tryAddBinding(Session session, Binding binding) {
     List<Receiver> receivers =
         receiversBySubstation.computeIfAbsent(binding.substation(), _ -> new ArrayList<>(1));
     if (receivers.size() == MAX_SESSIONS_PER_SUBSTATION) {
-      throw new RequestRejectedException(
-          "substation=%s has reached its limit of %d bindings"
-              .formatted(binding.substation(), MAX_SESSIONS_PER_SUBSTATION));
+      return false;
     }
     version++;
     receivers.add(new Receiver(session, binding.groupId(), binding.handle()));
@@ -145,6 +176,7 @@ public final class SessionTable {
     session.bindingsByHandle.put(
         binding.handle(),
         new Binding(binding.handle(), binding.groupId(), binding.substation().intern()));
+    return true;
   }
 
   private void closeSession(String client) {

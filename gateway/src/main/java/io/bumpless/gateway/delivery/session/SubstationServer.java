@@ -56,6 +56,7 @@ public final class SubstationServer {
     limiter.startNextSecond();
     earlyReports.startNextSecond();
     sessions.closeIdleSessions();
+    sessions.retryDeferredBindings();
   }
 
   public void handleRequest(String client, SubstationRequest request) {

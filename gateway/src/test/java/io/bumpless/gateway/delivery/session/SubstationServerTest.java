@@ -188,6 +188,29 @@ class SubstationServerTest {
   }
 
   @Test
+  void substationAtItsLimitOfBindingsBlocksNoOtherOfAConcentrator() {
+    List<Binding> bindings = new ArrayList<>();
+    for (int handle = 0; handle < SessionTable.MAX_SESSIONS_PER_SUBSTATION; handle++) {
+      bindings.add(new Binding(handle, 1, "a"));
+    }
+    server.handleRequest("a", new SubstationRequest.Attach(SESSION_ID, 2, bindings));
+    server.handleRequest(
+        "concentrator",
+        new SubstationRequest.Attach(
+            SESSION_ID, 1, List.of(new Binding(0, 1, "a"), new Binding(1, 1, "b"))));
+    assertThat(getRejections())
+        .containsExactly("substation=a has reached its limit of 16 bindings");
+
+    server.handleRequest("concentrator", createInputs(0, 1));
+    server.handleRequest("concentrator", createInputs(1, 1));
+    server.handleRequest("a", new SubstationRequest.Attach(SESSION_ID, 3, List.of()));
+    server.startNextSecond();
+    server.handleRequest("concentrator", createInputs(0, 1));
+
+    assertThat(submittedSubstations).containsExactly("b", "a");
+  }
+
+  @Test
   void dropsResultsOnlyIfThoseOfAnEarlierTickFillTheQueue() {
     maxQueuedCount = 1;
     Session session = sessions.touchSession("a", SESSION_ID);
@@ -304,7 +327,7 @@ class SubstationServerTest {
     return new SubstationRequest.Inputs(SESSION_ID, batch.takeBytes());
   }
 
-  /** Authorizes each client for the substation of its own name. */
+  /** Authorizes each client for the substation of its own name, and the concentrator for all. */
   private final class RecordingTransport implements Transport {
     @Override
     public void send(String peer, TrafficClass trafficClass, Message message) {
@@ -318,7 +341,7 @@ class SubstationServerTest {
 
     @Override
     public boolean mayActFor(String peer, String substation) {
-      return peer.equals(substation);
+      return peer.equals(substation) || peer.equals("concentrator");
     }
   }
 
