@@ -8,12 +8,25 @@ from pathlib import Path
 from unittest import mock
 
 from bumpless import Listener, SubstationClient, wire
+from bumpless.credential import Credential
 
 RATE_HZ = 20
 DEADLINE_US = 100_000
 CURRENT_TICK = 1_000
 GROUP_ID = 1
 PAYLOAD = b"input"
+
+
+class CredentialTest(unittest.TestCase):
+    def test_keeps_the_serials_of_a_deleted_revocation_list(self) -> None:
+        self.enterContext(mock.patch.object(Credential, "_create_context"))
+        self.enterContext(mock.patch.object(Credential, "_read_files", side_effect=[[b"1"], [b"2"], [None]]))
+        self.enterContext(mock.patch("bumpless.credential.parse_revoked_serials", side_effect=set))
+        credential = Credential(Path())
+        for _ in range(2):
+            credential.reload_files()
+            credential.adopt_candidate()
+        self.assertEqual(credential.revoked_serials, set(b"12"))
 
 
 class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
