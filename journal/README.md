@@ -290,10 +290,13 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 190: two replays wait for each other](bug-190-replays-wait-for-each-other.md)
 - [Bug 191: two replicas were never compared](bug-191-two-replicas-never-compared.md)
 - [Bug 192: without `quality_column`, a PMU's flagged values count as good](bug-192-flagged-values-without-quality-column.md)
+- [Bug 193: ticks got the previous PMU frame if timestamps were truncated](bug-193-truncated-pmu-timestamps.md)
 - [Bug 194: one wrong worker cost cycles when a change ended the pipelines](bug-194-wrong-worker-and-its-pipeline.md)
 - [Bug 195: A recomputation that agrees discards the recorded outputs](bug-195-agreed-recomputation-discards-recordings.md)
 - [Bug 196: A past shortage of memory fails other components](bug-196-growth-limit-fails-other-components.md)
 - [Bug 197: A second failure drops the logged outputs](bug-197-second-failure-drops-references.md)
+- [Bug 198: one substation at its limit of bindings locked out a whole concentrator](bug-198-binding-limit-rejects-concentrator.md)
+- [Bug 199: the named groups of a regular expression had another order on each worker](bug-199-order-of-named-groups.md)
 - [Bug 200: A change stays committed while the leader cannot reach the proposer](bug-200-change-stays-committed.md)
 - [Bug 201: A replay across an activation restarts a consumer's recording](bug-201-activation-restarts-recording.md)
 - [Bug 202: A cut names one of two differing states during a move](bug-202-cut-names-differing-state.md)

@@ -12,6 +12,8 @@ For any other session, the gateway remembers the hashes of the recent inputs, an
 
 **Still open:** a client that requests no hashes is still told "accepted" if its colliding input reaches a gateway after that gateway's answer, or
 if it asks a gateway that has restarted since. The answer has no other field that such a client compares.
+A few milliseconds suffice: a model that tested it got 32 such answers in 97 ticks. Inverting the CRC for every input that the gateway has not yet read would instead
+report accepted inputs as refused, and withholding the answer would delay the commands of a sender that skips a tick.
 
 **Cost.** One SHA-256 per input at the client and at each gateway, 8 bytes per logged input, and up to 8 MiB per gateway for sessions without hashes.
 

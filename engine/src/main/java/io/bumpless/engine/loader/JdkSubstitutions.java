@@ -65,6 +65,10 @@ final class JdkSubstitutions {
           new Rule(
               "util.stream.Collectors.toUnmodifiable(Set|Map)",
               convertResult(COLLECTIONS, "replaceFinisher")),
+          new Rule("util.regex.\\w+.namedGroups", convertResult(COLLECTIONS, "sortMap")),
+          new Rule(
+              "(nio.charset.Charset.aliases|util.Locale.getISOCountries\\(L)",
+              convertResult(COLLECTIONS, "sortSet")),
           // Identity hashes
           new Rule("lang.System.identityHashCode", replaceWith(IdentityHashes.class, "getHash")),
           new Rule("lang.Object.hashCode", JdkSubstitutions::emitHashCode),

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collector;
 
 /**
@@ -51,6 +53,14 @@ public final class OrderedCollections {
 
   public static Map<Object, Object> copyMap(Map<?, ?> map) {
     return createMapOfEntries(map.entrySet().toArray(new Map.Entry<?, ?>[0]));
+  }
+
+  public static Set<Object> sortSet(Set<String> names) {
+    return copySet(new TreeSet<>(names));
+  }
+
+  public static Map<Object, Object> sortMap(Map<String, ?> valuesByName) {
+    return copyMap(new TreeMap<>(valuesByName));
   }
 
   /** Replaces the finisher of {@code toUnmodifiableSet} or {@code toUnmodifiableMap}. */

@@ -32,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -105,6 +106,9 @@ final class DeterminismFixtures {
       case "setOf" -> List.of(Set.of(3, 1, 4, 2), Set.of(new Integer[] {3, 1, 4, 2}));
       case "setReference" -> Optional.of(List.of(3, 1, 4, 2, 3)).map(Set::copyOf).orElseThrow();
       case "collector" -> Stream.of(3, 1, 4, 2, 5).collect(Collectors.toUnmodifiableSet());
+      case "namedGroups" ->
+          Pattern.compile("(?<phase>.)(?<bus>.)(?<unit>.)(?<limit>.)(?<gain>.)").namedGroups();
+      case "aliases" -> StandardCharsets.UTF_16BE.aliases();
       case "enumHash" ->
           List.of(
               Phase.A.hashCode(),
