@@ -16,6 +16,9 @@ made each activation of 20 components a second late.
 
 Applying the strict rule to libraries would copy EJML and Commons Math for every component. There, only a known write counts.
 
+**Still open:** the analysis misses lambdas of static initializers, and code behind a library class with a lock. Copies of 60 components made 2 s of cycles late, and 40 copies
+of a 16 MiB constant exhausted the heap.
+
 **Cost.** Fields of the type, and copied classes with all their constants, take memory once per component. Copied classes start uncompiled. The analysis
 of a type that uses EJML took about 1 s on a busy machine, once per JAR and worker.
 

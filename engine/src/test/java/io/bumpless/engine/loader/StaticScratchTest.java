@@ -31,8 +31,10 @@ import org.ejml.data.DMatrixRMaj;
 import org.ejml.dense.row.CommonOps_DDRM;
 import org.ejml.simple.SimpleMatrix;
 import org.example.library.Buffers;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class named Writes* modifies the content of a static field. One named Reads* does not. */
 class StaticScratchTest {
@@ -45,6 +47,23 @@ class StaticScratchTest {
     assertThat(code.hasStaticScratch())
         .as(type.getSimpleName())
         .isEqualTo(type.getSimpleName().startsWith("Writes"));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 58: the analysis does not follow the lambdas of static initializers")
+  void findsAWriteInAStaticComparator() {
+    String name = ComparatorType.class.getName().replace('.', '/');
+
+    assertThat(ReachableCode.analyzeClass(CodeArchive.openClassPath(), name).hasStaticScratch())
+        .isTrue();
+  }
+
+  public static final class ComparatorType {
+    private static final double[] VALUES = {1, 2};
+    private static final Comparator<Double> ORDER =
+        Comparator.comparingDouble(value -> VALUES[0] += value);
+
+    final int result = ORDER.compare(1.0, 2.0);
   }
 
   static Stream<Class<?>> listTypes() {
