@@ -305,3 +305,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 206: A restarted link passes a disputed tick](bug-206-link-passes-disputed-tick.md)
 - [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)
 - [Bug 210: A late dispute fails the reverted, correct version](bug-210-late-dispute-fails-correct-version.md)
+- [Bug 204: `node add` fails halfway without another node's credential](bug-204-node-add-needs-other-credentials.md)

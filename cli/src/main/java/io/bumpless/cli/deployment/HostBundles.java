@@ -50,9 +50,11 @@ public final class HostBundles {
     Path hostsDirectory = getHostsDirectory(directory);
     for (Member node : cluster.members()) {
       ClusterDirectory bundle = new ClusterDirectory(hostsDirectory.resolve(node.host()));
-      copyCredential(
-          directory.getCredentialDirectory(node.name()),
-          bundle.getCredentialDirectory(node.name()));
+      Path credentialDirectory = directory.getCredentialDirectory(node.name());
+      // An administrator may keep a node's key only on that node's machine.
+      if (Files.isDirectory(credentialDirectory)) {
+        copyCredential(credentialDirectory, bundle.getCredentialDirectory(node.name()));
+      }
       DurableFiles.copyFile(directory.getClusterFile(), bundle.getClusterFile());
       DurableFiles.writeFile(
           getUnitFile(bundle, node),

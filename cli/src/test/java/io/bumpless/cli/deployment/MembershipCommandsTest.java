@@ -93,6 +93,29 @@ class MembershipCommandsTest {
   }
 
   @Test
+  void addsANodeWithoutTheCredentialOfAnother() throws IOException {
+    Path inventory =
+        Files.writeString(
+            directory.resolve("inventory.yaml"),
+            """
+            nodes:
+              - {name: m, role: manager, host: 127.0.0.2}
+              - {name: g, role: gateway, host: 127.0.0.2}
+              - {name: w, role: worker, host: 127.0.0.3}
+            """);
+    String option = "--cluster=" + directory;
+    runCommand("cluster", "create", inventory, option).assertExitCode(0);
+    Files.move(directory.resolve("credentials/m"), directory.resolve("moved"));
+
+    runCommand("node", "add", "worker", "x", "--host=127.0.0.4", option).assertExitCode(0);
+
+    assertThat(directory.resolve("hosts/127.0.0.4/credentials/x/key.pem")).exists();
+    assertThat(
+            new ClusterDirectory(directory.resolve("hosts/127.0.0.2")).readCluster().getRevision())
+        .isEqualTo(1);
+  }
+
+  @Test
   void updatesHostBundlesAndRefusesInvalidRequests() throws IOException {
     Path inventory =
         Files.writeString(
