@@ -16,3 +16,8 @@ needs live inputs, because a consumer may reject samples.
 
 A model that tested the fix found that a pause of 3 s gave an old failure a new first tick, which reverted a good change of its producer. An earlier lasting failure
 that the workers still report now rules that out (`blamesNoProducerForAConsumerThatFailedBeforeItsChange`). Workers forget it when they all restart.
+
+That model also found two consumers that were not checked. One required its input to carry the current tick, so it rejected the live inputs, which are of earlier ticks.
+Now it suffices that they exist, and that the consumer accepts the control inputs of [bug 176](bug-176-consumer-check-rolls-back-valid-edit.md). Such a consumer may also accept
+the new outputs at their earlier tick, since a producer can copy that from its input (`checksAConsumerThatRequiresAnInputOfItsOwnTick`).
+The other read a delayed input. That is open, with no attempt: its region is outside the change (`checksTheConsumerOfADelayedInput` is expected to fail).

@@ -25,3 +25,10 @@ automatic revert failed 14 cycles of that run, mixed no versions and kept the co
 declared format.
 
 **Test.** `FailingComponentTest.keepsCommandingWhenAMigrationFailsAfterTheCommit`. `failsNoCycleWhenAMigrationFailsAfterTheCommit` is expected to fail.
+
+A model that tested the fix found two cases without a revert. With one of two replicas down, the other was no majority. A failed migration now counts if
+a quorum reports it, and every replica that is up (`revertsAFailedMigrationWhileOneOfTwoReplicasIsDown`).
+
+The other case is open: a second component of the change has migrated, and its old version cannot migrate back, so the revert is rolled back
+(`revertsAFailedMigrationBesideASuccessfulOne` is expected to fail). Reverting only the failed component would run a mix of versions that nobody has submitted, and
+`--restore-state` discards the other's newer state. Neither was built, so an operator chooses.

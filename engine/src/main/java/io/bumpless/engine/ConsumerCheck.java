@@ -20,7 +20,8 @@ final class ConsumerCheck {
    * Rehearsed inputs are of later ticks than live ones, and a consumer may reject that mixture. The
    * control has the same mixture, so only the change can make a difference.
    *
-   * @throws ComponentException if it fails at every tick whose live and control inputs it accepts
+   * @throws ComponentException if it fails at every tick that has live inputs, and whose control
+   *     inputs it accepts
    */
   static Rehearsal.Result checkInputs(
       Instance consumer,
@@ -47,10 +48,24 @@ final class ConsumerCheck {
         Value controlOutput = stepCounterpart(control, given, controlTicks.get(index), threadCpuNs);
         controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
         // An output without a live counterpart was computed from samples.
-        if (stepCounterpart(live, given, liveTicks.get(index), threadCpuNs) != null
-            && controlOutput != null) {
+        if (!hasSameKinds(given, liveTicks.get(index))) {
+          continue;
+        }
+        boolean acceptsLive =
+            stepCounterpart(live, given, liveTicks.get(index), threadCpuNs) != null;
+        if (controlOutput != null) {
           failure = outcome.failure();
-          hasSucceeded |= failure == null;
+          // A consumer that rejects live inputs may compare their tick with its own. The new
+          // outputs may carry that earlier tick too.
+          hasSucceeded |=
+              failure == null
+                  || (!acceptsLive
+                      && acceptsInputs(
+                          consumer,
+                          base,
+                          given.tick() - ticks.size(),
+                          given.inputs(),
+                          threadCpuNs));
         }
       }
     }
@@ -67,11 +82,26 @@ final class ConsumerCheck {
       Rehearsal.TickInputs given,
       Rehearsal.TickInputs counterpart,
       LongSupplier threadCpuNs) {
-    if (IntStream.range(0, given.inputs().length)
-        .anyMatch(input -> given.inputs()[input].kind() != counterpart.inputs()[input].kind())) {
+    if (!hasSameKinds(given, counterpart)) {
       return null;
     }
     Fork.Outcome outcome = fork.stepRunningCode(given.tick(), counterpart.inputs(), threadCpuNs);
     return outcome.failure() == null ? outcome.output() : null;
+  }
+
+  private static boolean hasSameKinds(Rehearsal.TickInputs first, Rehearsal.TickInputs second) {
+    return IntStream.range(0, first.inputs().length)
+        .allMatch(input -> first.inputs()[input].kind() == second.inputs()[input].kind());
+  }
+
+  private static boolean acceptsInputs(
+      Instance consumer,
+      @Nullable FrozenTables base,
+      long tick,
+      Value[] inputs,
+      LongSupplier threadCpuNs) {
+    try (Fork fork = new Fork(consumer::createComponent, base)) {
+      return fork.stepRunningCode(tick, inputs, threadCpuNs).failure() == null;
+    }
   }
 }

@@ -89,6 +89,75 @@ class ConsumerRehearsalTest {
     assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "output_bytes, 16, ROLLED_BACK",
+    "output_bytes, 32, APPLIED",
+    "copies, true, APPLIED"
+  })
+  void checksAConsumerThatRequiresAnInputOfItsOwnTick(
+      String parameter, String value, ChangeState expected) {
+    byte[] jar = DefectiveArtifact.createJar(TickCheckType.class);
+    String sha256 = Sha256.computeHex(jar);
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(sha256, jar));
+    fixture.applyNetwork(createTickCheckNetwork(sha256, Map.of()));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change =
+        fixture.applyNetwork(createTickCheckNetwork(sha256, Map.of(parameter, value)));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 146: the consumer of a delayed input is not checked")
+  void checksTheConsumerOfADelayedInput() {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.callStateService(
+        service -> service.startRestore(new RestoreRequest("change-1", List.of(), List.of())));
+    fixture.applyNetwork(createDelayedNetwork(24));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.applyNetwork(createDelayedNetwork(16)).state())
+        .isEqualTo(ChangeState.ROLLED_BACK);
+  }
+
+  private static Network createDelayedNetwork(int producerBytes) {
+    ComponentDefinition consumer =
+        new ComponentDefinition(
+            "consumer",
+            FixedSizeType.NAME,
+            SHA256,
+            "1",
+            List.of("north"),
+            List.of("producer"),
+            200,
+            new TreeMap<>(Map.of("input_bytes", "24", "output_bytes", "8")),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        List.of(
+            new ComponentSpec(consumer, 3, List.of()),
+            createComponent("producer", "north", 0, producerBytes)));
+  }
+
+  private static Network createTickCheckNetwork(String sha256, Map<String, String> producerParams) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        Stream.of(
+                Probes.createDefinition("source", "1", "north", 200, Map.of()),
+                Probes.createDefinition("producer", "1", "source", 200, producerParams),
+                Probes.createDefinition(
+                    "consumer", "1", "producer", 200, Map.of("input_bytes", "24")))
+            .map(definition -> new ComponentSpec(definition.withArtifact(sha256), 3, List.of()))
+            .toList());
+  }
+
   private static Network createStampNetwork(String sha256, String version) {
     return new Network(
         NetworkGenerator.TIMING,

@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +63,31 @@ class FailingComponentTest {
     assertThat(revert.activationTick() - changes.get(1).activationTick()).isLessThan(40);
 
     assertThat(listProblemKinds(fixture)).isEmpty();
+  }
+
+  @Test
+  void revertsAFailedMigrationWhileOneOfTwoReplicasIsDown() {
+    List<SimulatedNode> workers = fixture.getNodes(NodeRole.WORKER);
+    List<String> hosts = workers.stream().limit(2).map(SimulatedNode::getName).toList();
+    fixture.applyNetwork(pinComponent(createNetwork(1, 0), hosts));
+    fixture.waitForNextCut();
+    workers.getFirst().crash();
+
+    applyFailingMigration(limitTick -> pinComponent(createNetwork(2, limitTick), hosts));
+
+    assertThat(listRevertStates()).contains(ChangeState.APPLIED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 8: the revert is rolled back if another component cannot migrate back")
+  void revertsAFailedMigrationBesideASuccessfulOne() {
+    fixture.applyNetwork(addSecondComponent(createNetwork(1, 0), createNetwork(1, 0)));
+
+    applyFailingMigration(
+        limitTick ->
+            addSecondComponent(createNetwork(2, limitTick), createNetwork(2, Long.MAX_VALUE)));
+
+    assertThat(listRevertStates()).contains(ChangeState.APPLIED);
   }
 
   @Test
@@ -230,8 +256,14 @@ class FailingComponentTest {
 
   private Network failMigration(Network first) {
     fixture.applyNetwork(first);
+    Network network = applyFailingMigration(limitTick -> createNetwork(2, limitTick));
+    fixture.waitForNextCut();
+    return network;
+  }
+
+  private Network applyFailingMigration(LongFunction<Network> networkByLimitTick) {
     long limitTick = getCurrentTick() + 100;
-    Network network = createNetwork(2, limitTick);
+    Network network = networkByLimitTick.apply(limitTick);
     ChangeStatus change =
         fixture.applyHeldNetwork(
             network,
@@ -240,8 +272,44 @@ class FailingComponentTest {
                     () -> getCurrentTick() >= limitTick - 1, Duration.ofSeconds(10)),
             () -> {});
     assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
-    fixture.waitForNextCut();
     return network;
+  }
+
+  private List<ChangeState> listRevertStates() {
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    return fixture.callLeader(service -> service.listChanges(0, 10)).stream()
+        .filter(change -> !change.revertedId().isEmpty())
+        .map(ChangeStatus::state)
+        .toList();
+  }
+
+  private static Network pinComponent(Network network, List<String> hosts) {
+    ComponentDefinition definition = network.components().getFirst().definition();
+    return new Network(
+        network.timing(),
+        network.substations(),
+        List.of(new ComponentSpec(definition, hosts.size(), hosts)));
+  }
+
+  /** Adds the component of {@code template} to {@code network}, under another name. */
+  private static Network addSecondComponent(Network network, Network template) {
+    ComponentDefinition old = template.components().getFirst().definition();
+    ComponentDefinition second =
+        new ComponentDefinition(
+            "second",
+            old.type(),
+            old.artifactSha256(),
+            old.version(),
+            old.inputs(),
+            old.delayedInputs(),
+            old.wcetUs(),
+            old.params(),
+            old.onFailedInput(),
+            old.stepWhenAbsent());
+    return new Network(
+        network.timing(),
+        network.substations(),
+        List.of(network.components().getFirst(), new ComponentSpec(second, 3, List.of())));
   }
 
   private long getCurrentTick() {

@@ -2,9 +2,12 @@ package io.bumpless.simulator;
 
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Input;
 import io.bumpless.sdk.Setup;
 
-/** Writes {@code output_bytes}, and throws if its input is shorter than {@code input_bytes}. */
+/**
+ * Writes {@code output_bytes}, and throws if its last input is shorter than {@code input_bytes}.
+ */
 public final class FixedSizeType implements ComponentType {
   static final String NAME = "fixed-size";
 
@@ -21,7 +24,8 @@ public final class FixedSizeType implements ComponentType {
     int inputBytes = (int) setup.getParameters().getLong("input_bytes", 0, 64);
     int outputBytes = (int) setup.getParameters().getLong("output_bytes", 0, 64);
     return step -> {
-      long value = inputBytes == 0 ? 0 : step.getInput(0).getLong(inputBytes - Long.BYTES);
+      Input last = step.getInput(step.getInputCount() - 1);
+      long value = inputBytes == 0 || !last.isPresent() ? 0 : last.getLong(inputBytes - Long.BYTES);
       int sizeBytes = outputBytes == INPUT_SIZE ? step.getInput(0).getSizeBytes() : outputBytes;
       step.getOutput().allocate(sizeBytes).setLong(0, value);
     };

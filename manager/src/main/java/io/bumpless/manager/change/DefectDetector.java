@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -108,7 +109,8 @@ final class DefectDetector {
                   || earlier.worker().equals(report.worker()));
       concurrent.add(report);
       // A failure is deterministic, but one slow replica may be a slow machine.
-      if (2 * concurrent.size() > replicaCount && (isFailing || concurrent.size() > 1)) {
+      if ((2 * concurrent.size() > replicaCount && (isFailing || concurrent.size() > 1))
+          || isUnmigratedEverywhere(component, concurrent)) {
         StepStatistics.Problem first = concurrent.getFirst().problem();
         String description =
             "%s %s on %d of %d replicas from tick %d: %s"
@@ -124,6 +126,21 @@ final class DefectDetector {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns true if {@code reports} show a failed migration on a quorum, and on all that are up.
+   */
+  private boolean isUnmigratedEverywhere(DeployedComponent component, List<Report> reports) {
+    Set<String> workers =
+        reports.stream()
+            .filter(report -> report.isOngoingFailure() && report.isUnmigrated())
+            .map(Report::worker)
+            .collect(Collectors.toSet());
+    return component.hosting().hasQuorum(workers::contains)
+        && component.hosting().targets().stream()
+            .filter(observation::isUp)
+            .allMatch(workers::contains);
   }
 
   /**
