@@ -18,7 +18,7 @@ the discarded state was retained. So a discarded snapshot is no longer written, 
 
 **Cost.** Node protocol 3.
 
-**Tests.** `GrowthGuardTest`, and `MigrationAdmissionTest`, in which `stopsGrowthAtTheMemoryOfAWorker` is expected to fail.
+**Tests.** `GrowthGuardTest`, `CrashDisputeTest`, `CheckpointStoreTest`, and `MigrationAdmissionTest`, in which `stopsGrowthAtTheMemoryOfAWorker` is expected to fail.
 
 In two runs of three workers that shared 1.5 GiB, the component was failed and no worker stopped. Another region missed 0 of 1,392 cycles in one, and 89 of 1,399
 in the other, beside a build on the same cores.

@@ -79,6 +79,18 @@ class AutomaticRevertTest {
   }
 
   @Test
+  void safeguardIgnoresAnUnchangedProducerInTheChangedRegion() {
+    enableSafeguard(Safeguard.AUTO_REVERT);
+    cluster.network.getComponent("control-0").version = "2";
+    cluster.applyChange("consumer");
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(10);
+
+    assertThat(cluster.getComponent("control-0").spec().definition().version()).isEqualTo("2");
+  }
+
+  @Test
   void failingConsumerRevertsOnlyTheLastChangeOfItsProducer() {
     enableSafeguard(Safeguard.AUTO_REVERT);
     applyUpgrade(0);

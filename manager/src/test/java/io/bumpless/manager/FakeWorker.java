@@ -41,6 +41,7 @@ final class FakeWorker implements Role {
   long checkpointTick;
   long clusterRevision;
   StepStatistics steps = StepStatistics.EMPTY;
+  List<StreamReport.Position> crashes = List.of();
   long rehearsalDigest;
   long assignedUnixUs;
   WorkerAssignment assignment;
@@ -125,7 +126,7 @@ final class FakeWorker implements Role {
             laggingIds,
             new int[0],
             new int[0],
-            List.of(),
+            crashes,
             List.of(),
             List.of(),
             StreamReport.EMPTY,

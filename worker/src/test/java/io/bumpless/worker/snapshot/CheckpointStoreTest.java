@@ -7,6 +7,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.scheduling.Pacer;
@@ -93,6 +94,25 @@ class CheckpointStoreTest {
     assertThat(getStore().getTicks(OTHER_STREAM_ID)).containsExactly(TICK);
   }
 
+  @Test
+  void writerClosesADiscardedImageWithoutReadingTheRest() throws IOException {
+    Environment environment = roles.getLast().environment;
+    CheckpointWriter writer =
+        new CheckpointWriter(
+            environment, getStore(), new Pacer(environment.clock(), environment.scheduler()));
+    LargeImage image = new LargeImage();
+    List<String> fileNames = node.getStorage().list("");
+    node.execute(() -> writer.write(image));
+    assertThat(simulation.runUntil(() -> image.readBytes > 0, Duration.ofSeconds(1))).isTrue();
+
+    node.execute(() -> writer.discardPendingImages(image.getStreamId()));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(image.isClosed).isTrue();
+    assertThat(image.readBytes).isLessThan(image.getSizeBytes() / 2);
+    assertThat(node.getStorage().list("")).isEqualTo(fileNames);
+  }
+
   private void restartNode() {
     restartNode(-1);
   }
@@ -107,6 +127,45 @@ class CheckpointStoreTest {
 
   private CheckpointStore getStore() {
     return roles.getLast().store;
+  }
+
+  private static final class LargeImage implements SnapshotImage {
+    long readBytes;
+    boolean isClosed;
+
+    @Override
+    public int getStreamId() {
+      return REVOKED_STREAM_ID;
+    }
+
+    @Override
+    public long getTick() {
+      return TICK + 1;
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return 8 << 20;
+    }
+
+    @Override
+    public Scheduler.Lane getLane() {
+      return Scheduler.Lane.DISK;
+    }
+
+    @Override
+    public boolean read(long offset, byte[] target, int targetOffset, int length) {
+      readBytes += length;
+      return true;
+    }
+
+    @Override
+    public void release(long offset) {}
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
   }
 
   private final class StoreRole implements Role {
