@@ -9,5 +9,8 @@ the state behind those outputs.
 **Open.** One attempt logged the disputed output as failed and kept the step. Across revisions, that gave a correcting change a state with failed steps
 (`EpochBarrierTest`). Within one revision, no test showed any effect, so it was removed.
 
-**Test.** None. Two directed tests with differences at single ticks did not show it. The run was seed 1065, with `DefectScenario` changed to give `DIVERGE_IN_FIELD`
-to the estimator too, unless the remedy is a reset or a removal.
+A directed test shows it with one component and no change in progress. The gateways lose the frames of the two ticks that differ, and the delayed input
+accepts the later ones. After the resolution and a correcting change, the step count that the other region reads goes backwards.
+Untried: log an output without a quorum before the accepted end as failed, and keep its step.
+
+**Test.** `SkippedDisputeTest`, which is expected to fail, with three seeds.

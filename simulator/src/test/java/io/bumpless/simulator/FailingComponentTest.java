@@ -79,9 +79,12 @@ class FailingComponentTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 8: the revert is rolled back if another component cannot migrate back")
+  @ExpectedToFail("Bug 8: no revert is applied if another component of the change refuses it")
   void revertsAFailedMigrationBesideASuccessfulOne() {
-    fixture.applyNetwork(addSecondComponent(createNetwork(1, 0), createNetwork(1, 0)));
+    fixture.applyNetwork(
+        addSecondComponent(
+            createNetwork(1, 0),
+            createNetwork(1, Map.of("limit_tick", "0", "is_first", "true"), SHA256)));
 
     applyFailingMigration(
         limitTick ->
