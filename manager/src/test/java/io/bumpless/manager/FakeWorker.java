@@ -160,7 +160,8 @@ final class FakeWorker implements Role {
         List.of(),
         0,
         steps,
-        clusterRevision);
+        clusterRevision,
+        List.of());
   }
 
   private boolean isRehearsed(WorkerAssignment.ComponentPlan plan) {

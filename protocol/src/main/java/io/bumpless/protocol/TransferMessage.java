@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,10 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
   }
 
   /** A component's state after {@code tick}. */
-  record Image(int streamId, long tick, long sizeBytes) {}
+  record Image(int streamId, long tick, long sizeBytes) {
+    public static final Comparator<Image> NEWEST_FIRST =
+        Comparator.comparingLong(Image::tick).reversed().thenComparingInt(Image::streamId);
+  }
 
   /** Asks for the {@link Position} of running replicas whose route has {@code generation}. */
   record GetPosition(long transferId, List<Integer> streamIds, long generation)
@@ -72,4 +76,13 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
 
   /** Frees the images of a finished or cancelled transfer. */
   record Close(long transferId) implements Request {}
+
+  /** Asks for the {@link ArchivePage} that follows {@code cursor}, or for the first one. */
+  record ListArchive(long transferId, @Nullable Image cursor) implements Request {}
+
+  /** Archived snapshots, in the order of {@link Image#NEWEST_FIRST}. */
+  record ArchivePage(long transferId, List<Image> images, boolean isLast) implements Reply {}
+
+  /** Asks for those of {@code images} that the receiver has archived. */
+  record OpenArchived(long transferId, List<Image> images) implements Request {}
 }

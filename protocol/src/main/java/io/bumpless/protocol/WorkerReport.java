@@ -28,6 +28,7 @@ public sealed interface WorkerReport extends Message {
    *     ascending order of their streams
    * @param divergenceCount entries, since the restart, whose copies differed
    * @param clusterRevision the revision of this worker's cluster file
+   * @param pendingArchiveSources the workers whose archived snapshots this one has yet to copy
    */
   record Status(
       long sequence,
@@ -43,7 +44,8 @@ public sealed interface WorkerReport extends Message {
       List<StateSize> stateSizes,
       long divergenceCount,
       StepStatistics steps,
-      long clusterRevision)
+      long clusterRevision,
+      List<String> pendingArchiveSources)
       implements WorkerReport {
     /** Returns the passed rehearsal of a component, or null. */
     public @Nullable Rehearsal findRehearsal(int streamId) {

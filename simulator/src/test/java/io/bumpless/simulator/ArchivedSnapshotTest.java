@@ -3,35 +3,131 @@ package io.bumpless.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.NodeRole;
-import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import io.bumpless.worker.snapshot.CheckpointArchive;
+import io.bumpless.worker.snapshot.CheckpointFile;
+import io.bumpless.worker.snapshot.CheckpointStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchivedSnapshotTest {
-  private final FaultFixture fixture = new FaultFixture(1, 3);
-  private final Testbed testbed = fixture.testbed;
+  /** No component of the network has this stream, as after its removal. */
+  private static final int REMOVED_STREAM_ID = 900;
 
-  @Test
-  @ExpectedToFail("Bug 189: a worker with an empty disk copies no archived snapshots")
-  void survivesReimagingEveryWorkerInTurn() throws IOException {
+  private final FaultFixture fixture = new FaultFixture(1, 4);
+  private final Testbed testbed = fixture.testbed;
+  private final List<String> workers = testbed.getNames(NodeRole.WORKER);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @BeforeEach
+  void applyNetwork() {
     fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
     fixture.waitForCutAfter(0);
-    List<String> workers = testbed.getNames(NodeRole.WORKER);
+  }
+
+  @Test
+  void survivesReimagingEveryWorkerInTurn() throws IOException {
     for (String worker : workers) {
+      archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
+    }
+    List<TransferMessage.Image> images = new ArrayList<>();
+    for (String worker : workers) {
+      images.addAll(listImages(worker));
       waitUntilSafeToStop(worker);
-      archiveSnapshots(fixture.simulation.getNode(worker));
+      fixture.restartNodes(List.of(worker));
     }
 
+    reimageWorkers();
+
+    assertThat(images).isNotEmpty();
+    for (TransferMessage.Image image : images) {
+      assertThat(countCopies(image)).as("copies of %s", image).isGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void keepsTwoCopiesOfARemovedComponentsSnapshotsAcrossPages() throws IOException {
+    List<TransferMessage.Image> images = createImages(2500);
+    writeArchive(workers.get(0), images.subList(0, 1500));
+    writeArchive(workers.get(1), images);
+    writeArchive(workers.get(2), images.subList(1500, 2500));
+
+    reimageWorkers();
+
+    List<Long> ticks = new ArrayList<>();
+    for (String worker : workers) {
+      for (CheckpointFile.Image image : openArchive(worker).findArchivedImages(images)) {
+        byte[] bytes = new byte[Long.BYTES];
+        assertThat(image.read(0, bytes, 0, bytes.length)).isTrue();
+        image.close();
+        assertThat(ByteBuffer.wrap(bytes).getLong()).isEqualTo(image.getTick());
+        ticks.add(image.getTick());
+      }
+    }
+    assertThat(ticks.stream().sorted())
+        .containsExactlyElementsOf(
+            images.stream()
+                .flatMap(image -> List.of(image.tick(), image.tick()).stream())
+                .toList());
+  }
+
+  @Test
+  void refusesToStopTheLastHolderUntilARestartedCopyHasFinished() throws IOException {
+    List<TransferMessage.Image> images = createImages(3);
+    writeArchive(workers.get(0), images);
+    writeArchive(workers.get(1), images);
+    Runnable removeFilter =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter((_, _, message) -> !(message instanceof TransferMessage.OpenArchived));
+    waitUntilSafeToStop(workers.get(0));
+    fixture.replaceDisk(workers.get(0));
+    fixture.runSeconds(10);
+    fixture.restartNodes(List.of(workers.get(0)));
+    fixture.runSeconds(20);
+
+    assertThat(testbed.isSafeToStop(workers.get(1))).isFalse();
+    fixture.waitForProblem(Problem.Kind.SAVED_STATE_MISSING);
+
+    removeFilter.run();
+    waitUntilSafeToStop(workers.get(1));
+    assertThat(listImages(workers.get(0))).containsAll(images);
+  }
+
+  @Test
+  void skipsACorruptSnapshot() throws IOException {
+    List<TransferMessage.Image> images = createImages(3);
+    writeArchive(workers.get(1), images);
+    Storage storage = fixture.simulation.getNode(workers.get(1)).getStorage();
+    try (StorageFile file =
+        storage.open(storage.list("archived-").getFirst(), Storage.AccessPattern.RANDOM)) {
+      file.write(0, ByteBuffer.wrap(new byte[] {1}));
+    }
+    waitUntilSafeToStop(workers.get(0));
+    fixture.replaceDisk(workers.get(0));
+
+    waitUntilSafeToStop(workers.get(1));
+
+    assertThat(listImages(workers.get(0))).containsExactly(images.get(2), images.get(1));
+  }
+
+  private void reimageWorkers() {
     for (String worker : workers) {
       waitUntilSafeToStop(worker);
       fixture.replaceDisk(worker);
     }
-
-    assertThat(workers)
-        .flatMap(worker -> fixture.simulation.getNode(worker).getStorage().list("archived-"))
-        .isNotEmpty();
+    workers.forEach(this::waitUntilSafeToStop);
   }
 
   private void waitUntilSafeToStop(String worker) {
@@ -39,12 +135,59 @@ class ArchivedSnapshotTest {
     testbed.waitUntil(() -> testbed.isSafeToStop(worker), () -> worker + " is not safe to stop");
   }
 
-  /** The worker would do so itself only after 85 minutes. */
-  private static void archiveSnapshots(SimulatedNode worker) throws IOException {
-    worker.crash();
-    for (String name : worker.getStorage().list("checkpoint-")) {
-      worker.getStorage().rename(name, "archived-" + name);
+  private int countCopies(TransferMessage.Image image) throws IOException {
+    int copyCount = 0;
+    for (String worker : workers) {
+      copyCount += openArchive(worker).findArchivedImages(List.of(image)).size();
     }
-    worker.start();
+    return copyCount;
+  }
+
+  private List<TransferMessage.Image> listImages(String worker) throws IOException {
+    return openArchive(worker)
+        .listArchivedImages(new TransferMessage.ListArchive(0, null), Integer.MAX_VALUE)
+        .images();
+  }
+
+  private static List<TransferMessage.Image> createImages(int imageCount) {
+    return LongStream.rangeClosed(1, imageCount)
+        .mapToObj(tick -> new TransferMessage.Image(REMOVED_STREAM_ID, tick, Long.BYTES))
+        .toList();
+  }
+
+  /** Archives {@code images}, each of which holds its tick. */
+  private void writeArchive(String worker, List<TransferMessage.Image> images) throws IOException {
+    waitUntilSafeToStop(worker);
+    fixture.simulation.getNode(worker).crash();
+    CheckpointFile.Writer file = new CheckpointFile.Writer(createEnvironment(worker));
+    for (TransferMessage.Image image : images) {
+      file.startImage(image.streamId(), image.tick(), image.sizeBytes());
+      file.writeBlocks(
+          ByteBuffer.allocate(Long.BYTES).putLong(image.tick()).array(), 0, Long.BYTES);
+    }
+    openArchive(worker).addCopiedFile(file);
+    fixture.simulation.getNode(worker).start();
+  }
+
+  private CheckpointArchive openArchive(String worker) {
+    return new CheckpointStore(createEnvironment(worker)).getArchive();
+  }
+
+  private Environment createEnvironment(String worker) {
+    return new Environment(
+        worker, null, null, null, fixture.simulation.getNode(worker).getStorage(), random);
+  }
+
+  /** The worker would do so itself only after 85 minutes. */
+  private static void archiveSnapshots(Storage storage) throws IOException {
+    for (String name : storage.list("checkpoint-")) {
+      try (StorageFile source = storage.open(name, Storage.AccessPattern.RANDOM);
+          StorageFile target = storage.open("archived-" + name, Storage.AccessPattern.RANDOM)) {
+        ByteBuffer content = ByteBuffer.allocate((int) source.getSize());
+        source.read(0, content);
+        target.write(0, content.flip());
+        target.sync();
+      }
+    }
   }
 }

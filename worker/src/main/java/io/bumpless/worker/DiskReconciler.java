@@ -6,6 +6,7 @@ import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.worker.transfer.ArchiveRepair;
 import io.bumpless.worker.transfer.SnapshotRepair;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,11 +28,13 @@ final class DiskReconciler {
   private final ReplicaServices services;
   private final CheckpointStore store;
   private final SnapshotRepair repair;
+  private final ArchiveRepair archiveRepair;
 
   private final DeferredReplacements deferredReplacements = new DeferredReplacements();
   private @Nullable WorkerAssignment assignment;
 
-  DiskReconciler(ReplicaSet replicas) {
+  DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
+    this.archiveRepair = archiveRepair;
     this.replicas = replicas;
     services = replicas.getServices();
     store = services.store();
@@ -64,6 +67,7 @@ final class DiskReconciler {
     }
     store.raiseGeneration(newestGeneration);
     store.retainComponents(streamIds::contains);
+    archiveRepair.setAssignedStreams(streamIds);
     services.jobs().scheduleBookkeeping(this::reconcileSnapshots);
   }
 

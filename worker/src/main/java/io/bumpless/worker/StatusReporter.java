@@ -3,6 +3,7 @@ package io.bumpless.worker;
 import io.bumpless.runtime.Environment;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.region.StatusBuilder;
+import io.bumpless.worker.transfer.ArchiveRepair;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,18 @@ final class StatusReporter {
   private final Environment environment;
   private final ReplicaSet replicas;
   private final LongSupplier assignmentVersion;
+  private final ArchiveRepair archiveRepair;
   private final long incarnation;
   private @Nullable String manager;
   private long sequence;
   private boolean isReportScheduled;
 
-  StatusReporter(Environment environment, ReplicaSet replicas, LongSupplier assignmentVersion) {
+  StatusReporter(
+      Environment environment,
+      ReplicaSet replicas,
+      LongSupplier assignmentVersion,
+      ArchiveRepair archiveRepair) {
+    this.archiveRepair = archiveRepair;
     this.environment = environment;
     this.replicas = replicas;
     this.assignmentVersion = assignmentVersion;
@@ -58,7 +65,13 @@ final class StatusReporter {
       replicas.collectStatus(status);
       environment
           .transport()
-          .send(manager, status.build(sequence, incarnation, assignmentVersion.getAsLong()));
+          .send(
+              manager,
+              status.build(
+                  sequence,
+                  incarnation,
+                  assignmentVersion.getAsLong(),
+                  archiveRepair.getPendingSources()));
     }
   }
 }

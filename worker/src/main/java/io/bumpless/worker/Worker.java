@@ -21,6 +21,7 @@ import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.shadow.ShadowRuns;
 import io.bumpless.worker.snapshot.StateOperations;
+import io.bumpless.worker.transfer.ArchiveRepair;
 import io.bumpless.worker.transfer.ExportCopier;
 import io.bumpless.worker.transfer.ImageServer;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class Worker implements Role {
   private final ImageServer imageServer;
   private final StateOperations stateOperations;
   private final DiskReconciler disk;
+  private final ArchiveRepair archiveRepair;
   private final ShadowRuns shadows;
   private final AssignmentStore<DecodedAssignment> assignments;
   private final StatusReporter reporter;
@@ -76,9 +78,16 @@ public final class Worker implements Role {
             services.savedStates(),
             services.pacer());
     shadows = new ShadowRuns(services);
-    disk = new DiskReconciler(replicas);
+    archiveRepair =
+        new ArchiveRepair(
+            environment,
+            topology.getNames(NodeRole.WORKER),
+            services.store().getArchive(),
+            services.imageClient());
+    disk = new DiskReconciler(replicas, archiveRepair);
     assignments = new AssignmentStore<>(environment, this::decodeAssignment, this::applyAssignment);
-    reporter = new StatusReporter(environment, replicas, assignments::getAppliedVersion);
+    reporter =
+        new StatusReporter(environment, replicas, assignments::getAppliedVersion, archiveRepair);
   }
 
   @Override
@@ -93,7 +102,9 @@ public final class Worker implements Role {
     scheduleCheck(CHECK_INTERVAL_NS, this::checkTimeouts);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, disk::reconcileSnapshots);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
+    scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
     assignments.load();
+    archiveRepair.start();
   }
 
   @Override

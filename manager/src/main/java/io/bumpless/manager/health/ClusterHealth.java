@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -128,6 +129,7 @@ public record ClusterHealth(
         .flatMap(state -> state.findStopRefusal(node).stream())
         .distinct()
         .forEach(reasons::add);
+    reasons.addAll(listArchiveDeficits(node::equals).values());
     assessEndedGroups().findStopRefusal(node).ifPresent(reasons::add);
     int omittedCount = reasons.size() - MAX_REASON_COUNT;
     if (omittedCount > 0) {
@@ -155,7 +157,33 @@ public record ClusterHealth(
                     worker + " has not stored " + state.entry().description()));
       }
     }
+    listArchiveDeficits(_ -> true)
+        .forEach(
+            (worker, deficit) ->
+                problemsByWorker.putIfAbsent(
+                    worker, createProblem(Problem.Kind.SAVED_STATE_MISSING, worker, deficit)));
     return problemsByWorker.values();
+  }
+
+  /** Describes, by worker, the archive that it has yet to copy from a source that is up. */
+  private Map<String, String> listArchiveDeficits(Predicate<String> isSelectedSource) {
+    Map<String, String> deficitsByWorker = new TreeMap<>();
+    if (deployment.getEpoch().number() == 0) {
+      return deficitsByWorker;
+    }
+    observation
+        .workers()
+        .forEach(
+            (worker, status) ->
+                status.pendingArchiveSources().stream()
+                    .filter(isSelectedSource.and(observation::isUp))
+                    .findFirst()
+                    .ifPresent(
+                        source ->
+                            deficitsByWorker.put(
+                                worker,
+                                worker + " has not copied the archived snapshots of " + source)));
+    return deficitsByWorker;
   }
 
   private EndedGroupHealth assessEndedGroups() {

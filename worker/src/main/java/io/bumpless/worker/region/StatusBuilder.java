@@ -48,7 +48,8 @@ public final class StatusBuilder {
     this.services = services;
   }
 
-  public WorkerReport.Status build(long sequence, long incarnation, long assignmentVersion) {
+  public WorkerReport.Status build(
+      long sequence, long incarnation, long assignmentVersion, List<String> pendingArchiveSources) {
     rehearsals.sort(WorkerReport.Rehearsal.STREAM_ORDER);
     stateSizes.sort(WorkerReport.StateSize.STREAM_ORDER);
     return new WorkerReport.Status(
@@ -75,7 +76,8 @@ public final class StatusBuilder {
         stateSizes,
         services.hub().getDivergenceCount(),
         services.statistics().createReport(),
-        services.environment().transport().getClusterRevision());
+        services.environment().transport().getClusterRevision(),
+        pendingArchiveSources);
   }
 
   void addRegion(RegionRunner region) {

@@ -3,6 +3,7 @@ package io.bumpless.worker.snapshot;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
+import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StoredSnapshot;
 import io.bumpless.runtime.Environment;
@@ -13,14 +14,18 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +135,82 @@ public final class CheckpointArchive {
     }
   }
 
+  /** Answers {@code request} with at most {@code maxImageCount} archived snapshots. */
+  public TransferMessage.ArchivePage listArchivedImages(
+      TransferMessage.ListArchive request, int maxImageCount) throws IOException {
+    loadIndexes();
+    TransferMessage.Image cursor = request.cursor();
+    NavigableSet<TransferMessage.Image> images = new TreeSet<>(TransferMessage.Image.NEWEST_FIRST);
+    boolean isLast = true;
+    for (CheckpointFile.Index index : archivedFiles) {
+      for (CheckpointFile.Extent extent : index.extents()) {
+        TransferMessage.Image image = describeImage(extent);
+        if (cursor == null || TransferMessage.Image.NEWEST_FIRST.compare(image, cursor) > 0) {
+          images.add(image);
+        }
+        if (images.size() > maxImageCount) {
+          images.pollLast();
+          isLast = false;
+        }
+      }
+    }
+    return new TransferMessage.ArchivePage(request.transferId(), List.copyOf(images), isLast);
+  }
+
+  /** Returns those of {@code images} that are archived, not yet opened. */
+  public List<CheckpointFile.Image> findArchivedImages(List<TransferMessage.Image> images)
+      throws IOException {
+    loadIndexes();
+    Set<TransferMessage.Image> remaining = new HashSet<>(images);
+    List<CheckpointFile.Image> found = new ArrayList<>();
+    for (CheckpointFile.Index index : archivedFiles) {
+      for (CheckpointFile.Extent extent : index.extents()) {
+        if (remaining.remove(describeImage(extent))) {
+          found.add(new CheckpointFile.Image(environment.storage(), index.name(), extent));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Stops offering {@code image}, which failed a read, until the next restart. */
+  public void excludeUnreadable(SnapshotImage image) {
+    for (CheckpointFile.Index index : List.copyOf(archivedFiles)) {
+      if (image instanceof CheckpointFile.Image read && read.getFileName().equals(index.name())) {
+        archivedFiles.remove(index);
+        archivedFiles.add(
+            new CheckpointFile.Index(
+                index.name(),
+                index.extents().stream()
+                    .filter(
+                        extent ->
+                            extent.streamId() != image.getStreamId()
+                                || extent.tick() != image.getTick())
+                    .toList()));
+      }
+    }
+  }
+
+  /** Finishes {@code file}, which holds copies of another worker's archived snapshots. */
+  public void addCopiedFile(CheckpointFile.Writer file) throws IOException {
+    loadIndexes();
+    archivedFiles.add(file.finish(NAME_PREFIX + CheckpointFile.NAME_PREFIX));
+  }
+
+  /** Returns by how much the archive may still grow. It is negative if the archive is too large. */
+  public long getAvailableBytes() throws IOException {
+    loadIndexes();
+    Storage.Space space = environment.storage().getSpace();
+    long shareBytes = space.totalBytes() / DISK_SHARE_DIVISOR;
+    return Math.min(
+        shareBytes - archivedFiles.stream().mapToLong(CheckpointArchive::getSizeBytes).sum(),
+        space.usableBytes() - shareBytes);
+  }
+
+  private static TransferMessage.Image describeImage(CheckpointFile.Extent extent) {
+    return new TransferMessage.Image(extent.streamId(), extent.tick(), extent.sizeBytes());
+  }
+
   private @Nullable SnapshotImage findImage(int streamId, long tick) throws IOException {
     for (CheckpointFile.Index index : listFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
@@ -190,12 +271,7 @@ public final class CheckpointArchive {
   }
 
   private void deleteExpiredFiles(long firstTick) throws IOException {
-    Storage.Space space = environment.storage().getSpace();
-    long shareBytes = space.totalBytes() / DISK_SHARE_DIVISOR;
-    long excessBytes =
-        Math.max(
-            archivedFiles.stream().mapToLong(CheckpointArchive::getSizeBytes).sum() - shareBytes,
-            shareBytes - space.usableBytes());
+    long excessBytes = -getAvailableBytes();
     while (!archivedFiles.isEmpty()
         && (excessBytes > 0 || getNewestTick(archivedFiles.element()) < firstTick)) {
       CheckpointFile.Index oldest = archivedFiles.remove();

@@ -104,7 +104,11 @@ public final class CheckpointFile {
     }
 
     public Index finish() throws IOException {
-      Index index = new Index(NAME_PREFIX + suffix, extents);
+      return finish(NAME_PREFIX);
+    }
+
+    Index finish(String namePrefix) throws IOException {
+      Index index = new Index(namePrefix + suffix, extents);
       byte[] encoded = INDEX_CODEC.encode(index);
       ByteBuffer trailer = ByteBuffer.allocate(encoded.length + FOOTER_BYTES).put(encoded);
       trailer.putInt(encoded.length).putInt(computeIndexChecksum(encoded, FORMAT_VERSION));

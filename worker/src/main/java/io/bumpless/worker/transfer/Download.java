@@ -115,7 +115,7 @@ public final class Download implements Exchange {
         removeSource(sender);
         advance();
       }
-      case TransferMessage.Opened _, TransferMessage.Position _ -> {}
+      case TransferMessage.Opened _, TransferMessage.Position _, TransferMessage.ArchivePage _ -> {}
     }
   }
 

@@ -27,9 +27,6 @@ public final class ExportCopier implements ExportSource {
 
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /** The rate of checkpoints, 64 MiB/s, because a gateway's fsyncs may share the disk. */
-  private static final long WRITE_NS_PER_BYTE = 15;
-
   private final Environment environment;
   private final LiveStates liveStates;
   private final IntFunction<@Nullable StreamRoute> routes;
@@ -63,10 +60,10 @@ public final class ExportCopier implements ExportSource {
     private final SavedStateId id;
     private final Listener listener;
     private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
+    private final WriteThrottle throttle = new WriteThrottle(environment);
     private final CRC32C checksum = new CRC32C();
     private @Nullable Download download;
     private long previousNextTick;
-    private long releaseNs = Long.MIN_VALUE;
     private int attemptCount;
     private boolean isOpened;
 
@@ -118,9 +115,7 @@ public final class ExportCopier implements ExportSource {
 
     @Override
     public void paceWrite(int writtenBytes, Runnable release) {
-      long nowNs = environment.clock().getMonotonicNs();
-      releaseNs = Math.max(releaseNs, nowNs) + writtenBytes * WRITE_NS_PER_BYTE;
-      environment.scheduler().schedule(releaseNs - nowNs, release);
+      throttle.paceWrite(writtenBytes, release);
     }
 
     @Override

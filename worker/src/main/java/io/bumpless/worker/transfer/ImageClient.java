@@ -106,6 +106,11 @@ public final class ImageClient {
         sink);
   }
 
+  /** Copies those of {@code images} that {@code worker} has archived. */
+  void downloadArchived(String worker, List<TransferMessage.Image> images, ImageSink sink) {
+    downloadFromWorker(worker, new TransferMessage.OpenArchived(createId(), images), sink);
+  }
+
   List<String> listPeers(StreamRoute route) {
     return route.publishers().stream()
         .filter(worker -> !worker.equals(environment.nodeName()))
@@ -150,7 +155,7 @@ public final class ImageClient {
         this, StreamRoute.createUnvoted(workers, List.of()), workers, openRequest, sink);
   }
 
-  private long createId() {
+  long createId() {
     return environment.random().nextLong();
   }
 }

@@ -2,10 +2,12 @@ package io.bumpless.worker.transfer;
 
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.worker.snapshot.SnapshotImage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,8 @@ public final class ImageServer {
 
   /** A transfer without a request for this long has lost its destination, and is freed. */
   private static final long IDLE_TIMEOUT_NS = 5_000_000_000L;
+
+  private static final int MAX_PAGE_IMAGE_COUNT = 1024;
 
   private record LiveKey(List<Integer> streamIds, long generation, long tick) {}
 
@@ -44,7 +48,7 @@ public final class ImageServer {
     reader.lastRequestNs = environment.clock().getMonotonicNs();
     switch (request) {
       case TransferMessage.ReadBlocks read ->
-          reader.upload.sendChunk(reader, read, store::revokeUnreadable);
+          reader.upload.sendChunk(reader, read, this::handleUnreadable);
       case TransferMessage.KeepOpen(_, int firstBlock) -> {
         reader.firstNeededBlock = Math.max(reader.firstNeededBlock, firstBlock);
         reader.upload.releaseBlocks();
@@ -53,6 +57,8 @@ public final class ImageServer {
       case TransferMessage.Close _ -> closeReader(reader);
       case TransferMessage.OpenLive _,
           TransferMessage.OpenStored _,
+          TransferMessage.OpenArchived _,
+          TransferMessage.ListArchive _,
           TransferMessage.GetPosition _ ->
           reader.upload.sendStatus(reader);
     }
@@ -73,6 +79,12 @@ public final class ImageServer {
           sendReply(sender, getPosition(transferId, streamIds, generation));
       case TransferMessage.OpenLive open -> openLive(sender, open);
       case TransferMessage.OpenStored open -> openStored(sender, open);
+      case TransferMessage.OpenArchived open -> openArchived(sender, open);
+      case TransferMessage.ListArchive list ->
+          pacer.submit(
+              Scheduler.Lane.DISK,
+              () -> store.getArchive().listArchivedImages(list, MAX_PAGE_IMAGE_COUNT),
+              page -> sendReply(sender, page));
       case TransferMessage.KeepOpen _, TransferMessage.ReadBlocks _ ->
           sendReply(sender, new TransferMessage.Refused(request.transferId()));
       case TransferMessage.Close _ -> {}
@@ -116,6 +128,29 @@ public final class ImageServer {
         request.selectors().stream()
             .flatMap(selector -> Stream.ofNullable(store.findImage(selector)))
             .toList();
+    openFiles(sender, request, images);
+  }
+
+  private void openArchived(String sender, TransferMessage.OpenArchived request) {
+    pacer.submit(
+        Scheduler.Lane.DISK,
+        () -> store.getArchive().findArchivedImages(request.images()),
+        images -> {
+          if (!readers.containsKey(request.transferId())) {
+            openFiles(sender, request, images);
+          }
+        });
+  }
+
+  private void handleUnreadable(SnapshotImage image) {
+    store.revokeUnreadable(image);
+    environment
+        .scheduler()
+        .execute(Scheduler.Lane.DISK, () -> store.getArchive().excludeUnreadable(image), () -> {});
+  }
+
+  private void openFiles(
+      String sender, TransferMessage.Request request, List<CheckpointFile.Image> images) {
     if (images.isEmpty()) {
       sendReply(sender, new TransferMessage.Refused(request.transferId()));
       return;

@@ -3,10 +3,7 @@ package io.bumpless.worker.transfer;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Scheduler;
-import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,27 +62,12 @@ public final class SnapshotRepair {
     }
   }
 
-  private final class FileSink implements ImageSink {
+  private final class FileSink extends CheckpointSink {
     private final List<TransferMessage.Selector> selectors;
-    private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
 
     FileSink(List<TransferMessage.Selector> selectors) {
+      super(environment);
       this.selectors = selectors;
-    }
-
-    @Override
-    public Scheduler.Lane getLane() {
-      return Scheduler.Lane.DISK;
-    }
-
-    @Override
-    public void startImage(TransferMessage.Image image) {
-      file.startImage(image.streamId(), image.tick(), image.sizeBytes());
-    }
-
-    @Override
-    public void writeBlocks(byte[] bytes, int offset, int length) throws IOException {
-      file.writeBlocks(bytes, offset, length);
     }
 
     @Override

@@ -1,0 +1,230 @@
+package io.bumpless.worker.transfer;
+
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import io.bumpless.worker.snapshot.CheckpointArchive;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the {@link CheckpointArchive} of a new disk from the other workers, newest first. It copies
+ * the snapshots of this worker's components, and any other of which only one copy is known.
+ *
+ * <p>A source is pending until one pass has covered its whole archive. The managers do not let a
+ * pending source stop.
+ */
+public final class ArchiveRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
+
+  /** An empty file that records that no source is pending. */
+  private static final String MARKER_NAME = "archive-copied";
+
+  private static final int MAX_FILE_IMAGE_COUNT = 128;
+
+  /** Only a single image makes a file larger. */
+  private static final long MAX_FILE_BYTES = 64 << 20;
+
+  private final Environment environment;
+  private final List<String> workers;
+  private final CheckpointArchive archive;
+  private final ImageClient client;
+  private final WriteThrottle throttle;
+  private final Set<String> pendingSources = new TreeSet<>();
+
+  /** The workers, including this one, that have answered every request of the current pass. */
+  private final Set<String> passWorkers = new TreeSet<>();
+
+  /** The last image that the current pass has covered. */
+  private TransferMessage.@Nullable Image cursor;
+
+  private @Nullable Set<Integer> assignedStreamIds;
+  private boolean isPassRunning;
+
+  public ArchiveRepair(
+      Environment environment,
+      List<String> workers,
+      CheckpointArchive archive,
+      ImageClient client) {
+    this.environment = environment;
+    this.workers = workers;
+    this.archive = archive;
+    this.client = client;
+    throttle = new WriteThrottle(environment);
+  }
+
+  /** Starts to copy, unless an earlier process has finished that. Blocks on storage. */
+  public void start() throws IOException {
+    if (environment.storage().list(MARKER_NAME).isEmpty()) {
+      pendingSources.addAll(workers);
+      pendingSources.remove(environment.nodeName());
+    }
+    if (!pendingSources.isEmpty()) {
+      startPass();
+    }
+  }
+
+  public void setAssignedStreams(Set<Integer> streamIds) {
+    assignedStreamIds = streamIds;
+  }
+
+  public List<String> getPendingSources() {
+    return List.copyOf(pendingSources);
+  }
+
+  /** Starts another pass if a pending source is reachable. */
+  public void retryPendingSources() {
+    if (!isPassRunning && pendingSources.stream().anyMatch(environment.transport()::probeNode)) {
+      startPass();
+    }
+  }
+
+  private void startPass() {
+    isPassRunning = true;
+    cursor = null;
+    passWorkers.addAll(workers);
+    passWorkers.add(environment.nodeName());
+    queryPages();
+  }
+
+  private void queryPages() {
+    new ArchiveQuery(client, passWorkers, cursor, this::handlePages).start();
+  }
+
+  private void handlePages(Map<String, TransferMessage.ArchivePage> pagesByWorker) {
+    passWorkers.retainAll(pagesByWorker.keySet());
+    if (!passWorkers.contains(environment.nodeName())
+        || passWorkers.stream().noneMatch(pendingSources::contains)) {
+      isPassRunning = false;
+      return;
+    }
+    // Beyond the shortest page that continues, the holders of an image are not all known.
+    TransferMessage.Image lastImage =
+        pagesByWorker.values().stream()
+            .filter(page -> !page.isLast())
+            .map(page -> page.images().getLast())
+            .min(TransferMessage.Image.NEWEST_FIRST)
+            .orElse(null);
+    NavigableMap<TransferMessage.Image, List<String>> missing =
+        findMissingImages(pagesByWorker, lastImage);
+    if (!missing.isEmpty()) {
+      if (assignedStreamIds == null) {
+        isPassRunning = false;
+      } else {
+        environment
+            .scheduler()
+            .submit(
+                Scheduler.Lane.DISK,
+                archive::getAvailableBytes,
+                availableBytes -> copyFile(missing, availableBytes));
+      }
+    } else if (lastImage == null) {
+      completePass();
+    } else {
+      cursor = lastImage;
+      queryPages();
+    }
+  }
+
+  /** Returns the holders of each image up to {@code lastImage} that this worker must copy. */
+  private NavigableMap<TransferMessage.Image, List<String>> findMissingImages(
+      Map<String, TransferMessage.ArchivePage> pagesByWorker,
+      TransferMessage.@Nullable Image lastImage) {
+    NavigableMap<TransferMessage.Image, List<String>> holdersByImage =
+        new TreeMap<>(TransferMessage.Image.NEWEST_FIRST);
+    pagesByWorker.forEach(
+        (worker, page) ->
+            page.images()
+                .forEach(
+                    image ->
+                        holdersByImage.computeIfAbsent(image, _ -> new ArrayList<>()).add(worker)));
+    holdersByImage.entrySet().removeIf(entry -> !isCopyNeeded(entry.getKey(), entry.getValue()));
+    return lastImage == null ? holdersByImage : holdersByImage.headMap(lastImage, true);
+  }
+
+  private boolean isCopyNeeded(TransferMessage.Image image, List<String> holders) {
+    return !holders.contains(environment.nodeName())
+        && (holders.size() == 1
+            || assignedStreamIds == null
+            || assignedStreamIds.contains(image.streamId()));
+  }
+
+  /** Copies the newest missing image, and further ones of the same holder, into one file. */
+  private void copyFile(
+      NavigableMap<TransferMessage.Image, List<String>> missing, long availableBytes) {
+    TransferMessage.Image newest = missing.firstKey();
+    if (newest.sizeBytes() > availableBytes) {
+      LOGGER.warn(
+          "The snapshot archive is full, so snapshots up to tick={} are not copied: availableBytes={}",
+          newest.tick(),
+          availableBytes);
+      completePass();
+      return;
+    }
+    String source = missing.firstEntry().getValue().getFirst();
+    long remainingBytes = Math.clamp(MAX_FILE_BYTES, newest.sizeBytes(), availableBytes);
+    List<TransferMessage.Image> images = new ArrayList<>();
+    for (var entry : missing.entrySet()) {
+      if (entry.getValue().contains(source)) {
+        remainingBytes -= entry.getKey().sizeBytes();
+        if (remainingBytes < 0 || images.size() == MAX_FILE_IMAGE_COUNT) {
+          break;
+        }
+        images.add(entry.getKey());
+      }
+    }
+    client.downloadArchived(source, images, new ArchiveSink(source));
+  }
+
+  private void completePass() {
+    isPassRunning = false;
+    pendingSources.removeAll(passWorkers);
+    if (pendingSources.isEmpty()) {
+      environment.scheduler().execute(Scheduler.Lane.DISK, this::writeMarker, () -> {});
+    }
+  }
+
+  private void writeMarker() throws IOException {
+    try (StorageFile file = environment.storage().open(MARKER_NAME, Storage.AccessPattern.RANDOM)) {
+      file.sync();
+    }
+  }
+
+  private final class ArchiveSink extends CheckpointSink {
+    private final String source;
+
+    ArchiveSink(String source) {
+      super(environment);
+      this.source = source;
+    }
+
+    @Override
+    public void paceWrite(int writtenBytes, Runnable release) {
+      throttle.paceWrite(writtenBytes, release);
+    }
+
+    @Override
+    public void handleCompletion() {
+      environment
+          .scheduler()
+          .execute(getLane(), () -> archive.addCopiedFile(file), ArchiveRepair.this::queryPages);
+    }
+
+    @Override
+    public void handleFailure() {
+      passWorkers.remove(source);
+      environment.scheduler().execute(getLane(), file::discard, ArchiveRepair.this::queryPages);
+    }
+  }
+}

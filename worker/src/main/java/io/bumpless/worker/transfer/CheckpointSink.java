@@ -1,0 +1,33 @@
+package io.bumpless.worker.transfer;
+
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.worker.snapshot.CheckpointFile;
+import java.io.IOException;
+
+/**
+ * Writes the images of a download to one checkpoint file, which a subclass finishes or discards.
+ */
+abstract class CheckpointSink implements ImageSink {
+  final CheckpointFile.Writer file;
+
+  CheckpointSink(Environment environment) {
+    file = new CheckpointFile.Writer(environment);
+  }
+
+  @Override
+  public Scheduler.Lane getLane() {
+    return Scheduler.Lane.DISK;
+  }
+
+  @Override
+  public void startImage(TransferMessage.Image image) {
+    file.startImage(image.streamId(), image.tick(), image.sizeBytes());
+  }
+
+  @Override
+  public void writeBlocks(byte[] bytes, int offset, int length) throws IOException {
+    file.writeBlocks(bytes, offset, length);
+  }
+}
