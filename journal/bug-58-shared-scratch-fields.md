@@ -4,9 +4,12 @@
 
 **Cause.** Live steps, rehearsals and shadow runs shared one `ComponentType` object, and one class loader, on different threads.
 
-**Fix.** Each component object has its own type object. Unless `StaticScratch` shows that the author's static fields are only read, it also has its own
-copy of the author's classes. That analysis follows each field's value through the operand stack, fields, calls and lambdas. A JDK method counts as a writer
-unless `ReadOnlyCalls` lists it, and so does storing the value in an array or collection. A library is copied if it writes a static field without synchronization.
+**Fix.** Each component object has its own type object. Unless `StaticScratch` shows that the author's static fields are only read, the author's classes are copied:
+for live steps, for rehearsals, and for each thread that initializes records. A step acquires its copy, and moves its component to another one if an overrunning step holds it.
+Migrations and shadow runs have their own copies, and so has each component of a type whose setup writes a static field.
+
+That analysis follows each field's value through the operand stack, fields, calls and lambdas, also those that static initializers create. A JDK method counts as a writer
+unless `ReadOnlyCalls` lists it, and so does storing the value in an array or collection. A library is copied if it is known to write a static field, except for the caches of Commons Math and EJML.
 
 **Failed attempts.** The first version looked only at how a field is initialized, so an overwritten array literal stayed shared, as did a library's scratch space,
 which a model that audited the promises found. A model that tested it found two regressions. An empty constant array counted as scratch space, and each copy then ran its static
@@ -14,12 +17,12 @@ initializers in its first live step, which took 0.5 s for 20 components. Those i
 changed a command. So copies are initialized when they are loaded, and include the libraries whose static fields they write. Copying a library for a cache that it locks
 made each activation of 20 components a second late.
 
+A further model that tested it found that a copy for each component ran cold, which made 2 s of cycles late, and that 40 copies of a 16 MiB constant exhausted the heap.
+It also corrupted commands through a static comparator, and through a library class that was trusted for its lock.
+
 Applying the strict rule to libraries would copy EJML and Commons Math for every component. There, only a known write counts.
 
-**Still open:** the analysis misses lambdas of static initializers, and code behind a library class with a lock. Copies of 60 components made 2 s of cycles late, and 40 copies
-of a 16 MiB constant exhausted the heap.
-
-**Cost.** Fields of the type, and copied classes with all their constants, take memory once per component. Copied classes start uncompiled. The analysis
+**Cost.** Fields of the type take memory once per component, and constants of copied classes about five times per worker. Each copy starts uncompiled. The analysis
 of a type that uses EJML took about 1 s on a busy machine, once per JAR and worker.
 
 **Test.** `ScratchIsolationTest` and `StaticScratchTest`.

@@ -1,6 +1,7 @@
 package io.bumpless.engine;
 
 import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.RecordSource;
@@ -27,7 +28,7 @@ final class InitialStateBuilder extends StateBuilder {
     }
     try {
       if (!isAllocated()) {
-        origins = instance.createComponent().planInitialState();
+        origins = instance.createComponent(ClassScope.THREAD).planInitialState();
         long[] recordCounts = new long[origins.size()];
         Arrays.setAll(recordCounts, i -> origins.get(i).getRecordCount(0));
         allocateTables(new ImageHeader(instance.getLayout(), recordCounts, Backoff.NONE));

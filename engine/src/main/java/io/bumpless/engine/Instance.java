@@ -4,6 +4,7 @@ import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
 import io.bumpless.engine.binding.StepContext;
 import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.NativeMemory;
 import io.bumpless.engine.state.Backoff;
@@ -22,7 +23,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Instance {
   private static final Timing DEFAULT_TIMING = new Timing(20, 0, 0);
 
-  private final Supplier<ComponentType> type;
+  private final Function<ClassScope, ComponentType> typeFactory;
+  private final ClassScope scope;
   private final Timing timing;
   private final ComponentDefinition definition;
   private final BoundComponent component;
@@ -50,7 +52,16 @@ public final class Instance {
    * @throws ComponentException if the type is unknown or refuses the definition
    */
   public Instance(ComponentCode code, ComponentDefinition definition, Timing timing) {
-    this(() -> code.createType(definition.type()), definition, timing);
+    this(code, definition, timing, ClassScope.PRIVATE);
+  }
+
+  /**
+   * Like the other overload, but shares static scratch space within {@code scope}. Unless that is
+   * PRIVATE, only one thread may advance a builder of {@link #createState}.
+   */
+  public Instance(
+      ComponentCode code, ComponentDefinition definition, Timing timing, ClassScope scope) {
+    this(objectScope -> code.createType(definition.type(), objectScope), definition, timing, scope);
   }
 
   /** Loads an instance outside a running network. Its clock assumes 20 ticks a second. */
@@ -58,11 +69,22 @@ public final class Instance {
     this(code, definition, DEFAULT_TIMING);
   }
 
-  private Instance(Supplier<ComponentType> type, ComponentDefinition definition, Timing timing) {
-    this.type = type;
+  /** Loads an instance outside a running network, which only the calling thread uses. */
+  public static Instance createForCurrentThread(
+      ComponentCode code, ComponentDefinition definition) {
+    return new Instance(code, definition, DEFAULT_TIMING, ClassScope.THREAD);
+  }
+
+  private Instance(
+      Function<ClassScope, ComponentType> typeFactory,
+      ComponentDefinition definition,
+      Timing timing,
+      ClassScope scope) {
+    this.typeFactory = typeFactory;
+    this.scope = scope;
     this.timing = timing;
     this.definition = definition;
-    component = BoundComponent.create(type, definition, timing);
+    component = BoundComponent.create(typeFactory, scope, definition, timing);
     component.enableLog();
     checkGrowableTables(component.getLayout());
     profile = component.createProfile();
@@ -71,12 +93,12 @@ public final class Instance {
 
   /** Returns an instance of an ordinary class, for tests: its code has no execution budget. */
   public static Instance createUninstrumented(ComponentType type, ComponentDefinition definition) {
-    return new Instance(() -> type, definition, DEFAULT_TIMING);
+    return new Instance(_ -> type, definition, DEFAULT_TIMING, ClassScope.PRIVATE);
   }
 
   /** Returns another instance of this definition, as a restarted replica would load it. */
   public Instance createSibling() {
-    return new Instance(type, definition, timing);
+    return new Instance(typeFactory, definition, timing, scope);
   }
 
   public ComponentDefinition getDefinition() {
@@ -216,8 +238,9 @@ public final class Instance {
   }
 
   /** Returns another component object of this definition, for another thread or a fork. */
-  BoundComponent createComponent() {
-    return BoundComponent.create(type, definition, timing);
+  BoundComponent createComponent(ClassScope componentScope) {
+    return BoundComponent.create(
+        typeFactory, scope == ClassScope.PRIVATE ? scope : componentScope, definition, timing);
   }
 
   StateLayout getLayout() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.binding.RecordException;
 import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.memory.ReferenceCounted;
 import io.bumpless.engine.migration.Pass;
 import io.bumpless.engine.migration.TableConverter;
@@ -191,8 +192,10 @@ public final class Migration extends ReferenceCounted implements TableSet.WriteO
 
   private void plan() {
     try {
-      List<TableOrigin> background = successor.createComponent().planMigration(source.getLayout());
-      List<TableOrigin> foreground = successor.createComponent().planMigration(source.getLayout());
+      List<TableOrigin> background =
+          successor.createComponent(ClassScope.PRIVATE).planMigration(source.getLayout());
+      List<TableOrigin> foreground =
+          successor.createComponent(ClassScope.PRIVATE).planMigration(source.getLayout());
       for (int i = 0; i < background.size(); i++) {
         converters.add(
             new TableConverter(background.get(i), foreground.get(i), source, initialRecordCounts));

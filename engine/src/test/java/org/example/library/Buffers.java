@@ -9,4 +9,8 @@ public final class Buffers {
   public static double[] getScratch() {
     return SCRATCH;
   }
+
+  public static double addValue(double value) {
+    return SCRATCH[0] += value;
+  }
 }

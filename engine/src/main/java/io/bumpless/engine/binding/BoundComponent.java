@@ -2,8 +2,10 @@ package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.PooledClasses;
 import io.bumpless.engine.loader.RetainedMemory;
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableSet;
@@ -22,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class BoundComponent {
 
   private final ComponentDefinition definition;
   private final Timing timing;
+  private final ClassScope scope;
   private final long seed;
   private final StateLayout layout;
 
@@ -45,6 +49,7 @@ public final class BoundComponent {
   private final long wcetUs;
 
   private ComponentType type;
+  private @Nullable PooledClasses pooledClasses;
   private Component component;
   private volatile Declarations declarations;
   private LeakDetector leakDetector = new LeakDetector();
@@ -59,14 +64,22 @@ public final class BoundComponent {
    * @throws ComponentException if the type is unknown or refuses the definition
    */
   public static BoundComponent create(
-      Supplier<ComponentType> type, ComponentDefinition definition, Timing timing) {
-    return LargeStack.callOrRepeat(() -> new BoundComponent(type, definition, timing));
+      Function<ClassScope, ComponentType> typeFactory,
+      ClassScope scope,
+      ComponentDefinition definition,
+      Timing timing) {
+    return LargeStack.callOrRepeat(
+        () -> new BoundComponent(typeFactory, scope, definition, timing));
   }
 
   private BoundComponent(
-      Supplier<ComponentType> type, ComponentDefinition definition, Timing timing) {
+      Function<ClassScope, ComponentType> typeFactory,
+      ClassScope scope,
+      ComponentDefinition definition,
+      Timing timing) {
     this.definition = definition;
     this.timing = timing;
+    this.scope = scope;
     seed =
         UUID.nameUUIDFromBytes(definition.name().getBytes(StandardCharsets.UTF_8))
             .getMostSignificantBits();
@@ -76,8 +89,9 @@ public final class BoundComponent {
     wcetUs = definition.wcetUs();
     declarations = new Declarations(this, definition);
     inputCount = declarations.getInputNames().size();
-    ComponentType ownType = callWithSetupBudget("", type);
-    this.type = ownType;
+    ComponentType ownType = callWithSetupBudget("", () -> typeFactory.apply(scope));
+    type = ownType;
+    pooledClasses = PooledClasses.findClasses(ownType);
     component = callWithSetupBudget("", () -> ownType.create(declarations));
     layout = callWithSetupBudget("", declarations::finish);
   }
@@ -134,7 +148,12 @@ public final class BoundComponent {
   /** Returns the author's samples. Delayed inputs stay absent, as a component must expect. */
   public Value[] createSampleInputs(long tick) {
     Value[] inputs = new Value[inputCount];
-    Arrays.setAll(inputs, i -> i < sameTickInputCount ? createSampleInput(i, tick) : new Value());
+    PooledClasses acquired = acquireClasses();
+    try {
+      Arrays.setAll(inputs, i -> i < sameTickInputCount ? createSampleInput(i, tick) : new Value());
+    } finally {
+      releaseClasses(acquired);
+    }
     return inputs;
   }
 
@@ -167,6 +186,7 @@ public final class BoundComponent {
    */
   public @Nullable Throwable tryStep(
       StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+    PooledClasses acquired = acquireClasses();
     try {
       return callStep(context, tables, tick, inputs, output);
     } catch (StackOverflowError _) {
@@ -174,9 +194,34 @@ public final class BoundComponent {
       return LargeStack.<@Nullable Throwable>repeatCall(
           () -> callStep(context, tables, tick, inputs, output));
     } catch (OutOfMemoryError _) {
-      recreateComponent(LeakDetector.Leak.INSTANCE_FIELDS);
+      recreateComponent(type);
       tables.restartStep();
       return callStep(context, tables, tick, inputs, output);
+    } finally {
+      releaseClasses(acquired);
+    }
+  }
+
+  /** Moves the component to another copy of its classes if a concurrent step uses its own. */
+  private @Nullable PooledClasses acquireClasses() {
+    if (pooledClasses == null) {
+      return null;
+    }
+    PooledClasses acquired = pooledClasses.acquireCopy(scope);
+    if (!acquired.equals(pooledClasses)) {
+      try {
+        recreateComponent(acquired.copyType(type));
+      } catch (RuntimeException | Error e) {
+        acquired.release();
+        throw e;
+      }
+    }
+    return acquired;
+  }
+
+  private static void releaseClasses(@Nullable PooledClasses acquired) {
+    if (acquired != null) {
+      acquired.release();
     }
   }
 
@@ -214,29 +259,33 @@ public final class BoundComponent {
       log.reportLeak(leak == LeakDetector.Leak.STATIC_FIELDS);
       hasReportedLeak = true;
     }
-    recreateComponent(leak);
+    if (leak == LeakDetector.Leak.INSTANCE_FIELDS) {
+      recreateComponent(type);
+      return;
+    }
+    if (pooledClasses != null) {
+      pooledClasses.removeFromPool();
+    }
+    ComponentType previousType = type;
+    recreateComponent(ComponentCode.reloadType(type));
+    RetainedMemory.releaseStaticFields(previousType);
   }
 
   /** Fields are scratch space by contract, so a new object computes the same outputs. */
-  private void recreateComponent(LeakDetector.Leak leak) {
+  private void recreateComponent(ComponentType newType) {
     SortedMap<String, Double> metrics = readMetrics();
-    ComponentType previousType = type;
-    if (leak == LeakDetector.Leak.STATIC_FIELDS) {
-      type = ComponentCode.reloadType(type);
-    }
     component =
         LargeStack.callOrRepeat(
             () -> {
               Declarations repeated = new Declarations(this, definition);
-              Component created = callWithSetupBudget("", () -> type.create(repeated));
+              Component created = callWithSetupBudget("", () -> newType.create(repeated));
               repeated.finish();
               repeated.restoreMetrics(metrics);
               declarations = repeated;
               return created;
             });
-    if (leak == LeakDetector.Leak.STATIC_FIELDS) {
-      RetainedMemory.releaseStaticFields(previousType);
-    }
+    type = newType;
+    pooledClasses = PooledClasses.findClasses(newType);
     leakDetector = new LeakDetector();
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -25,8 +26,9 @@ public final class ComponentCode {
   private static final ComponentCode BUILT_IN =
       new ComponentCode(CodeArchive.openClassPath(), "the built-in types");
 
-  /** {@code loaderSupplier} returns the class loader of a further object of the type. */
-  private record CheckedType(ComponentType type, Supplier<ClassLoader> loaderSupplier) {}
+  /** {@code loaderFunction} returns the class loader of a further object of the type. */
+  private record CheckedType(
+      ComponentType type, Function<ClassScope, ClassLoader> loaderFunction) {}
 
   private final CodeArchive archive;
   private final String description;
@@ -66,12 +68,12 @@ public final class ComponentCode {
   }
 
   /**
-   * Like {@link #getType}, but the object shares no scratch space with another one. Live steps,
-   * rehearsals, migrations and shadow runs use one type on different threads.
+   * Like {@link #getType}, but the object shares static scratch space only within {@code scope}.
+   * Live steps, rehearsals, migrations and shadow runs use one type on different threads.
    */
-  public ComponentType createType(String typeName) {
+  public ComponentType createType(String typeName, ClassScope scope) {
     CheckedType checked = getCheckedType(typeName);
-    return copyType(checked.type(), checked.loaderSupplier().get());
+    return copyType(checked.type(), checked.loaderFunction().apply(scope));
   }
 
   private CheckedType getCheckedType(String typeName) {
@@ -87,7 +89,7 @@ public final class ComponentCode {
     return copyType(type, loader.createCopy());
   }
 
-  private static ComponentType copyType(ComponentType type, ClassLoader loader) {
+  static ComponentType copyType(ComponentType type, ClassLoader loader) {
     return ExecutionBudget.callWithOwnBudget(
         ExecutionBudget.SETUP_US,
         () -> instantiateType(loader, type.getClass().getName()).getValue());
@@ -120,17 +122,27 @@ public final class ComponentCode {
     var loader = (InstrumentingClassLoader) type.getClass().getClassLoader();
     loadClasses(loader, classNames);
     if (!code.hasStaticScratch()) {
-      return new CheckedType(type, () -> loader);
+      return new CheckedType(type, _ -> loader);
     }
     Predicate<String> isShared = code.createSharingPredicate();
     List<String> copiedNames = classNames.stream().filter(isShared.negate()).toList();
+    Supplier<InstrumentingClassLoader> loaderFactory =
+        () -> {
+          InstrumentingClassLoader copy = loader.createCopy(isShared);
+          loadClasses(copy, classNames);
+          initializeClasses(copy, copiedNames);
+          return copy;
+        };
+    // Creating a component acquires no classes, and its steps may read what it wrote.
     return new CheckedType(
         type,
-        () -> initializeClasses(loadClasses(loader.createCopy(isShared), classNames), copiedNames));
+        code.hasStaticScratchInSetup()
+            ? _ -> loaderFactory.get()
+            : new ScopedLoaders(loaderFactory)::getLoader);
   }
 
-  /** No rehearsal runs these copies, so their first live step would otherwise initialize them. */
-  private static ClassLoader initializeClasses(ClassLoader loader, List<String> classNames) {
+  /** The first live step in a copy would otherwise initialize its classes. */
+  private static void initializeClasses(ClassLoader loader, List<String> classNames) {
     for (String name : classNames) {
       try {
         Class.forName(name.replace('/', '.'), true, loader);
@@ -138,10 +150,9 @@ public final class ComponentCode {
         // Only a call that uses this class fails.
       }
     }
-    return loader;
   }
 
-  private static ClassLoader loadClasses(ClassLoader loader, Set<String> classNames) {
+  private static void loadClasses(ClassLoader loader, Set<String> classNames) {
     for (String name : classNames) {
       try {
         loader.loadClass(name.replace('/', '.'));
@@ -149,7 +160,6 @@ public final class ComponentCode {
         throw new LinkageError(e.getMessage(), e);
       }
     }
-    return loader;
   }
 
   private SortedMap<String, ComponentType> instantiateTypes() {

@@ -30,6 +30,7 @@ final class InstrumentingClassLoader extends ClassLoader {
 
   private final Map<String, byte[]> instrumentedClasses;
   private final Queue<Class<?>> initializedClasses = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable PooledClasses pooledClasses;
 
   InstrumentingClassLoader(CodeArchive archive) {
     this(archive, new ConcurrentHashMap<>(), null, _ -> false, false);
@@ -81,7 +82,15 @@ final class InstrumentingClassLoader extends ClassLoader {
 
   /** Returns true if the classes that this loader defines belong to one component object. */
   boolean isCopy() {
-    return isCopy;
+    return isCopy && pooledClasses == null;
+  }
+
+  @Nullable PooledClasses getPooledClasses() {
+    return pooledClasses;
+  }
+
+  void setPooledClasses(PooledClasses pooledClasses) {
+    this.pooledClasses = pooledClasses;
   }
 
   /** Returns the loader that supplies the shared classes of a copy. */

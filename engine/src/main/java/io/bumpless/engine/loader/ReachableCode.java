@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReachableCode {
   private static final int MAX_REPORTED_VIOLATIONS = 5;
+
+  /** The SDK objects that do not exist before a component has been created. */
+  private static final Pattern PARAMETERS_AFTER_SETUP =
+      Pattern.compile("Lio/bumpless/sdk/(Step|Output|WritableBytes|MigrationPlan|Predecessor);");
 
   private final CodeArchive archive;
   private final String rootClass;
@@ -83,25 +88,42 @@ final class ReachableCode {
 
   /**
    * Returns true if a static field of the author's own code is not provably constant, or if a
-   * library writes one without synchronization.
+   * library writes one.
    */
   boolean hasStaticScratch() {
-    return analyzeSteps(this::isOwnClass, _ -> true) != StaticScratch.Use.READ
-        || hasLibraryScratch();
+    return hasStaticScratch(_ -> true);
   }
 
-  private boolean hasLibraryScratch() {
+  /** Like {@link #hasStaticScratch()}, for the code that creates a type or a component. */
+  boolean hasStaticScratchInSetup() {
+    return hasStaticScratch(
+        method -> !PARAMETERS_AFTER_SETUP.matcher(method.methodType().stringValue()).find());
+  }
+
+  private boolean hasStaticScratch(Predicate<MethodModel> isFollowed) {
+    return analyzeSteps(this::isOwnClass, isFollowed) != StaticScratch.Use.READ
+        || hasLibraryScratch(isFollowed);
+  }
+
+  private boolean hasLibraryScratch(Predicate<MethodModel> isFollowed) {
     if (classes.values().stream().allMatch(this::isOwnClass)) {
       return false;
     }
-    Set<ClassModel> threadSafeClasses =
+    Set<ClassModel> cacheClasses =
         classes.values().stream()
-            .filter(model -> !isOwnClass(model) && isThreadSafe(model))
+            .filter(model -> isSupportedLibrary(model) && isThreadSafe(model))
             .collect(Collectors.toSet());
     return analyzeSteps(
-            model -> !isOwnClass(model) && !threadSafeClasses.contains(model),
-            method -> !threadSafeClasses.contains(method.parent().orElseThrow()))
+            model -> !isOwnClass(model) && !cacheClasses.contains(model),
+            isFollowed.and(method -> !cacheClasses.contains(method.parent().orElseThrow())))
         == StaticScratch.Use.WRITE;
+  }
+
+  /** Returns true for a library whose thread-safe classes keep only caches in static fields. */
+  private boolean isSupportedLibrary(ClassModel model) {
+    String name = model.thisClass().asInternalName();
+    return !isOwnClass(model)
+        && (name.startsWith("org/apache/commons/math3/") || name.startsWith("org/ejml/"));
   }
 
   /** Each copy of the author's classes would repeat such a write. */
@@ -119,6 +141,9 @@ final class ReachableCode {
       Predicate<ClassModel> isTracked, Predicate<MethodModel> isFollowed) {
     StaticScratch analysis = createAnalysis(isTracked, isFollowed);
     analysis.createObject(rootClass);
+    classes.values().stream()
+        .filter(model -> !isSupportedLibrary(model))
+        .forEach(analysis::addInitializerObjects);
     return analysis.findUse(
         List.of(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V")));
   }
@@ -155,7 +180,7 @@ final class ReachableCode {
    * libraries, unless they have scratch space, its initializers write to them, or they refer to it.
    */
   Predicate<String> createSharingPredicate() {
-    if (hasLibraryScratch() || initializesLibraryState()) {
+    if (hasLibraryScratch(_ -> true) || initializesLibraryState()) {
       return _ -> false;
     }
     String domain = authorDomain;

@@ -17,6 +17,10 @@ final class ReadOnlyCalls {
               |iterator|listIterator|keySet|navigableKeySet|values|entrySet|reversed|stream|forEach|toArray|map|filter)
           """);
 
+  /** Unlike their overloads without an index, these do not move the position. */
+  private static final Pattern BUFFER_READERS =
+      compile("java/nio/\\w*Buffer\\.(get\\w*\\(I\\)|(capacity|limit|remaining)\\(\\))");
+
   /** These also keep no reference to an argument, except in their result. */
   private static final Pattern ARGUMENT_READERS =
       compile(
@@ -45,7 +49,8 @@ final class ReadOnlyCalls {
   private ReadOnlyCalls() {}
 
   static boolean readsReceiver(MethodReference callee) {
-    return matches(RECEIVER_READERS, callee);
+    return matches(RECEIVER_READERS, callee)
+        || BUFFER_READERS.matcher(callee.owner() + "." + callee.getSignature()).lookingAt();
   }
 
   /** Returns true if {@code callee} neither modifies nor stores its argument at {@code index}. */

@@ -98,6 +98,16 @@ final class StaticScratch implements TaintInterpreter.Effects {
     return use;
   }
 
+  /** Follows what the static initializer of {@code model} creates, since the JDK can call it. */
+  void addInitializerObjects(ClassModel model) {
+    InitializerCode code = new InitializerCode(targets, model.thisClass().asInternalName());
+    code.instantiatedClasses.forEach(this::createObject);
+    Taint capturedTaint = isTracked.test(model) ? Taint.DEEP : Taint.NONE;
+    for (Lambda lambda : code.lambdas) {
+      callLambda(lambda, Collections.nCopies(lambda.capturedCount(), capturedTaint), List.of());
+    }
+  }
+
   private void interpretInvocation(Invocation invocation) {
     MethodModel method = targets.findMethod(invocation.method).orElseThrow();
     if (!isFollowed.test(method)) {
@@ -256,7 +266,9 @@ final class StaticScratch implements TaintInterpreter.Effects {
     Taint data = firstIndex == 0 ? Taint.NONE : operands.getFirst();
     if (!ReadOnlyCalls.readsReceiver(callee)) {
       // A Random is thread-safe, and EJML has one for an option that its solvers can reach.
-      reportUse(data, callee.owner().equals("java/util/Random") ? Use.ESCAPE : Use.WRITE);
+      boolean isDraw =
+          callee.owner().equals("java/util/Random") && !callee.name().equals("setSeed");
+      reportUse(data, isDraw ? Use.ESCAPE : Use.WRITE);
     }
     for (int index = 0; index < types.size(); index++) {
       Taint argument = operands.get(firstIndex + index);

@@ -4,6 +4,7 @@ import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.StepContext;
 import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.FrozenTable;
 import io.bumpless.engine.state.FrozenTables;
@@ -17,8 +18,8 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A component object with a private, discardable state. */
@@ -52,10 +53,10 @@ public final class Fork implements AutoCloseable {
    *
    * @throws ComponentException if the migration or initialization fails
    */
-  public Fork(Supplier<BoundComponent> componentFactory, @Nullable FrozenTables base) {
-    component = componentFactory.get();
+  public Fork(Function<ClassScope, BoundComponent> componentFactory, @Nullable FrozenTables base) {
+    component = componentFactory.apply(ClassScope.REHEARSAL);
     // An overlay converts records during a step, which must not disturb the step's scratch space.
-    BoundComponent planner = componentFactory.get();
+    BoundComponent planner = componentFactory.apply(ClassScope.THREAD);
     List<TableOrigin> origins =
         base == null ? planner.planInitialState() : planner.planMigration(base.getLayout());
     List<StoredTable> forked = new ArrayList<>();

@@ -2,8 +2,9 @@ package io.bumpless.engine.rehearsal;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.binding.BoundComponent;
+import io.bumpless.engine.loader.ClassScope;
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,7 +18,7 @@ public final class ReferenceRun {
   private ReferenceRun() {}
 
   /** Returns a digest of the outputs and state writes up to the first failure, which counts too. */
-  public static long computeDigest(Supplier<BoundComponent> componentFactory) {
+  public static long computeDigest(Function<ClassScope, BoundComponent> componentFactory) {
     CRC32C digest = new CRC32C();
     try (Fork fork = new Fork(componentFactory, null)) {
       for (int tick = 0; tick < STEP_COUNT; tick++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,8 +78,8 @@ class ScratchIsolationTest {
   @ValueSource(classes = {InstanceField.class, StaticArray.class, StaticVariable.class})
   void componentsShareNoScratchSpace(Class<?> type) throws IOException {
     ComponentCode code = ComponentCode.loadJar(TestJars.createJar(type, ScratchType.class));
-    Instance live = new Instance(code, TestJars.defineComponent("scratch", "1"));
-    Instance held = new Instance(code, TestJars.defineComponent("scratch", "7"));
+    Instance live = createLiveInstance(code, "1");
+    Instance held = createLiveInstance(code, "7");
 
     assertThat(TestJars.runTextStep(held, 0)).isEqualTo("7");
     Value output = new Value();
@@ -106,7 +108,7 @@ class ScratchIsolationTest {
   void replacedClassesKeepNoLeakedMemoryReachable() throws IOException {
     ComponentType type =
         ComponentCode.loadJar(TestJars.createJar(StaticLeak.class, ScratchType.class))
-            .createType("scratch");
+            .createType("scratch", ClassScope.PRIVATE);
     Instance instance =
         Instance.createUninstrumented(type, TestJars.defineComponent("scratch", "1"));
     Value output = new Value();
@@ -137,14 +139,79 @@ class ScratchIsolationTest {
     ComponentCode code =
         ComponentCode.loadJar(TestJars.createJar(Constants.class, ScratchType.class));
 
-    assertThat(code.createType("scratch")).hasSameClassAs(code.createType("scratch"));
+    assertThat(code.createType("scratch", ClassScope.PRIVATE))
+        .hasSameClassAs(code.createType("scratch", ClassScope.PRIVATE));
+  }
+
+  /** Outputs its version, which it keeps in a static array during a long step. */
+  public static final class StepScratch implements ComponentType {
+    private static final byte[] SCRATCH = new byte[1];
+
+    @Override
+    public String getName() {
+      return "scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      byte version = (byte) setup.getVersion().charAt(0);
+      return step -> {
+        SCRATCH[0] = version;
+        long sum = 0;
+        for (int index = 0; index < 20_000; index++) {
+          sum = 31 * sum + index;
+        }
+        step.getOutput().allocate(sum == 0 ? 2 : 1).setBytes(0, SCRATCH, 0, 1);
+      };
+    }
+  }
+
+  @Test
+  void liveComponentsShareOneCopyThatNoRehearsalUses() throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepScratch.class));
+    ComponentType live = code.createType("scratch", ClassScope.LIVE);
+    assertThat(code.createType("scratch", ClassScope.REHEARSAL)).hasSameClassAs(live);
+
+    TestJars.runTextStep(createLiveInstance(code, "1"), 0);
+
+    assertThat(code.createType("scratch", ClassScope.LIVE)).hasSameClassAs(live);
+    for (ClassScope scope : List.of(ClassScope.REHEARSAL, ClassScope.THREAD)) {
+      assertThat(code.createType("scratch", scope))
+          .doesNotHaveSameClassAs(live)
+          .hasSameClassAs(code.createType("scratch", scope));
+    }
+  }
+
+  @Test
+  void concurrentLiveStepsShareNoScratchSpace() throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepScratch.class));
+    List<CompletableFuture<Void>> runs = new ArrayList<>();
+    for (String version : List.of("1", "2", "3", "4")) {
+      Instance instance = createLiveInstance(code, version);
+      runs.add(
+          CompletableFuture.runAsync(
+              () -> {
+                for (int tick = 0; tick < 2000; tick++) {
+                  assertThat(TestJars.runTextStep(instance, tick)).isEqualTo(version);
+                }
+              },
+              task -> new Thread(task).start()));
+    }
+
+    runs.forEach(CompletableFuture::join);
+  }
+
+  private static Instance createLiveInstance(ComponentCode code, String version) {
+    return new Instance(
+        code, TestJars.defineComponent("scratch", version), new Timing(20, 0, 0), ClassScope.LIVE);
   }
 
   @Test
   void builtInTypesShareTheirCompiledClasses() {
     for (ComponentType type : ServiceLoader.load(ComponentType.class)) {
-      assertThat(ComponentCode.getBuiltIn().createType(type.getName()))
-          .hasSameClassAs(ComponentCode.getBuiltIn().createType(type.getName()));
+      assertThat(ComponentCode.getBuiltIn().createType(type.getName(), ClassScope.PRIVATE))
+          .hasSameClassAs(
+              ComponentCode.getBuiltIn().createType(type.getName(), ClassScope.PRIVATE));
     }
   }
 }

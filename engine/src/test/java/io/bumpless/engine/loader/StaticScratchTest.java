@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.analysis.integration.IterativeLegendreGaussIntegrator;
 import org.apache.commons.math3.complex.Complex;
@@ -31,10 +33,9 @@ import org.ejml.data.DMatrixRMaj;
 import org.ejml.dense.row.CommonOps_DDRM;
 import org.ejml.simple.SimpleMatrix;
 import org.example.library.Buffers;
-import org.junit.jupiter.api.Test;
+import org.example.library.LockedBuffers;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class named Writes* modifies the content of a static field. One named Reads* does not. */
 class StaticScratchTest {
@@ -47,23 +48,6 @@ class StaticScratchTest {
     assertThat(code.hasStaticScratch())
         .as(type.getSimpleName())
         .isEqualTo(type.getSimpleName().startsWith("Writes"));
-  }
-
-  @Test
-  @ExpectedToFail("Bug 58: the analysis does not follow the lambdas of static initializers")
-  void findsAWriteInAStaticComparator() {
-    String name = ComparatorType.class.getName().replace('.', '/');
-
-    assertThat(ReachableCode.analyzeClass(CodeArchive.openClassPath(), name).hasStaticScratch())
-        .isTrue();
-  }
-
-  public static final class ComparatorType {
-    private static final double[] VALUES = {1, 2};
-    private static final Comparator<Double> ORDER =
-        Comparator.comparingDouble(value -> VALUES[0] += value);
-
-    final int result = ORDER.compare(1.0, 2.0);
   }
 
   static Stream<Class<?>> listTypes() {
@@ -310,6 +294,62 @@ class StaticScratchTest {
     @Override
     void run() {
       sum += Buffers.getScratch()[0]++;
+    }
+  }
+
+  public static final class WritesInLibraryWithLock extends Base {
+    @Override
+    void run() {
+      sum += LockedBuffers.getScratch()[0]++;
+    }
+  }
+
+  public static final class WritesBehindLibraryWithLock extends Base {
+    @Override
+    void run() {
+      sum += LockedBuffers.addValue(1);
+    }
+  }
+
+  public static final class WritesInLibraryFunction extends Base {
+    private static final DoubleUnaryOperator FILTER = Buffers::addValue;
+
+    @Override
+    void run() {
+      sum += FILTER.applyAsDouble(1);
+    }
+  }
+
+  public static final class WritesInWrappedFunction extends Base {
+    private static final double[] VALUES = {1, 2};
+    private static final Comparator<Double> ORDER =
+        Comparator.comparingDouble(value -> VALUES[0] += value);
+
+    @Override
+    void run() {
+      sum += ORDER.compare(1.0, 2.0);
+    }
+  }
+
+  public static final class ReadsTableThatALambdaFilled extends Base {
+    private static final double[] VALUES = new double[2];
+
+    static {
+      IntStream.range(0, 2).forEach(index -> VALUES[index] = index);
+    }
+
+    @Override
+    void run() {
+      sum += VALUES[1];
+    }
+  }
+
+  public static final class ReadsBuffer extends Base {
+    private static final ByteBuffer BUFFER = ByteBuffer.wrap(new byte[] {1});
+
+    @Override
+    void run() {
+      sum += BUFFER.get(BUFFER.limit() - 1);
     }
   }
 

@@ -67,7 +67,7 @@ public final class Inspector {
   private static WorkerReport.InspectionResult inspect(
       ComponentCode code, WorkerCommand.Candidate candidate) {
     try {
-      Instance instance = new Instance(code, candidate.definition());
+      Instance instance = Instance.createForCurrentThread(code, candidate.definition());
       if (candidate.previous() != null) {
         instance.checkSuccessorOf(candidate.previous());
       }

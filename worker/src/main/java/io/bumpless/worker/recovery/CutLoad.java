@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.StateBuilder;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.TransferMessage;
@@ -99,7 +100,7 @@ final class CutLoad extends StateLoad {
         .codeCache()
         .submit(
             definition,
-            code -> new Instance(code, definition, timing).createState(),
+            code -> new Instance(code, definition, timing, ClassScope.THREAD).createState(),
             outcome -> continueInitialization(replica, outcome));
   }
 

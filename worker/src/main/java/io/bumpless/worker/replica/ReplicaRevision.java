@@ -3,6 +3,7 @@ package io.bumpless.worker.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Provenance;
 import io.bumpless.model.Timing;
@@ -111,7 +112,8 @@ public final class ReplicaRevision {
             definition,
             code ->
                 new Loaded(
-                    new Instance(code, definition, timing), Provenance.computeIdentity(definition)),
+                    new Instance(code, definition, timing, ClassScope.LIVE),
+                    Provenance.computeIdentity(definition)),
             outcome -> {
               isLoading = false;
               switch (outcome) {
