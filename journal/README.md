@@ -301,8 +301,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 201: A replay across an activation restarts a consumer's recording](bug-201-activation-restarts-recording.md)
 - [Bug 202: A cut names one of two differing states during a move](bug-202-cut-names-differing-state.md)
 - [Bug 203: An agreed recomputation differs from the delivered outputs](bug-203-recomputation-contradicts-delivered-outputs.md)
+- [Bug 204: `node add` fails halfway without another node's credential](bug-204-node-add-needs-other-credentials.md)
 - [Bug 205: Collecting every consumer's outputs overloads the leader](bug-205-collected-outputs-overload-leader.md)
 - [Bug 206: A restarted link passes a disputed tick](bug-206-link-passes-disputed-tick.md)
 - [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)
 - [Bug 210: A late dispute fails the reverted, correct version](bug-210-late-dispute-fails-correct-version.md)
-- [Bug 204: `node add` fails halfway without another node's credential](bug-204-node-add-needs-other-credentials.md)
