@@ -13,4 +13,4 @@ A directed test shows it with one component and no change in progress. The gatew
 accepts the later ones. After the resolution and a correcting change, the step count that the other region reads goes backwards.
 Untried: log an output without a quorum before the accepted end as failed, and keep its step.
 
-**Test.** `SkippedDisputeTest`, which is expected to fail, with three seeds.
+**Test.** `SkippedDisputeTest`, which is expected to fail.

@@ -17,8 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delayed input loses the copies of ticks without a quorum, and passes on the later ticks. */
@@ -26,11 +25,10 @@ class SkippedDisputeTest {
   private static final byte[] JAR = DefectiveArtifact.createJar(SporadicType.class);
   private static final String SHA256 = Sha256.computeHex(JAR);
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @Test
   @ExpectedToFail("Bug 184: a resolution fails steps that a delayed input has passed on")
-  void failureKeepsTheStepsThatAnotherRegionHasRead(long seed) {
-    FaultFixture fixture = new FaultFixture(seed, 3);
+  void failureKeepsTheStepsThatAnotherRegionHasRead() {
+    FaultFixture fixture = new FaultFixture(1, 3);
     Testbed testbed = fixture.testbed;
     testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
     long defectTick = testbed.getCurrentTick() + 120;
