@@ -1,0 +1,79 @@
+package io.bumpless.simulator;
+
+import static io.bumpless.simulator.Probes.createNetwork;
+import static io.bumpless.simulator.Probes.createProbe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.manager.maintenance.Resolution;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.simulator.DefectiveType.Defect;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A nondeterministic source is replaced before its dispute. No command shows the difference, so
+ * only the next snapshots of its consumer do.
+ */
+class LateDisputeTest {
+  private final FaultFixture fixture = new FaultFixture(1, 3);
+  private final Testbed testbed = fixture.testbed;
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 210: the resolution fails the last revision before the disputed tick",
+      withExceptions = AssertionError.class)
+  void resolutionDoesNotFailTheCorrectSuccessor() {
+    replaceSource(Defect.NONE);
+
+    assertThat(listSourceFailures()).isEmpty();
+  }
+
+  @Test
+  void resolutionFailsANondeterministicSuccessor() {
+    replaceSource(Defect.DIVERGE_IN_OUTPUT);
+
+    assertThat(listSourceFailures()).isNotEmpty();
+  }
+
+  private void replaceSource(Defect successorDefect) {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 360;
+    ComponentSpec relay = createProbe("a-relay", 1, "a");
+    fixture.applyNetwork(
+        createRegion(
+            createComponent("source", 1, "a", Defect.DIVERGE_IN_OUTPUT, defectTick), relay));
+    testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick, () -> "time has stopped");
+    long failureCount = fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED);
+
+    fixture.applyNetwork(
+        createRegion(createComponent("source", 2, "a", successorDefect, defectTick + 10), relay));
+    fixture.runSeconds(10);
+
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED))
+        .isGreaterThan(failureCount);
+    assertThat(fixture.fetchCutTick()).isGreaterThan(defectTick + 10);
+  }
+
+  private List<Problem> listSourceFailures() {
+    return testbed.fetchStatus().problems().stream()
+        .filter(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED)
+        .filter(problem -> problem.subjects().contains("source"))
+        .toList();
+  }
+
+  private static Network createRegion(ComponentSpec source, ComponentSpec relay) {
+    return createNetwork(source, relay, createProbe("monitor", 1, "source"));
+  }
+
+  private static ComponentSpec createComponent(
+      String name, int version, String input, Defect defect, long defectTick) {
+    return new ComponentSpec(
+        DefectiveArtifact.createDefinition(
+            createProbe(name, version, input).definition(), version, defect, defectTick),
+        3,
+        List.of());
+  }
+}
