@@ -27,13 +27,17 @@ final class AuthorityCheck {
     UNKNOWN
   }
 
+  /** {@code isRemote} is true if a node of another host presented the authority in a handshake. */
+  private record Comparison(Authority authority, boolean isRemote) {}
+
   private AuthorityCheck() {}
 
   /**
    * Throws if {@code credential} is another cluster's. The files of an earlier release do not name
    * the authority, so the certificates of the other nodes then decide.
    *
-   * @return false if there is nothing to compare it with
+   * @return false if nothing confirms it. The credentials of one host are copied together, so they
+   *     confirm each other only if the cluster has no other host
    */
   static boolean verifyAuthority(ClusterDirectory directory, Member node, Credential credential)
       throws IOException, CertificateException {
@@ -47,8 +51,9 @@ final class AuthorityCheck {
       return true;
     }
     SSLContext context = credential.createSslContext(_ -> true);
-    List<Authority> authorities =
-        directory.readCluster().members().stream()
+    List<Member> members = directory.readCluster().members();
+    List<Comparison> comparisons =
+        members.stream()
             .filter(peer -> !peer.name().equals(node.name()))
             .gather(
                 Gatherers.mapConcurrent(
@@ -56,18 +61,25 @@ final class AuthorityCheck {
                     peer -> {
                       Authority presented = compareByHandshake(context, peer);
                       return presented == Authority.UNKNOWN
-                          ? compareByFile(directory, credential, peer)
-                          : presented;
+                          ? new Comparison(compareByFile(directory, credential, peer), false)
+                          : new Comparison(presented, !peer.host().equals(node.host()));
                     }))
-            .filter(authority -> authority != Authority.UNKNOWN)
+            .filter(comparison -> comparison.authority() != Authority.UNKNOWN)
             .toList();
-    long otherCount = authorities.stream().filter(Authority.OTHER::equals).count();
-    if (2 * otherCount > authorities.size()) {
+    long otherCount = countOthers(comparisons);
+    if (2 * otherCount > comparisons.size()) {
       throw new CertificateException(
           "the credential is from another cluster: %d of %d other nodes have another authority"
-              .formatted(otherCount, authorities.size()));
+              .formatted(otherCount, comparisons.size()));
     }
-    return !authorities.isEmpty();
+    boolean isSingleHost = members.stream().allMatch(peer -> peer.host().equals(node.host()));
+    List<Comparison> independent =
+        comparisons.stream().filter(comparison -> isSingleHost || comparison.isRemote()).toList();
+    return !independent.isEmpty() && 2 * countOthers(independent) <= independent.size();
+  }
+
+  private static long countOthers(List<Comparison> comparisons) {
+    return comparisons.stream().map(Comparison::authority).filter(Authority.OTHER::equals).count();
   }
 
   private static Authority compareByHandshake(SSLContext context, Member peer) {

@@ -67,7 +67,9 @@ public final class NodeChecks {
           check,
           "expires "
               + expiry
-              + (isConfirmed ? "" : "; its cluster is unconfirmed while no other node runs"));
+              + (isConfirmed
+                  ? ""
+                  : "; its cluster is unconfirmed until a node of another host confirms it"));
     } catch (IOException | CertificateException e) {
       return new Finding(Level.ERROR, check, e.toString());
     }

@@ -12,6 +12,7 @@ import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -69,6 +70,29 @@ class DoctorChecksTest {
     new Cluster(List.of(WORKER), List.of()).writeFile(host.getClusterFile());
 
     assertThat(NodeChecks.checkCertificate(host, WORKER).level()).isNotEqualTo(Finding.Level.OK);
+  }
+
+  @Test
+  void credentialsOfOneHostDoNotConfirmEachOther(@TempDir Path path) throws IOException {
+    try (Socket closedPort = new Socket()) {
+      // A bound socket that does not listen reserves a port that refuses connections.
+      closedPort.bind(null);
+      int port = closedPort.getLocalPort();
+      Member worker = new Member("worker-0", NodeRole.WORKER, "north", 0, "127.0.0.1", port, 0, 0);
+      Member local = new Member("worker-1", NodeRole.WORKER, "north", 0, "127.0.0.1", port, 0, 0);
+      Member remote = new Member("worker-2", NodeRole.WORKER, "south", 0, "127.0.0.2", port, 0, 0);
+      ClusterDirectory host = new ClusterDirectory(path.resolve("host"));
+      host.createCluster(new Cluster(List.of(worker, local), List.of()));
+      Files.move(host.getAuthorityDirectory(), path.resolve("previous-authority"));
+      new Cluster(List.of(worker, local), List.of()).writeFile(host.getClusterFile());
+      assertThat(NodeChecks.checkCertificate(host, worker).level()).isEqualTo(Finding.Level.OK);
+
+      new Cluster(List.of(worker, local, remote), List.of()).writeFile(host.getClusterFile());
+
+      Finding finding = NodeChecks.checkCertificate(host, worker);
+      assertThat(finding.level()).isEqualTo(Finding.Level.WARNING);
+      assertThat(finding.detail()).contains("unconfirmed");
+    }
   }
 
   @Test
