@@ -6,6 +6,7 @@ import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.SavedStates;
 import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
@@ -17,6 +18,7 @@ import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A state loss that was logged in format 2 is remembered after the next cut. */
 class FormatTwoStateLossTest {
@@ -60,27 +62,93 @@ class FormatTwoStateLossTest {
       })
   void snapshotTakesTheLossFromItsAuditRecord(String line, boolean isLost) throws IOException {
     logResolution(component.trust().withFailure(failure, false), line + REMEDY);
+
+    assertThat(hasPlaceholderState(migrateSnapshot(state))).isEqualTo(isLost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replayedCutDiscardsOnlyTheRestorePointOfALostState(boolean isLost) {
+    replaceFilter("second");
+    ClusterState replayed = new ClusterState(cluster.log.readState());
+    logMaintenance(replayed, List.of(), List.of(getImage(replayed, "second").withDigest(null)));
+    logResolution(replayed, component.trust().withFailure(failure, isLost), "", 0);
+    var cut =
+        new LogEntry.Cut(
+            cluster.getChange("second").activationTick() + 1,
+            List.of(component.streamId()),
+            List.of(),
+            Map.of(component.streamId(), 1),
+            0,
+            true);
+
+    logMaintenance(replayed, List.of(cut), List.of());
+
+    assertThat(getImage(replayed, "second").isDiscarded()).isEqualTo(isLost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"second", "third"})
+  void snapshotDiscardsOnlyTheRestorePointThatFollowsTheLoss(String changeId) throws IOException {
+    List<String> changeIds = List.of("second", "third");
+    changeIds.forEach(this::replaceFilter);
+    ClusterState stored = new ClusterState(cluster.log.readState());
+    logResolution(
+        stored,
+        component.trust(),
+        "no worker has the state of filter-0; every step" + REMEDY,
+        stored.getChanges().find(changeId).result().finishedUs() - 1);
+
+    ClusterState migrated = new ClusterState(migrateSnapshot(stored));
+
+    assertThat(changeIds.stream().filter(id -> getImage(migrated, id).isDiscarded()))
+        .containsExactly(changeId);
+  }
+
+  private void replaceFilter(String changeId) {
+    cluster.network.getComponent("filter-0").version = changeId;
+    cluster.applyChange(changeId);
+  }
+
+  private static SavedStates.Image getImage(ClusterState source, String changeId) {
+    return source
+        .getDesired()
+        .savedStates()
+        .findRestorePoint(changeId)
+        .orElseThrow()
+        .imagesByComponent()
+        .get("filter-0");
+  }
+
+  private static void logMaintenance(
+      ClusterState target, List<LogEntry.Cut> cuts, List<SavedStates.Image> images) {
+    long version = target.getDesired().version();
+    target.applyEntry(version + 1, new LogEntry.Maintain(version, Map.of(), cuts, images));
+  }
+
+  private static ClusterState.Snapshot migrateSnapshot(ClusterState source) throws IOException {
     ByteArrayOutputStream stored = new ByteArrayOutputStream();
     stored.write(2);
     try (DeflaterOutputStream compressed = new DeflaterOutputStream(stored)) {
-      compressed.write(Codec.of(ClusterState.Snapshot.class, 2).encode(state.createSnapshot()));
+      compressed.write(Codec.of(ClusterState.Snapshot.class, 2).encode(source.createSnapshot()));
     }
-
-    ClusterState.Snapshot migrated = VersionedCodec.SNAPSHOT.decode(stored.toByteArray());
-
-    assertThat(hasPlaceholderState(migrated)).isEqualTo(isLost);
+    return VersionedCodec.SNAPSHOT.decode(stored.toByteArray());
   }
 
   private void logResolution(ComponentTrust trust, String line) {
-    long version = state.getDesired().version();
-    state.applyEntry(
+    logResolution(state, trust, line, 0);
+  }
+
+  private void logResolution(ClusterState target, ComponentTrust trust, String line, long unixUs) {
+    long version = target.getDesired().version();
+    target.applyEntry(
         version + 1,
         new LogEntry.Resolve(
             version,
             Map.of(),
             Map.of(component.streamId(), trust),
             List.of(line),
-            new LogEntry.Origin(LogEntry.Origin.MANAGER, 0),
+            new LogEntry.Origin(LogEntry.Origin.MANAGER, unixUs),
             List.of()));
   }
 

@@ -111,6 +111,8 @@ public final class SavedStateLayout {
       return;
     }
     SavedStateId id = image.id();
+    // An earlier release may have restored an image that its migration has discarded since.
+    entriesById.computeIfPresent(id, (_, entry) -> entry.image().isDiscarded() ? null : entry);
     addEntry("the saved state of " + component.spec().name(), image);
     addHolders(id, component.hosting().getHolders());
     // Until the digest is logged, the selector's range is empty, so that no worker loads the image.

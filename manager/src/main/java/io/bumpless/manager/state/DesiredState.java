@@ -97,9 +97,14 @@ public record DesiredState(
   }
 
   DesiredState withMaintenance(long index, LogEntry.Maintain maintain) {
-    return withDeployment(
-            index, deployment.withHostings(maintain.hostings()).withCuts(maintain.cuts()))
-        .withSavedStates(index, savedStates.withImages(maintain.savedImages()));
+    Deployment maintained = deployment.withHostings(maintain.hostings()).withCuts(maintain.cuts());
+    SavedStates saved = savedStates.withImages(maintain.savedImages());
+    return withDeployment(index, maintained)
+        .withSavedStates(
+            index,
+            maintain.cuts().isEmpty()
+                ? saved
+                : FormatTwoStateLosses.discardRestorePointsAtCut(saved, deployment, maintained));
   }
 
   DesiredState withTransition(long index, Transition newTransition) {

@@ -1,15 +1,20 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Migrates the lost states of a format 2 snapshot. After the first cut, only its audit record tells
- * them from other failed components.
+ * Migrates the lost states of format 2, and their restore points. After the first cut, only the
+ * audit record tells them from other failed components.
  */
 final class FormatTwoStateLosses {
   private static final String LOSS_PREFIX = "no worker has the state of ";
@@ -28,12 +33,14 @@ final class FormatTwoStateLosses {
     for (DeployedComponent component : desired.deployment().components().values()) {
       if (!component.trust().failures().isEmpty()
           && (component.trust().isStateLost()
-              || isLoggedAsLost(component.spec().name(), snapshot.administration()))) {
+              || isLoggedAsLost(component.spec().name(), snapshot.administration().actions()))) {
         trusts.put(component.streamId(), component.trust().withPlaceholderStates(_ -> true));
       }
     }
     return new ClusterState.Snapshot(
-        desired.withDeployment(desired.version(), desired.deployment().withTrusts(trusts)),
+        desired
+            .withDeployment(desired.version(), desired.deployment().withTrusts(trusts))
+            .withSavedStates(desired.version(), discardLostRestorePoints(snapshot)),
         snapshot.changes(),
         snapshot.artifacts(),
         snapshot.heldRehearsals(),
@@ -44,9 +51,69 @@ final class FormatTwoStateLosses {
         snapshot.deletedImportIds());
   }
 
+  /**
+   * Discards the unconfirmed restore points of the placeholder states whose revisions a cut drops.
+   * Only a format 2 cut can pass an unconfirmed restore point.
+   */
+  static SavedStates discardRestorePointsAtCut(
+      SavedStates saved, Deployment before, Deployment after) {
+    return saved.discardRestorePoints(
+        image ->
+            image.digest() == null
+                && hasPlaceholderSource(before, image.id())
+                && !hasPlaceholderSource(after, image.id()));
+  }
+
+  private static boolean hasPlaceholderSource(Deployment deployment, SavedStateId id) {
+    DeployedComponent component = deployment.components().get(id.getComponentStreamId());
+    return component != null
+        && component.revisions().stream()
+            .filter(revision -> revision.epoch() < id.tick())
+            .reduce((_, later) -> later)
+            .filter(revision -> component.trust().hasPlaceholderState(revision.epoch()))
+            .isPresent();
+  }
+
+  /** Discards each image whose component lost its state while the replaced version ran. */
+  private static SavedStates discardLostRestorePoints(ClusterState.Snapshot snapshot) {
+    Map<String, Change.Result> resultsById = new HashMap<>();
+    snapshot.changes().forEach(change -> resultsById.put(change.getId(), change.result()));
+    SavedStates saved = snapshot.desired().savedStates();
+    Set<SavedStateId> lostIds = new HashSet<>();
+    for (SavedStates.RestorePoint point : saved.restorePoints()) {
+      Change.Result result = resultsById.get(point.changeId());
+      if (result == null) {
+        continue;
+      }
+      Map<Integer, Long> startUsByStream = new HashMap<>();
+      for (ComponentVersion version : snapshot.history().components()) {
+        Change.Result start = resultsById.get(version.changeId());
+        if (start != null && version.endTick() == result.epoch().activationTick()) {
+          startUsByStream.put(version.streamId(), start.finishedUs());
+        }
+      }
+      point
+          .imagesByComponent()
+          .forEach(
+              (name, image) -> {
+                long startUs = startUsByStream.getOrDefault(image.id().getComponentStreamId(), 0L);
+                List<Administration.Action> losses =
+                    snapshot.administration().actions().stream()
+                        .filter(action -> action.unixUs() >= startUs)
+                        .filter(action -> action.unixUs() <= result.finishedUs())
+                        .filter(action -> action.description().startsWith(LOSS_PREFIX))
+                        .toList();
+                if (isLoggedAsLost(name, losses)) {
+                  lostIds.add(image.id());
+                }
+              });
+    }
+    return saved.discardRestorePoints(image -> lostIds.contains(image.id()));
+  }
+
   /** Returns true if the last failure that names the component, or may omit it, is a loss. */
-  private static boolean isLoggedAsLost(String name, Administration administration) {
-    for (Administration.Action action : administration.actions().reversed()) {
+  private static boolean isLoggedAsLost(String name, List<Administration.Action> actions) {
+    for (Administration.Action action : actions.reversed()) {
       Matcher line = FAILURE_LINE.matcher(action.description());
       boolean isLoss = action.description().startsWith(LOSS_PREFIX);
       if (line.matches()

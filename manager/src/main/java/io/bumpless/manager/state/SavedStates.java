@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -150,18 +151,35 @@ public record SavedStates(
     UnaryOperator<Image> update = image -> updatesById.getOrDefault(image.id(), image);
     return new SavedStates(
         imports.stream().map(stored -> stored.withImages(update)).toList(),
-        restorePoints.stream()
-            .map(
-                point ->
-                    new RestorePoint(
-                        point.changeId(),
-                        mapImages(point.imagesByComponent(), update),
-                        point.isRequired(),
-                        point.rolloutId()))
-            .toList(),
+        mapRestorePoints(update),
         pendingRestorePoints,
         mapImages(originsByStream, update),
         restore);
+  }
+
+  /** Discards the matching restore point images. A component that starts from one keeps it. */
+  SavedStates discardRestorePoints(Predicate<Image> isLost) {
+    return new SavedStates(
+        imports,
+        mapRestorePoints(image -> isLost.test(image) ? image.withHolders(List.of()) : image),
+        pendingRestorePoints,
+        originsByStream,
+        restore);
+  }
+
+  /** A discarded image is never updated. */
+  private List<RestorePoint> mapRestorePoints(UnaryOperator<Image> update) {
+    return restorePoints.stream()
+        .map(
+            point ->
+                new RestorePoint(
+                    point.changeId(),
+                    mapImages(
+                        point.imagesByComponent(),
+                        image -> image.isDiscarded() ? image : update.apply(image)),
+                    point.isRequired(),
+                    point.rolloutId()))
+        .toList();
   }
 
   private static <K> SortedMap<K, Image> mapImages(
