@@ -305,6 +305,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 205: Collecting every consumer's outputs overloads the leader](bug-205-collected-outputs-overload-leader.md)
 - [Bug 206: A restarted link passes a disputed tick](bug-206-link-passes-disputed-tick.md)
 - [Bug 207: a failure after its period reverted the last wave of a paused rollout](bug-207-later-outage-reopens-period.md)
-- [Bug 210: A late dispute fails the reverted, correct version](bug-210-late-dispute-fails-correct-version.md)
 - [Bug 208: an earlier release's restore point of a lost state is restored](bug-208-old-restore-point-of-a-lost-state.md)
 - [Bug 209: `doctor` confirmed a host whose credentials were all foreign](bug-209-doctor-confirms-a-foreign-host.md)
+- [Bug 210: A late dispute fails the reverted, correct version](bug-210-late-dispute-fails-correct-version.md)
