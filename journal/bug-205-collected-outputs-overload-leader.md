@@ -10,4 +10,4 @@ A model that tested the fix of bug 167 found it. With 500 JAR components downstr
 
 **Not covered.** Healthy consumers with large outputs still fetch their logged payloads, which lengthened one dispute from 1.4 s to 4 s and 16 s.
 
-**Test.** `RecordingRetentionTest.statusesReportABoundedCountOfDownstreamOutputs`.
+**Test.** `RecordingRetentionTest.statusesReportABoundedCountOfDownstreamOutputs`; `secondNondeterministicStageBehindManyConsumers` is expected to fail.

@@ -22,11 +22,13 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failure keeps the delivered ticks, whatever else has happened since the cut. */
 class RecordingRetentionTest {
@@ -170,14 +172,7 @@ class RecordingRetentionTest {
     List<ComponentSpec> components =
         new ArrayList<>(
             createNetwork(HOSTS, 2, Defect.DIVERGE_IN_FIELD, defectTick, Long.BYTES).components());
-    for (int index = 0; index < 80; index++) {
-      ComponentDefinition probe =
-          Probes.createDefinition("consumer-" + index, "1", "source", 10, Map.of());
-      components.add(
-          new ComponentSpec(
-              DefectiveArtifact.createDefinition(probe, 1, Defect.NONE, 0), 3, HOSTS));
-    }
-
+    components.addAll(createConsumers(80));
     fixture.applyNetwork(Probes.createNetwork(components.toArray(ComponentSpec[]::new)));
     fixture.runUntilJustBefore(defectTick);
     waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1);
@@ -186,6 +181,55 @@ class RecordingRetentionTest {
   }
 
   /** Returns the tick of the first cut. */
+  @Test
+  void secondNondeterministicStageBehindOneConsumer() {
+    checkSecondStage(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 205: a resolution collects at most 20,000 outputs of downstream components")
+  void secondNondeterministicStageBehindManyConsumers() {
+    checkSecondStage(80);
+  }
+
+  private void checkSecondStage(int consumerCount) {
+    long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
+    fixture.applyNetwork(createStages(consumerCount, 2, Defect.DIVERGE_IN_FIELD, defectTick));
+    fixture.runUntilJustBefore(defectTick);
+    waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1);
+    fixture.runSeconds(5);
+
+    fixture.applyNetwork(createStages(consumerCount, 3, Defect.NONE, 0));
+    fixture.runSeconds(1);
+
+    expectNetwork(1, createStages(consumerCount, 2, Defect.THROW, defectTick));
+    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  private static Network createStages(
+      int consumerCount, int version, Defect defect, long defectTick) {
+    List<ComponentSpec> components = new ArrayList<>();
+    components.add(createSource(HOSTS, version, defect, defectTick, Long.BYTES));
+    components.addAll(createConsumers(consumerCount));
+    ComponentDefinition second = Probes.createProbe("second", version, "consumer-0").definition();
+    components.add(
+        new ComponentSpec(
+            DefectiveArtifact.createDefinition(second, version, defect, defectTick), 3, HOSTS));
+    components.add(Probes.createProbe("a-relay", 1, "second", 0, 1, 2));
+    return Probes.createNetwork(components.toArray(ComponentSpec[]::new));
+  }
+
+  private static List<ComponentSpec> createConsumers(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            index -> Probes.createDefinition("consumer-" + index, "1", "source", 10, Map.of()))
+        .map(
+            probe ->
+                new ComponentSpec(
+                    DefectiveArtifact.createDefinition(probe, 1, Defect.NONE, 0), 3, HOSTS))
+        .toList();
+  }
+
   private long startNetwork(List<String> sourceHosts, int outputBytes) {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(createNetwork(sourceHosts, 1, Defect.NONE, 0, outputBytes));
