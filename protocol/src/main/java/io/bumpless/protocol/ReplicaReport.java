@@ -34,14 +34,16 @@ public record ReplicaReport(
   /**
    * What a replica has recomputed.
    *
-   * @param history covers its outputs from the cut until before the halt tick
+   * @param historiesByEpoch cover its outputs from the cut until before the halt tick, for each
+   *     revision that has any
    * @param value covers its output at the halt tick; 0 if it was removed before
    * @param recordedValue covers the last output that the worker had recorded and did not reproduce;
    *     0 if there is none
    */
-  public record Checksum(int streamId, int history, int value, int recordedValue) {
+  public record Checksum(
+      int streamId, Map<Long, Integer> historiesByEpoch, int value, int recordedValue) {
     public Checksum withRecordedValue(int newRecordedValue) {
-      return new Checksum(streamId, history, value, newRecordedValue);
+      return new Checksum(streamId, historiesByEpoch, value, newRecordedValue);
     }
   }
 }

@@ -11,7 +11,6 @@ import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A nondeterministic source is replaced before its dispute. No command shows the difference, so
@@ -22,9 +21,6 @@ class LateDisputeTest {
   private final Testbed testbed = fixture.testbed;
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 210: the resolution fails the last revision before the disputed tick",
-      withExceptions = AssertionError.class)
   void resolutionDoesNotFailTheCorrectSuccessor() {
     replaceSource(Defect.NONE);
 

@@ -9,10 +9,12 @@ import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,7 @@ final class RecomputationVote {
   private final Deployment deployment;
   private final Hosting hosting;
   private final long disputedTick;
-  private final Map<String, Integer> histories = new TreeMap<>();
+  private final Map<String, Map<Long, Integer>> histories = new TreeMap<>();
   private final Map<String, Integer> votes = new TreeMap<>();
 
   RecomputationVote(
@@ -44,10 +46,13 @@ final class RecomputationVote {
         .getHaltChecksums(component)
         .forEach(
             (host, checksum) -> {
-              histories.put(host, checksum.history());
+              histories.put(host, checksum.historiesByEpoch());
               Integer digest = needsDigest ? digests.get(host) : Integer.valueOf(0);
               if (digest != null) {
-                votes.put(host, Objects.hash(checksum.history(), checksum.value(), digest));
+                votes.put(
+                    host,
+                    Objects.hash(
+                        hashHistories(checksum.historiesByEpoch()), checksum.value(), digest));
               }
             });
   }
@@ -87,7 +92,17 @@ final class RecomputationVote {
 
   /** Returns true if the replicas have recomputed equal outputs before the disputed tick. */
   boolean isHistoryAgreed() {
-    return SnapshotVote.isAgreed(hosting, histories);
+    return areHistoriesAgreed(RecomputationVote::hashHistories);
+  }
+
+  private boolean areHistoriesAgreed(ToIntFunction<Map<Long, Integer>> toChecksum) {
+    Map<String, Integer> checksums = new TreeMap<>();
+    histories.forEach((host, byEpoch) -> checksums.put(host, toChecksum.applyAsInt(byEpoch)));
+    return SnapshotVote.isAgreed(hosting, checksums);
+  }
+
+  private static int hashHistories(Map<Long, Integer> historiesByEpoch) {
+    return List.copyOf(new TreeMap<>(historiesByEpoch).entrySet()).hashCode();
   }
 
   boolean hasCrashed() {
@@ -118,12 +133,15 @@ final class RecomputationVote {
         outputs != null && outputs.firstTick() <= replayTick ? outputs.getEndTick() : 0;
     boolean isHistoryConfirmed =
         hasCrashed() || isHistoryAgreed() || recordedEndTick >= disputedTick;
-    long reproducibleTick = isHistoryConfirmed ? disputedTick : component.cutTick();
+    SuspectTicks suspect =
+        isHistoryConfirmed
+            ? new SuspectTicks(disputedTick, Long.MAX_VALUE)
+            : findSuspectTicks(recordedEndTick);
     long limitTick =
         component.trust().failures().stream()
             .mapToLong(WorkerAssignment.ForcedFailure::firstTick)
-            .filter(tick -> tick > reproducibleTick)
-            .reduce(isHistoryConfirmed ? Long.MAX_VALUE : disputedTick, Math::min);
+            .filter(tick -> tick > suspect.afterTick())
+            .reduce(suspect.endTick(), Math::min);
     WorkerAssignment.Revision revision = findLastRevision(Math.min(disputedTick, limitTick - 1));
     if (revision == null) {
       return new WorkerAssignment.ForcedFailure(
@@ -137,6 +155,34 @@ final class RecomputationVote {
             .filter(tick -> tick < limitTick)
             .reduce(component.cutTick() + 1, Math::max);
     return new WorkerAssignment.ForcedFailure(firstTick, revision.epoch(), outputs);
+  }
+
+  /** Only failures after {@code afterTick} limit a new one, which starts before {@code endTick}. */
+  private record SuspectTicks(long afterTick, long endTick) {}
+
+  /**
+   * Returns the ticks of the oldest revision whose outputs differ and are not all recorded. Returns
+   * all recomputed ticks if there is none, or if all steps of that revision are already failed.
+   */
+  private SuspectTicks findSuspectTicks(long recordedEndTick) {
+    List<WorkerAssignment.Revision> revisions = component.revisions();
+    for (int index = 0; index < revisions.size(); index++) {
+      long epoch = revisions.get(index).epoch();
+      long firstTick = Math.max(component.cutTick() + 1, deployment.getActivationTick(epoch));
+      long endTick =
+          index + 1 < revisions.size()
+              ? Math.min(
+                  disputedTick, deployment.getActivationTick(revisions.get(index + 1).epoch()))
+              : disputedTick;
+      if (endTick > Math.max(firstTick, recordedEndTick)
+          && !areHistoriesAgreed(byEpoch -> byEpoch.getOrDefault(epoch, 0))) {
+        if (deployment.isFailedAt(component, firstTick)) {
+          break;
+        }
+        return new SuspectTicks(firstTick, endTick);
+      }
+    }
+    return new SuspectTicks(component.cutTick(), disputedTick);
   }
 
   /** Returns the last revision that steps after the cut and by {@code lastTick}, or null. */

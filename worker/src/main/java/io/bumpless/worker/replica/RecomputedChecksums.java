@@ -1,14 +1,18 @@
 package io.bumpless.worker.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.stream.Frame;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one replica computes from the cut to the halt tick of a resolution. */
 public final class RecomputedChecksums {
   private final Replica replica;
-  private int history;
+  private final Map<Long, Integer> historiesByEpoch = new TreeMap<>();
   private ReplicaReport.@Nullable Checksum result;
 
   RecomputedChecksums(Replica replica) {
@@ -19,12 +23,18 @@ public final class RecomputedChecksums {
   public void addOutput(Frame frame, int slot, long haltTick) {
     boolean isHalt = frame.getEndTick() > haltTick;
     if (!isHalt && frame.getKind(slot) != ValueKind.ABSENT) {
-      history = 31 * history + frame.getChecksum(slot);
+      historiesByEpoch.merge(
+          requireNonNull(replica.getCurrentRevision()).getEpoch(),
+          frame.getChecksum(slot),
+          (history, checksum) -> 31 * history + checksum);
     }
     if (isHalt || frame.getEndTick() >= replica.getRemovalTick()) {
       result =
           new ReplicaReport.Checksum(
-              replica.getStreamId(), history, isHalt ? frame.getChecksum(slot) : 0, 0);
+              replica.getStreamId(),
+              new TreeMap<>(historiesByEpoch),
+              isHalt ? frame.getChecksum(slot) : 0,
+              0);
     }
   }
 
@@ -39,6 +49,6 @@ public final class RecomputedChecksums {
 
   /** The result stays, because a later step of its fragment may crash in every attempt. */
   void restartHistory() {
-    history = 0;
+    historiesByEpoch.clear();
   }
 }
