@@ -18,8 +18,8 @@ changed a command. So copies are initialized when they are loaded, and include t
 made each activation of 20 components a second late.
 
 A further model that tested it found that a copy for each component ran cold, which made 2 s of cycles late, and that 40 copies of a 16 MiB constant exhausted the heap.
-It also corrupted commands through a static comparator, and through a library class that was trusted for its lock.
-
+It also corrupted commands through a static comparator, and through a library class that was trusted for its lock. The next one found that a stream in a static initializer
+counted as a later writer, which copied constants for each component again, and that a lambda created inside a `forEach` was missed.
 Applying the strict rule to libraries would copy EJML and Commons Math for every component. There, only a known write counts.
 
 **Cost.** Fields of the type take memory once per component, and constants of copied classes about five times per worker. Each copy starts uncompiled. The analysis

@@ -38,16 +38,21 @@ final class InitializerCode {
         instantiatedClasses.add(allocation.className().asInternalName());
       } else if (instruction instanceof InvokeInstruction call) {
         targets.findTargets(MethodReference.of(call), false).forEach(this::visitMethod);
-      } else if (index + 1 < code.size() && !isLoop(code.get(index + 1))) {
+      } else if (index + 1 < code.size() && isLoop(code.get(index + 1))) {
+        Lambda.of(instruction)
+            .ifPresent(lambda -> visitMethod(MethodReference.of(lambda.implementation())));
+      } else {
         Lambda.of(instruction).ifPresent(lambdas::add);
       }
     }
   }
 
-  /** Returns true for a JDK call that runs its last argument at once, and does not keep it. */
+  /** Returns true for a JDK call whose last argument runs only during the initializer. */
   private static boolean isLoop(Instruction instruction) {
     return instruction instanceof InvokeInstruction call
         && CallPolicy.isJdkClass(call.owner().asInternalName())
-        && call.name().stringValue().matches("forEach\\w*|setAll");
+        && (call.name().stringValue().matches("forEach\\w*|setAll")
+            || (call.owner().asInternalName().matches("java/util/stream/\\w*Stream")
+                && !call.name().equalsString("onClose")));
   }
 }

@@ -17,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.analysis.integration.IterativeLegendreGaussIntegrator;
@@ -433,6 +434,36 @@ class StaticScratchTest {
     @Override
     void run() {
       new ArrayList<>(List.of("a")).sort(ORDER);
+    }
+  }
+
+  public static final class ReadsConstantFromAStream extends Base {
+    private static final double[] VALUES = createValues();
+
+    private static double[] createValues() {
+      ByteBuffer content = ByteBuffer.allocate(2 * Double.BYTES);
+      return DoubleStream.generate(content::getDouble).limit(2).toArray();
+    }
+
+    @Override
+    void run() {
+      sum += VALUES[0];
+    }
+  }
+
+  public static final class WritesInAComparatorThatALoopCreates extends Base {
+    private static final double[] VALUES = {1};
+    private static final Comparator<Double> ORDER = createOrder();
+
+    private static Comparator<Double> createOrder() {
+      List<Comparator<Double>> orders = new ArrayList<>();
+      List.of(1).forEach(_ -> orders.add(Comparator.comparingDouble(value -> VALUES[0] += value)));
+      return orders.getFirst();
+    }
+
+    @Override
+    void run() {
+      sum += ORDER.compare(1.0, 2.0);
     }
   }
 
