@@ -179,12 +179,17 @@ public final class CheckpointFile {
     @Override
     public boolean read(long offset, byte[] target, int targetOffset, int length)
         throws IOException {
-      if (tryRead(offset, target, targetOffset, length)) {
-        return true;
+      boolean isIntact = tryRead(offset, target, targetOffset, length);
+      if (!isIntact) {
+        // A corrupt image is deleted, so a single faulty read, or its buffer, must not decide.
+        close();
+        isIntact = tryRead(offset, target, targetOffset, length);
       }
-      // A corrupt image is deleted, so a single faulty read, or its buffer, must not decide.
-      close();
-      return tryRead(offset, target, targetOffset, length);
+      // An open file holds a direct buffer, and one transfer can have thousands of images.
+      if (offset + length == extent.sizeBytes()) {
+        close();
+      }
+      return isIntact;
     }
 
     String getFileName() {

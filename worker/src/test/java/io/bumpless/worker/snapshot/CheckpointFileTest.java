@@ -7,7 +7,10 @@ import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -31,5 +34,32 @@ class CheckpointFileTest {
       }
     }
     assertThat(CheckpointFile.readIndex(storage, name)).isNotNull();
+  }
+
+  @Test
+  void imageKeepsNoFileOpenAfterItsLastByte() throws IOException {
+    MemoryStorage storage = new MemoryStorage();
+    var writer =
+        new CheckpointFile.Writer(
+            new Environment("worker", null, null, null, storage, new Random(1)));
+    writer.startImage(1, 100, 1);
+    writer.writeBlocks(new byte[] {7}, 0, 1);
+    CheckpointFile.Index index = writer.finish();
+    List<String> calls = new ArrayList<>();
+    Storage recording =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  calls.add(method.getName());
+                  return method.invoke(storage, arguments);
+                });
+    var image = new CheckpointFile.Image(recording, index.name(), index.extents().getFirst());
+
+    assertThat(image.read(0, new byte[1], 0, 1)).isTrue();
+    assertThat(image.read(0, new byte[1], 0, 1)).isTrue();
+
+    assertThat(calls).filteredOn("open"::equals).hasSize(2);
   }
 }
