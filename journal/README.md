@@ -308,3 +308,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 208: an earlier release's restore point of a lost state is restored](bug-208-old-restore-point-of-a-lost-state.md)
 - [Bug 209: `doctor` confirmed a host whose credentials were all foreign](bug-209-doctor-confirms-a-foreign-host.md)
 - [Bug 210: A late dispute fails the reverted, correct version](bug-210-late-dispute-fails-correct-version.md)
+- [Bug 211: re-imaging one worker made the others exit](bug-211-reimage-stops-source-workers.md)
+- [Bug 212: a migration copies large constants twice per component](bug-212-migration-copies-constants.md)
+- [Bug 213: one overrun makes the other components of its type late](bug-213-overrun-recreates-components.md)

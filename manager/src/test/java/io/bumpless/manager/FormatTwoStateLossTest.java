@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state loss that was logged in format 2 is remembered after the next cut. */
 class FormatTwoStateLossTest {
@@ -103,6 +104,21 @@ class FormatTwoStateLossTest {
 
     assertThat(changeIds.stream().filter(id -> getImage(migrated, id).isDiscarded()))
         .containsExactly(changeId);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 208: a snapshot does not show whether a loss preceded the change's cut")
+  void snapshotDiscardsTheRestorePointOfALossJustAfterItsChange() throws IOException {
+    replaceFilter("second");
+    ClusterState stored = new ClusterState(cluster.log.readState());
+    logResolution(
+        stored,
+        component.trust(),
+        "no worker has the state of filter-0; every step" + REMEDY,
+        stored.getChanges().find("second").result().finishedUs() + 1);
+
+    assertThat(getImage(new ClusterState(migrateSnapshot(stored)), "second").isDiscarded())
+        .isTrue();
   }
 
   private void replaceFilter(String changeId) {

@@ -11,6 +11,7 @@ import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A nondeterministic source is replaced before its dispute. No command shows the difference, so
@@ -22,25 +23,32 @@ class LateDisputeTest {
 
   @Test
   void resolutionDoesNotFailTheCorrectSuccessor() {
-    replaceSource(Defect.NONE);
+    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE);
 
     assertThat(listSourceFailures()).isEmpty();
   }
 
   @Test
   void resolutionFailsANondeterministicSuccessor() {
-    replaceSource(Defect.DIVERGE_IN_OUTPUT);
+    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT);
 
     assertThat(listSourceFailures()).isNotEmpty();
   }
 
-  private void replaceSource(Defect successorDefect) {
+  @Test
+  @ExpectedToFail("Bug 210: a difference that stays in the state is blamed on the successor")
+  void resolutionDoesNotFailTheSuccessorOfADifferingState() {
+    replaceSource(Defect.DIVERGE_IN_STATE, Defect.NONE);
+
+    assertThat(listSourceFailures()).isEmpty();
+  }
+
+  private void replaceSource(Defect firstDefect, Defect successorDefect) {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 360;
     ComponentSpec relay = createProbe("a-relay", 1, "a");
     fixture.applyNetwork(
-        createRegion(
-            createComponent("source", 1, "a", Defect.DIVERGE_IN_OUTPUT, defectTick), relay));
+        createRegion(createComponent("source", 1, "a", firstDefect, defectTick), relay));
     testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick, () -> "time has stopped");
     long failureCount = fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED);
 

@@ -8,16 +8,21 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Step;
+import io.bumpless.sdk.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rehearsal or shadow run creates and steps components while the live one is in a step. */
 class ScratchIsolationTest {
@@ -213,5 +218,92 @@ class ScratchIsolationTest {
           .hasSameClassAs(
               ComponentCode.getBuiltIn().createType(type.getName(), ClassScope.PRIVATE));
     }
+  }
+
+  /** Outputs how many migrations its converter's copy of this class has planned. */
+  public static final class PlanCounter implements ComponentType {
+    @Override
+    public String getName() {
+      return "scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      return new CountingComponent(setup.declareTable("table" + setup.getVersion(), Long.BYTES, 1));
+    }
+  }
+
+  static final class CountingComponent implements Component {
+    private static final long[] PLAN_COUNT = {0};
+
+    private final Table table;
+
+    CountingComponent(Table table) {
+      this.table = table;
+    }
+
+    @Override
+    public void step(Step step) {
+      step.getOutput().allocate(1).setBytes(0, new byte[] {(byte) table.getLong(0, 0)}, 0, 1);
+    }
+
+    @Override
+    public void planMigration(MigrationPlan plan) {
+      PLAN_COUNT[0]++;
+      plan.convertTable("table1", "table2", (_, _, target) -> target.setLong(0, PLAN_COUNT[0]));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: each migration has two copies of the classes, with all their constants")
+  void migrationsShareAFewCopies() throws IOException {
+    ComponentCode code =
+        ComponentCode.loadJar(TestJars.createJar(PlanCounter.class, CountingComponent.class));
+    List<Byte> planCounts = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      Instance successor = createLiveInstance(code, "2");
+      Value output = new Value();
+      try (State state = createLiveInstance(code, "1").createState().runToCompletion();
+          State migrated = successor.startMigration(state).runToCompletion()) {
+        successor.step(migrated, 0, new Value[0], output);
+      }
+      planCounts.add(output.copyPayload()[0]);
+    }
+
+    assertThat(planCounts).anyMatch(count -> count > 1);
+  }
+
+  /** Outputs the count of its object's steps, by way of a static array. */
+  public static final class StepCounter implements ComponentType {
+    private static final byte[] SCRATCH = new byte[1];
+
+    @Override
+    public String getName() {
+      return "scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      byte[] count = {'0'};
+      return step -> {
+        SCRATCH[0] = ++count[0];
+        step.getOutput().allocate(1).setBytes(0, SCRATCH, 0, 1);
+      };
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 213: an overrunning step makes the other components be created again")
+  void overrunningStepRecreatesNoOtherComponent() throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepCounter.class));
+    Instance other = createLiveInstance(code, "1");
+    TestJars.runTextStep(other, 0);
+
+    var _ =
+        Objects.requireNonNull(
+                PooledClasses.findClasses(code.createType("scratch", ClassScope.LIVE)))
+            .acquireCopy(ClassScope.LIVE);
+
+    assertThat(TestJars.runTextStep(other, 1)).isEqualTo("2");
   }
 }
