@@ -4,13 +4,16 @@ Found by the simulator, in one of 200 runs in which a filter and its consumer we
 tick. A revert then activated, and another region read the consumer's next outputs as a delayed input. A later resolution failed the differing tick, which changed
 the state behind those outputs.
 
-**Cause.** By reading, a delayed input skips ticks that it has not accepted, so its barrier does not wait for the disputed one.
+A directed test showed it with one component and no change. The gateways lose the frames of the two ticks that differ, and the delayed input accepts the later ones.
 
-**Open.** One attempt logged the disputed output as failed and kept the step. Across revisions, that gave a correcting change a state with failed steps
-(`EpochBarrierTest`). Within one revision, no test showed any effect, so it was removed.
+**Cause.** A delayed input skips the ticks that it has not received. The resolution assumed that nothing passes a tick for which a command waits, and failed that step.
 
-A directed test shows it with one component and no change in progress. The gateways lose the frames of the two ticks that differ, and the delayed input
-accepts the later ones. After the resolution and a correcting change, the step count that the other region reads goes backwards.
-Untried: log an output without a quorum before the accepted end as failed, and keep its step.
+**Fix.** Gateways report the last present value of each delayed input, from their seal records too, so that it outlasts the gateway that offered it. Every step upstream of that value is kept:
+the resolution logs one replica's outputs where they differ, and fails the version after them. If no worker has recorded the outputs, they are logged as failed, and the steps are still kept.
 
-**Test.** `SkippedDisputeTest`, which is expected to fail.
+**Failed attempt.** Logging each disputed output as failed, whether or not anything had passed it, gave a correcting change a state with failed steps (`EpochBarrierTest`). A failed output also changes the steps of a
+consumer between the component and the delayed input.
+
+**Cost.** The late commands of such ticks come from one replica. One list in node protocol 3, and one map entry per input in each gateway.
+
+**Test.** `SkippedDisputeTest`.

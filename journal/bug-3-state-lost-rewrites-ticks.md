@@ -9,7 +9,9 @@ It was known from reading; models that tested the workers and client histories r
 
 **Cost.** That of bug 1. While a consumer's worker or such a gateway is down, the resolution waits until that node counts as lost.
 
-**Not covered.** The limits of bug 1. A gateway that was down throughout, and returns before the next cut, can log the lost component's own commands as failed:
-it takes them from the replay before it asks its peers. That takes two lost disks and a third fault.
+**A gateway that was down** took the lost component's failed commands from the replay before it asked its peers, and logged delivered ticks as failed. A failed command that is over 2 s old now waits until
+a peer has answered that it lacks the result. That costs such commands one round trip.
 
-**Tests.** `DeliveredResultTest.consumerOfALostStateKeepsTheDeliveredTicks` and `LargeOutputTest`. `UnrecordedOutputTest` shows the gateway, and is expected to fail.
+**Not covered.** The limits of bug 1.
+
+**Tests.** `DeliveredResultTest.consumerOfALostStateKeepsTheDeliveredTicks`, `LargeOutputTest` and `UnrecordedOutputTest.returningGatewayLogsTheDeliveredCommandsOfALostState`.

@@ -39,11 +39,16 @@ final class FenceReporter {
       return report;
     }
     List<StreamReport.Position> ends = new ArrayList<>();
+    List<StreamReport.Position> linkEnds = new ArrayList<>();
     for (GatewayAssignment.GroupPlan group : groups) {
+      linkEnds.addAll(sealer.listLinkEnds(group.groupId()));
       ends.addAll(sealer.listAcceptedEnds(group.groupId()));
       ends.addAll(delivery.listAcceptedEnds(group.groupId()));
     }
     ends.removeIf(end -> !fencedStreamIds.contains(end.streamId()));
-    return new StreamReport(report.disputes(), ends, report.suspects(), report.silentPublishers());
+    linkEnds.removeIf(end -> !fencedStreamIds.contains(end.streamId()));
+    ends.addAll(linkEnds);
+    return new StreamReport(
+        report.disputes(), ends, linkEnds, report.suspects(), report.silentPublishers());
   }
 }

@@ -72,6 +72,13 @@ public record RecordedOutputs(
     return new RecordedOutputs(streamId, firstTick, List.copyOf(limited.reversed()), holders);
   }
 
+  /** Returns these outputs, followed by failed ones until before {@code endTick}. */
+  public RecordedOutputs appendFailures(long endTick) {
+    List<Output> extended = new ArrayList<>(outputs);
+    extended.add(new Output(endTick, ValueKind.FAILED, new byte[0]));
+    return new RecordedOutputs(streamId, firstTick, List.copyOf(extended), holders);
+  }
+
   public long countPayloadBytes() {
     return outputs.stream().mapToLong(output -> output.payload().length).sum();
   }

@@ -18,23 +18,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delayed input loses the copies of ticks without a quorum, and passes on the later ticks. */
 class SkippedDisputeTest {
   private static final byte[] JAR = DefectiveArtifact.createJar(SporadicType.class);
   private static final String SHA256 = Sha256.computeHex(JAR);
 
+  private final FaultFixture fixture = new FaultFixture(1, 3);
+  private final Testbed testbed = fixture.testbed;
+  private Runnable onDefect = () -> {};
+
+  /** The delayed input reads the differing component, or one that counts its outputs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a-relay", "summary"})
+  void failureKeepsTheStepsThatAnotherRegionHasRead(String producer) {
+    skipDisputedTicks(producer, testbed.getNames(NodeRole.GATEWAY));
+
+    checkStepCounts(producer);
+    assertThat(testbed.isHealthy()).isTrue();
+  }
+
+  /** Only the seal records tell the other gateways what was read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-0", "gateway-1", "gateway-2"})
+  void failureKeepsTheStepsThatADeadGatewayHasPassedOn(String gateway) {
+    onDefect = () -> fixture.crashNodes(NodeRole.MANAGER);
+    skipDisputedTicks("a-relay", List.of(gateway));
+    fixture.runSeconds(2);
+    fixture.simulation.getNode(gateway).crash();
+    fixture.startNodes(NodeRole.MANAGER);
+    fixture.runSeconds(5);
+
+    checkStepCounts("a-relay");
+  }
+
   @Test
-  @ExpectedToFail("Bug 184: a resolution fails steps that a delayed input has passed on")
-  void failureKeepsTheStepsThatAnotherRegionHasRead() {
-    FaultFixture fixture = new FaultFixture(1, 3);
-    Testbed testbed = fixture.testbed;
+  void failureKeepsTheStepsWhoseOutputsNoWorkerHasRecorded() {
+    onDefect = () -> fixture.crashNodes(NodeRole.MANAGER);
+    skipDisputedTicks("a-relay", testbed.getNames(NodeRole.GATEWAY));
+    fixture.runSeconds(2);
+    fixture.restartNodes(testbed.getNames(NodeRole.WORKER));
+    fixture.startNodes(NodeRole.MANAGER);
+    fixture.runSeconds(5);
+
+    checkStepCounts("a-relay");
+  }
+
+  private void skipDisputedTicks(String producer, List<String> gateways) {
     testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
     long defectTick = testbed.getCurrentTick() + 120;
-    fixture.applyNetwork(createNetwork("1", defectTick));
+    fixture.applyNetwork(createNetwork("1", defectTick, producer));
     fixture.runUntilJustBefore(defectTick);
-    List<String> gateways = testbed.getNames(NodeRole.GATEWAY);
+    onDefect.run();
     Runnable removeFilter =
         fixture
             .simulation
@@ -44,27 +81,31 @@ class SkippedDisputeTest {
                     !(gateways.contains(receiver) && message instanceof StreamMessage.Entries));
     fixture.runUntilJustBefore(defectTick + 2);
     removeFilter.run();
-    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
-    fixture.runSeconds(3);
-
-    fixture.applyNetwork(createNetwork("2", 1L << 60));
-    fixture.runSeconds(2);
-
-    assertThat(
-            testbed.feed.getResults().values().stream()
-                .filter(result -> result.substation().equals("b") && result.command() != null)
-                .sorted(Comparator.comparingLong(CycleResult::tick))
-                .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
-                .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong()))
-        .hasSizeGreaterThan(100)
-        .isSorted();
-    assertThat(testbed.isHealthy()).isTrue();
   }
 
-  private static Network createNetwork(String version, long defectTick) {
+  /** Corrects the component, and checks that the other region never reads a lower step count. */
+  private void checkStepCounts(String producer) {
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.runSeconds(3);
+    fixture.applyNetwork(createNetwork("2", 1L << 60, producer));
+    fixture.runSeconds(2);
+
+    List<Long> counts =
+        testbed.feed.getResults().values().stream()
+            .filter(result -> result.substation().equals("b") && result.command() != null)
+            .sorted(Comparator.comparingLong(CycleResult::tick))
+            .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
+            .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong())
+            .toList();
+    assertThat(counts).hasSizeGreaterThan(100).isSorted();
+    assertThat(counts.getLast()).isGreaterThan(counts.get(counts.size() - 20));
+  }
+
+  private static Network createNetwork(String version, long defectTick, String producer) {
     ComponentDefinition counter =
         Probes.createDefinition(
             "a-relay", version, "a", 200, Map.of("defect_tick", Long.toString(defectTick)));
+    ComponentDefinition summary = Probes.createDefinition("summary", "1", "a-relay", 200, Map.of());
     ComponentDefinition reader =
         new ComponentDefinition(
             "b-relay",
@@ -72,13 +113,14 @@ class SkippedDisputeTest {
             SHA256,
             "1",
             List.of("b"),
-            List.of("a-relay"),
+            List.of(producer),
             200,
             new TreeMap<>(),
             ComponentDefinition.FailedInputPolicy.FAIL,
             false);
     return Probes.createNetwork(
         new ComponentSpec(counter.withArtifact(SHA256), 3, List.of()),
+        new ComponentSpec(summary.withArtifact(SHA256), 3, List.of()),
         new ComponentSpec(reader, 3, List.of()));
   }
 }

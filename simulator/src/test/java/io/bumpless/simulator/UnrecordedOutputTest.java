@@ -52,7 +52,6 @@ class UnrecordedOutputTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3: a gateway that was down takes a lost state's commands from the replay")
   void returningGatewayLogsTheDeliveredCommandsOfALostState() {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));

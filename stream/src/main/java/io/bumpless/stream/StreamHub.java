@@ -78,7 +78,9 @@ public final class StreamHub {
    */
   public void setRoutes(RouteIndex newRoutes) {
     routes = newRoutes;
-    report = new StreamReport(List.of(), List.of(), report.suspects(), report.silentPublishers());
+    report =
+        new StreamReport(
+            List.of(), List.of(), List.of(), report.suspects(), report.silentPublishers());
     for (Peer peer : peers.values()) {
       peer.subscribers.values().forEach(subscriber -> subscriber.updateRoute(this));
     }
@@ -295,7 +297,7 @@ public final class StreamHub {
     long totalBytes = 0;
     report =
         new StreamReport(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(), List.of(), List.of(), new ArrayList<>(), new ArrayList<>());
     for (Subscription subscription : subscriptions.values()) {
       subscription.checkTimeouts(nowNs, isRenewalDue);
       subscription.addToReport(report, nowNs);

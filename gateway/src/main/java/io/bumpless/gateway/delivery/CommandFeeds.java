@@ -1,6 +1,7 @@
 package io.bumpless.gateway.delivery;
 
 import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.StreamMessage;
@@ -35,6 +36,9 @@ final class CommandFeeds {
      * @return the next tick to report, which skips the rest of a range of equal commands
      */
     long handleCommand(int index, long tick);
+
+    /** Returns false while a failed command of {@code tick} must be withheld. */
+    boolean confirmFailure(long tick);
 
     /** Reports that a subscription has gained frames. */
     void requestTurn();
@@ -187,13 +191,13 @@ final class CommandFeeds {
   }
 
   /**
-   * Adds a pending tick's command to {@code target}, if it has arrived.
+   * Adds a pending tick's command to {@code target}, if it has arrived and is not withheld.
    *
    * @return the end of the ticks that have this command; {@code tick} if it has not arrived
    */
   long readCommand(int index, long tick, CycleRecord target) {
     Source source = withheldIndexes.get(index) ? null : findSource(sources[index], tick);
-    if (source != null) {
+    if (source != null && (tick < nextTicks[index] || !isFailure(source))) {
       frame.readValue(source.slot(), value);
       target.setCommand(frame.getEpoch(), frame.getProvenance(source.slot()), value);
       return Math.clamp(source.subscription().getEndTick(), tick + 1, frame.getEndTick());
@@ -252,7 +256,8 @@ final class CommandFeeds {
     }
   }
 
-  private void handleFrames() {
+  /** Delivers the commands that have arrived and are no longer withheld. */
+  void handleFrames() {
     if (isStarted()) {
       deliverCommands();
       receiver.requestTurn();
@@ -272,9 +277,20 @@ final class CommandFeeds {
       for (long tick = Math.max(nextTicks[index], pendingTick);
           tick < availableEndTick;
           tick = nextTicks[index]) {
+        Source source = findSource(sources[index], tick);
+        if (source != null && isFailure(source) && !receiver.confirmFailure(tick)) {
+          break;
+        }
+        // This lets the receiver read a failure.
+        nextTicks[index] = tick + 1;
         nextTicks[index] = receiver.handleCommand(index, tick);
       }
     }
+  }
+
+  /** {@code source} must be the last result of {@link #findSource}. */
+  private boolean isFailure(Source source) {
+    return frame.getKind(source.slot()) == ValueKind.FAILED;
   }
 
   /** Returns the oldest source that has {@code tick}, and reads its frame. */

@@ -128,7 +128,7 @@ public final class Delivery {
         context.repairs().handleReply(peer, results);
         GroupDelivery group = groupsById.get(results.groupId());
         if (group != null) {
-          group.skipLoggedTicks();
+          group.handlePeerResults(results);
         }
       }
     }

@@ -5,6 +5,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.InputHasher;
 import java.util.HashSet;
@@ -112,6 +113,9 @@ final class GroupDelivery {
 
   void checkTimeouts() {
     window.acknowledgeInputs();
+    if (window.overdueFailures.cancelRequest()) {
+      window.feeds.handleFrames();
+    }
     context.sealer().setStalledSubstations(groupId, window.listStalledInputStreamIds());
     context.sealer().setPunctualSubstations(groupId, window.listPunctualInputStreamIds());
     if (!hasLoggedSinceCheck) {
@@ -136,6 +140,14 @@ final class GroupDelivery {
   void close() {
     isClosed = true;
     window.close();
+  }
+
+  /** Takes a peer's {@code reply}, whose blocks the result log already has. */
+  void handlePeerResults(ResultPeerMessage.FetchedResults reply) {
+    skipLoggedTicks();
+    if (window.overdueFailures.handleReply(reply)) {
+      window.feeds.handleFrames();
+    }
   }
 
   /** Results up to the cut are on a majority of gateways, so they are fetched in the background. */

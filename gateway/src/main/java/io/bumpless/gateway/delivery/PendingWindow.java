@@ -32,6 +32,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   private static final int MAX_QUERY_BYTES = 128 * 1024;
 
   final RevisionFeeds feeds;
+  final OverdueFailures overdueFailures;
 
   private final DeliveryContext context;
   private final int groupId;
@@ -74,6 +75,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     this.counters = counters;
     this.activity = activity;
     this.onCommands = onCommands;
+    overdueFailures = new OverdueFailures(context, groupId);
     feeds = new RevisionFeeds(context, groupId, this);
   }
 
@@ -222,6 +224,14 @@ final class PendingWindow implements CommandFeeds.Receiver {
       recordArrival(pending, index, kind);
     }
     return commandEndTick;
+  }
+
+  @Override
+  public boolean confirmFailure(long tick) {
+    Timing timing = getTick(tick).revision.timing();
+    return context.environment().clock().getUnixUs() - timing.getStartUs(tick)
+            <= OverdueFailures.MIN_AGE_US
+        || overdueFailures.confirmFailure(tick, firstTick, endTick);
   }
 
   @Override

@@ -58,6 +58,13 @@ final class RevisionFeeds {
     }
   }
 
+  /** See {@link CommandFeeds#handleFrames}. */
+  void handleFrames() {
+    for (int index = 0; index < openFeeds.size(); index++) {
+      openFeeds.get(index).handleFrames();
+    }
+  }
+
   /** Returns true if no pending tick before {@code tick} lacks the command of {@code streamId}. */
   boolean isDeliveredBefore(int streamId, long tick) {
     return openFeeds.stream().allMatch(feeds -> feeds.isDeliveredBefore(streamId, tick));

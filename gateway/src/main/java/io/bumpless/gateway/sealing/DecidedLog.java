@@ -49,6 +49,7 @@ final class DecidedLog {
   private final List<Epoch> epochs = new ArrayList<>();
 
   private final RecordIndex records = new RecordIndex();
+  private final LastInputTicks lastInputTicks;
   private ActivationState state = ActivationState.INITIAL;
   private int emptyRunLength;
   private long loadedBytes;
@@ -58,6 +59,7 @@ final class DecidedLog {
     this.groupId = stored.groupId;
     this.context = context;
     this.onLoaded = onLoaded;
+    lastInputTicks = stored.lastInputTicks;
     SealLogEntry.Base base =
         Objects.requireNonNullElse(
             stored.base, new SealLogEntry.Base(groupId, groupFirstTick, ActivationState.INITIAL));
@@ -73,6 +75,11 @@ final class DecidedLog {
 
   long getEndTick() {
     return records.getEndTick();
+  }
+
+  /** See {@link LastInputTicks#getTick}. */
+  long getLastInputTick(int streamId) {
+    return lastInputTicks.getTick(streamId);
   }
 
   /** Returns about the log space of the records. */
@@ -159,6 +166,7 @@ final class DecidedLog {
     recentRecords[Math.floorMod(sealed.tick(), RECENT_RECORD_COUNT)] = sealed;
     context.sealLog().append(new SealLogEntry.Chosen(groupId, sealed.tick(), position));
     applyRecord(sealed, position, RecordIndex.estimateBytes(sealed));
+    lastInputTicks.addRecord(sealed);
     emptyRunLength = sealed.isEmpty() ? Math.min(emptyRunLength + 1, records.getCount()) : 0;
     if (emptyRunLength == MAX_EMPTY_RUN_LENGTH) {
       mergeEmptyRun();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.StreamReader;
@@ -77,11 +78,28 @@ final class DelayedInputs {
         .toList();
   }
 
+  /** Unlike the accepted ends, these include what other members and earlier processes offered. */
+  List<StreamReport.Position> listLinkEnds(DecidedLog decided) {
+    return readersBySealedStream.values().stream()
+        .map(
+            reader ->
+                new StreamReport.Position(
+                    reader.link.producerStreamId(),
+                    Math.max(
+                        reader.presentEndTick,
+                        decided.getLastInputTick(reader.link.sealedStreamId()))))
+        .toList();
+  }
+
   private final class LinkReader {
     final DelayedLink link;
     private final Runnable retry = this::handleFrames;
     Subscription subscription;
     long nextTick;
+
+    /** The tick after the last offered output that was present, or 0. */
+    long presentEndTick;
+
     private long generation;
 
     /** The barriers up to this epoch of the producer are passed. */
@@ -120,6 +138,7 @@ final class DelayedInputs {
           && (frame.getEpoch() <= releasedEpoch || passBarriers())) {
         nextTick = frame.getEndTick();
         frame.readValue(0, value);
+        presentEndTick = value.kind() == ValueKind.PRESENT ? nextTick : presentEndTick;
         collector.addInput(nextTick, link.sealedStreamId(), value);
       }
       subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));

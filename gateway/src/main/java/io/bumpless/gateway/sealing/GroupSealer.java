@@ -183,6 +183,12 @@ public final class GroupSealer implements Sealer {
     return getGroup(groupId).listAcceptedEnds();
   }
 
+  /** Returns the {@link StreamReport#linkEnds} of a hosted group. */
+  public List<StreamReport.Position> listLinkEnds(int groupId) {
+    GroupMember group = getGroup(groupId);
+    return group.getDelayedInputs().listLinkEnds(group.getDecidedLog());
+  }
+
   public long getIncarnation() {
     return context.links().getIncarnation();
   }

@@ -22,6 +22,8 @@ final class StoredGroup {
   /** Decided records without their inputs. Those before a gap lie in deleted segments. */
   final NavigableMap<Long, Logged> decided = new TreeMap<>();
 
+  final LastInputTicks lastInputTicks = new LastInputTicks();
+
   Ballot promise = Ballot.NONE;
   SealLogEntry.@Nullable Base base;
 
@@ -48,6 +50,7 @@ final class StoredGroup {
         if (logged != null && logged.position() == chosen.position()) {
           undecided.remove(chosen.tick());
           decided.subMap(chosen.tick(), logged.proposal().sealRecord().getEndTick()).clear();
+          lastInputTicks.addRecord(logged.proposal().sealRecord());
           decided.put(chosen.tick(), removeInputs(logged));
         }
       }

@@ -271,10 +271,22 @@ final class DisputeResolver {
             Math.min(dispute.tick(), acceptedEndTick),
             acceptedEndTick,
             tick -> !readers.isRead(component, tick));
-    if (outputs == null || outputs.getEndTick() < acceptedEndTick) {
+    long differingTick;
+    if (outputs != null && outputs.getEndTick() >= acceptedEndTick) {
+      differingTick = agreed == null ? outputs.firstTick() : agreed.getEndTick();
+    } else if (!dispute.isOverSnapshots() && readers.isSkipped(component, dispute.tick())) {
+      // No running worker has recorded these outputs, but the state must keep their steps.
+      differingTick = dispute.tick();
+      outputs =
+          (outputs != null
+                      && outputs.firstTick() <= differingTick
+                      && outputs.getEndTick() >= differingTick
+                  ? outputs
+                  : new RecordedOutputs(component.streamId(), differingTick, List.of(), List.of()))
+              .appendFailures(acceptedEndTick);
+    } else {
       return false;
     }
-    long differingTick = agreed == null ? outputs.firstTick() : agreed.getEndTick();
     WorkerAssignment.Revision revision = deployment.findRevisionAt(component, differingTick);
     // The dispute must end, so outputs that differ in spite of the log are not logged again.
     if (differingTick >= acceptedEndTick

@@ -27,6 +27,7 @@ final class Evidence {
 
   private final Map<Integer, Map<String, Long>> disputedTicks = new HashMap<>();
   private final Map<Integer, Set<Long>> fencedEndTicks = new HashMap<>();
+  private final Map<Integer, Long> linkEndTicks = new HashMap<>();
   private final Map<Integer, Map<String, Long>> crashTicks = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaReport.Checksum>> haltChecksums = new HashMap<>();
   private final Map<String, Integer> silenceCounts = new HashMap<>();
@@ -57,6 +58,11 @@ final class Evidence {
   /** Returns the ticks before which gateways have accepted the values of a fenced component. */
   Set<Long> getFencedEndTicks(int streamId) {
     return fencedEndTicks.getOrDefault(streamId, Set.of());
+  }
+
+  /** Returns the highest of the {@link StreamReport#linkEnds} of {@code streamId}, or 0. */
+  long getLinkEndTick(int streamId) {
+    return linkEndTicks.getOrDefault(streamId, 0L);
   }
 
   /** Returns, by worker, the outputs of {@code component} that a resolution has requested. */
@@ -169,6 +175,7 @@ final class Evidence {
                   fencedEndTicks
                       .computeIfAbsent(end.streamId(), _ -> new HashSet<>())
                       .add(end.tick()));
+      report.linkEnds().forEach(end -> linkEndTicks.merge(end.streamId(), end.tick(), Math::max));
     }
   }
 }

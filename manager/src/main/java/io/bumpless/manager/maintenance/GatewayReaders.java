@@ -26,6 +26,7 @@ final class GatewayReaders {
   private final Deployment deployment;
   private final NavigableSet<Long> activationTicks = new TreeSet<>(Set.of(0L));
   private final Map<Long, Set<Integer>> readIdsByActivationTick = new HashMap<>();
+  private final Map<Integer, Long> linkEndTicksByStream = new HashMap<>();
 
   GatewayReaders(Evidence evidence) {
     this.evidence = evidence;
@@ -37,9 +38,33 @@ final class GatewayReaders {
 
   /** The first {@code tick} of each epoch that is passed decides for that epoch. */
   boolean isRead(DeployedComponent component, long tick) {
-    return readIdsByActivationTick
-        .computeIfAbsent(activationTicks.floor(tick), _ -> findReadStreamIds(tick))
-        .contains(component.streamId());
+    return !isSkipped(component, tick)
+        && readIdsByActivationTick
+            .computeIfAbsent(activationTicks.floor(tick), _ -> findReadStreamIds(tick))
+            .contains(component.streamId());
+  }
+
+  /**
+   * Returns true if another region may have read a value from after {@code tick} that depends on
+   * that step of {@code component}, although a command still waits for it.
+   */
+  boolean isSkipped(DeployedComponent component, long tick) {
+    return linkEndTicksByStream.computeIfAbsent(component.streamId(), this::findLinkEndTick) > tick;
+  }
+
+  /**
+   * Returns the end of the values that delayed inputs have taken from {@code streamId} or beyond.
+   */
+  private long findLinkEndTick(int streamId) {
+    long endTick = 0;
+    for (int producerId : deployment.components().keySet()) {
+      long linkEndTick = evidence.getLinkEndTick(producerId);
+      if (linkEndTick > endTick
+          && findUpstreamIds(Stream.of(producerId), linkEndTick - 1).contains(streamId)) {
+        endTick = linkEndTick;
+      }
+    }
+    return endTick;
   }
 
   /** A link may have skipped {@code tick}, and no barrier waits for that of a removed producer. */
