@@ -7,6 +7,6 @@
 
 **Fix.** They are refused, as is `Gatherers.mapConcurrent`. A stream whose parallel flag is not a constant is made sequential.
 
-**Cost.** A running component with such a call must be corrected before the upgrade.
+**Cost.** A running component with such a call keeps running (bug 145), but must be corrected before its next change or a restore.
 
 **Test.** `InstrumentationTest.refusesReachableForbiddenCall`.

@@ -1,16 +1,22 @@
 # Bug 145: an unloadable version stalls its region
 
 Found by a model that tested an upgrade. The loader refused a JAR that the release had applied. `status` gave no cause, and neither a corrected
-JAR nor a removal ended the stall.
+JAR nor a removal ended the stall. After the first fix, a replacement ended it, but lacked the inputs since the last cut.
 
-**Cause.** Workers reported failed loads only of changes in preparation. The ticks between the cut and any later activation need the old code.
+**Cause.** The ticks between the cut and any later activation need the old code, and workers judged that code by the new release's rules. They never
+repeated a failed load, and reported it only for changes in preparation.
 
-**Fix.** Workers report such revisions, and `status` shows `load_failed`. Once every host reports one and a change has replaced or removed it, a
-resolution fails its remaining steps, which a placeholder instance runs. Failing them at once was rejected: until an operator decides, a
-restart without the cause still recovers every step.
+**Fix.** The rules apply at admission. A replica, a shadow run and `replay` load admitted code without them. The calls that bug 111 added to the rules
+are replaced with deterministic, sequential equivalents instead of aborting the step, which would have lost the same inputs, also in a library.
+A load that has failed for another reason shows as `load_failed`, and is repeated when a change of the component is prepared.
 
-Before a component's first cut there is no state to pass on, so its replacement never became prepared. That is now planned as a reset.
+Only if that fails on every host too does a resolution fail the version's remaining steps, which a placeholder instance runs. Before a component's first cut,
+the replacement is then planned as a reset. Failing the steps at once was rejected: until an operator decides, removing the cause recovers every step.
 
-**Cost.** The successor continues from the state at the cut, and so lacks the inputs since. Only the old code can compute that state.
+**Not fixable.** The state after a tick is by definition the result of that tick's version. If no node has its JAR, or its constructor always fails, nothing can compute it.
+Stepping those ticks with the successor was rejected: its inputs can differ, and its outputs would replace delivered ones.
 
-**Test.** `FailingComponentTest.reportsUnloadableCodeAndResumesAfterAChange`. `successorOfUnloadableCodeKeepsTheDeliveredTicks` is expected to fail.
+**Cost.** A library that reads a system property this way gets the default, where its step would have failed.
+
+**Tests.** `AdmittedCodeTest`, and in `FailingComponentTest`, `reportsUnloadableCodeAndResumesAfterAChange` and `successorOfUnloadableCodeKeepsTheDeliveredTicks`.
+`successorOfCodeThatNoNodeHasKeepsTheDeliveredTicks` is expected to fail.

@@ -47,7 +47,7 @@ public final class Instance {
   private boolean hasFailedInput;
 
   /**
-   * Loads {@code definition} from {@code code}.
+   * Loads {@code definition}, which a cluster has admitted, from {@code code}.
    *
    * @throws ComponentException if the type is unknown or refuses the definition
    */
@@ -61,18 +61,33 @@ public final class Instance {
    */
   public Instance(
       ComponentCode code, ComponentDefinition definition, Timing timing, ClassScope scope) {
-    this(objectScope -> code.createType(definition.type(), objectScope), definition, timing, scope);
+    this(
+        objectScope -> code.createAdmittedType(definition.type(), objectScope),
+        definition,
+        timing,
+        scope);
   }
 
-  /** Loads an instance outside a running network. Its clock assumes 20 ticks a second. */
+  /**
+   * Loads an instance outside a running network, and refuses code that a cluster would not admit.
+   * Its clock assumes 20 ticks a second.
+   */
   public Instance(ComponentCode code, ComponentDefinition definition) {
-    this(code, definition, DEFAULT_TIMING);
+    this(code, definition, ClassScope.PRIVATE);
+  }
+
+  private Instance(ComponentCode code, ComponentDefinition definition, ClassScope scope) {
+    this(
+        objectScope -> code.createType(definition.type(), objectScope),
+        definition,
+        DEFAULT_TIMING,
+        scope);
   }
 
   /** Loads an instance outside a running network, which only the calling thread uses. */
   public static Instance createForCurrentThread(
       ComponentCode code, ComponentDefinition definition) {
-    return new Instance(code, definition, DEFAULT_TIMING, ClassScope.THREAD);
+    return new Instance(code, definition, ClassScope.THREAD);
   }
 
   private Instance(

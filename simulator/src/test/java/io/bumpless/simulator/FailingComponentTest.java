@@ -170,6 +170,7 @@ class FailingComponentTest {
       }
     }
     restartWorkersWithoutJar();
+    denyJarPermanently();
     fixture.waitUntil(
         () ->
             fixture.fetchStatus().problems().stream()
@@ -193,8 +194,17 @@ class FailingComponentTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 145: the successor of unloadable code lacks the ticks since the last cut")
   void successorOfUnloadableCodeKeepsTheDeliveredTicks() throws IOException {
+    checkSuccessorKeepsTheDeliveredTicks(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("Bug 145: without the old code, nothing can compute the ticks since the last cut")
+  void successorOfCodeThatNoNodeHasKeepsTheDeliveredTicks() throws IOException {
+    checkSuccessorKeepsTheDeliveredTicks(this::denyJarPermanently);
+  }
+
+  private void checkSuccessorKeepsTheDeliveredTicks(Runnable beforeChange) throws IOException {
     fixture.applyNetwork(createNetwork(1, 0));
     fixture.waitForNextCut();
     long cutTick = fixture.fetchStatus().regions().getFirst().cutTick();
@@ -203,6 +213,7 @@ class FailingComponentTest {
     long deliveredTick = getCurrentTick() - 5;
     fixture.feed.setSubstations(List.of());
     restartWorkersWithoutJar();
+    beforeChange.run();
 
     fixture.applyNetwork(createNetwork(2, Long.MAX_VALUE, uploadRebuiltJar()));
     fixture.feed.setSubstations(List.of());
@@ -227,15 +238,32 @@ class FailingComponentTest {
       worker.getStorage().delete("artifact-" + SHA256);
       worker.start();
     }
-    var denial = new WorkerCommand.ArtifactChunk(SHA256, -1, 0, new byte[0]);
     for (int count = 0; count < 20; count++) {
       fixture.simulation.runFor(Duration.ofMillis(100));
-      for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
-        worker.execute(
-            () -> fixture.cluster.getWorker(worker.getName()).handleMessage("manager-0", denial));
-      }
+      fixture.getNodes(NodeRole.WORKER).forEach(this::denyJar);
     }
     fixture.getNodes(NodeRole.MANAGER).forEach(SimulatedNode::start);
+  }
+
+  private void denyJarPermanently() {
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, message) -> {
+              if (message instanceof WorkerCommand.ArtifactChunk chunk
+                  && chunk.sha256().equals(SHA256)) {
+                denyJar(fixture.simulation.getNode(receiver));
+                return false;
+              }
+              return true;
+            });
+  }
+
+  private void denyJar(SimulatedNode worker) {
+    var denial = new WorkerCommand.ArtifactChunk(SHA256, -1, 0, new byte[0]);
+    worker.execute(
+        () -> fixture.cluster.getWorker(worker.getName()).handleMessage("manager-0", denial));
   }
 
   private void loseState() {

@@ -91,20 +91,21 @@ final class CallPolicy {
   private static final Set<String> FORBIDDEN_JDK_METHODS =
       splitWords(
           "allocateDirect parallel reinterpret setDefault sleep timedJoin timedWait parallelPrefix"
-              + " parallelSetAll parallelSort mapConcurrent");
+              + " parallelSetAll parallelSort");
 
   /** Forbidden on every class, because component classes inherit them. */
   private static final Set<String> FORBIDDEN_SIGNATURES =
       splitWords(
           "wait()V wait(J)V wait(JI)V printStackTrace()V"
-              + " printStackTrace(Ljava/io/PrintStream;)V"
               + " parallelStream()Ljava/util/stream/Stream;");
 
-  /** Readers of system properties, and bulk operations with a parallelism threshold. */
-  private static final Pattern FORBIDDEN_OVERLOADS =
+  /** See {@link #isRefusedAtAdmission}. */
+  private static final Pattern SUBSTITUTED_CALLS =
       Pattern.compile(
           "java/lang/(Boolean|Integer|Long)\\.get\\1\\("
-              + "|java/util/concurrent/ConcurrentHashMap\\.(forEach|reduce|search)\\w*\\(J");
+              + "|java/util/concurrent/ConcurrentHashMap\\.(forEach|reduce|search)\\w*\\(J"
+              + "|java/util/stream/Gatherers\\.mapConcurrent\\("
+              + "|[^.]+\\.printStackTrace\\(Ljava/io/PrintStream;\\)V");
 
   /** These match or pad text that {@link CallCosts} cannot measure. */
   private static final Set<String> UNBOUNDED_CLASSES =
@@ -135,11 +136,19 @@ final class CallPolicy {
         || SUPPORT_CLASSES.contains(className);
   }
 
+  /**
+   * Also includes calls that released versions have admitted. Only the applied code can recompute
+   * the ticks since the last cut, so {@link JdkSubstitutions} replaces those instead of aborting.
+   */
+  static boolean isRefusedAtAdmission(MethodReference callee) {
+    return callee.isForbidden()
+        || SUBSTITUTED_CALLS.matcher(callee.owner() + "." + callee.getSignature()).lookingAt();
+  }
+
   static boolean isForbidden(String owner, String name, String descriptor) {
     if (SUPPORT_CLASSES.contains(owner)
         || isUnbounded(owner, name, descriptor)
-        || FORBIDDEN_SIGNATURES.contains(name + descriptor)
-        || FORBIDDEN_OVERLOADS.matcher(owner + "." + name + descriptor).lookingAt()) {
+        || FORBIDDEN_SIGNATURES.contains(name + descriptor)) {
       return true;
     }
     if (!isJdkClass(owner) || owner.endsWith("Exception")) {

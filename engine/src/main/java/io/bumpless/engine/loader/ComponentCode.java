@@ -28,7 +28,9 @@ public final class ComponentCode {
 
   /** {@code loaderFunction} returns the class loader of a further object of the type. */
   private record CheckedType(
-      ComponentType type, Function<ClassScope, ClassLoader> loaderFunction) {}
+      ComponentType type,
+      Function<ClassScope, ClassLoader> loaderFunction,
+      boolean hasViolations) {}
 
   private final CodeArchive archive;
   private final String description;
@@ -64,7 +66,7 @@ public final class ComponentCode {
    * @throws CodeRefusedException if there is no such type, or its code is not allowed
    */
   public ComponentType getType(String typeName) {
-    return getCheckedType(typeName).type();
+    return getCheckedType(typeName, false).type();
   }
 
   /**
@@ -72,13 +74,26 @@ public final class ComponentCode {
    * Live steps, rehearsals, migrations and shadow runs use one type on different threads.
    */
   public ComponentType createType(String typeName, ClassScope scope) {
-    CheckedType checked = getCheckedType(typeName);
+    return copyType(getCheckedType(typeName, false), scope);
+  }
+
+  /**
+   * Like {@link #createType}, for a definition that a cluster has admitted. It may violate rules
+   * that a later release has added.
+   */
+  public ComponentType createAdmittedType(String typeName, ClassScope scope) {
+    return copyType(getCheckedType(typeName, true), scope);
+  }
+
+  private static ComponentType copyType(CheckedType checked, ClassScope scope) {
     return copyType(checked.type(), checked.loaderFunction().apply(scope));
   }
 
-  private CheckedType getCheckedType(String typeName) {
+  private CheckedType getCheckedType(String typeName, boolean isAdmitted) {
     CheckedType type = checkedTypes.get(typeName);
-    return type != null ? type : checkType(typeName);
+    return type != null && (isAdmitted || !type.hasViolations())
+        ? type
+        : checkType(typeName, isAdmitted);
   }
 
   /** Returns {@code type} in a class loader of its own, where its static fields start anew. */
@@ -95,7 +110,7 @@ public final class ComponentCode {
         () -> instantiateType(loader, type.getClass().getName()).getValue());
   }
 
-  private synchronized CheckedType checkType(String typeName) {
+  private synchronized CheckedType checkType(String typeName, boolean isAdmitted) {
     if (declaredTypes == null) {
       declaredTypes = instantiateTypes();
     }
@@ -107,7 +122,7 @@ public final class ComponentCode {
               + refusals.stream().map(refusal -> "; " + refusal).collect(Collectors.joining()));
     }
     try {
-      CheckedType checked = analyzeType(type);
+      CheckedType checked = analyzeType(type, isAdmitted);
       checkedTypes.put(typeName, checked);
       return checked;
     } catch (LinkageError | IllegalArgumentException e) {
@@ -115,14 +130,17 @@ public final class ComponentCode {
     }
   }
 
-  private CheckedType analyzeType(ComponentType type) {
+  private CheckedType analyzeType(ComponentType type, boolean isAdmitted) {
+    String rootClass = type.getClass().getName().replace('.', '/');
     ReachableCode code =
-        ReachableCode.analyzeClass(archive, type.getClass().getName().replace('.', '/'));
+        isAdmitted
+            ? ReachableCode.analyzeAdmittedClass(archive, rootClass)
+            : ReachableCode.analyzeClass(archive, rootClass);
     Set<String> classNames = code.getClassNames();
     var loader = (InstrumentingClassLoader) type.getClass().getClassLoader();
     loadClasses(loader, classNames);
     if (!code.hasStaticScratch()) {
-      return new CheckedType(type, _ -> loader);
+      return new CheckedType(type, _ -> loader, code.hasViolations());
     }
     Predicate<String> isShared = code.createSharingPredicate();
     List<String> copiedNames = classNames.stream().filter(isShared.negate()).toList();
@@ -138,7 +156,8 @@ public final class ComponentCode {
         type,
         code.hasStaticScratchInSetup()
             ? _ -> loaderFactory.get()
-            : new ScopedLoaders(loaderFactory)::getLoader);
+            : new ScopedLoaders(loaderFactory)::getLoader,
+        code.hasViolations());
   }
 
   /** The first live step in a copy would otherwise initialize its classes. */

@@ -22,8 +22,10 @@ import java.util.ResourceBundle;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
+import java.util.stream.Gatherer;
 
 /**
  * Replaces the JDK's clocks, seeds and raw NaN bits. It is public only for the code that {@link
@@ -79,6 +81,11 @@ public final class DeterministicCalls {
       simple.set2DigitYearStart(Date.from(Instant.parse("1950-01-01T00:00:00Z")));
     }
     return format;
+  }
+
+  public static <T, R> Gatherer<T, ?, R> mapSequentially(
+      int unusedConcurrency, Function<? super T, ? extends R> mapper) {
+    return Gatherer.ofSequential((_, element, output) -> output.push(mapper.apply(element)));
   }
 
   public static long drawSeed() {

@@ -120,6 +120,14 @@ final class JdkSubstitutions {
           new Rule(
               "ejml.concurrency.EjmlConcurrency.(use|isUse)Concurrent",
               dropOperands(CALLS, "isConcurrent")),
+          // Calls that are refused only at admission. No system property is set.
+          new Rule("lang.Boolean.getBoolean\\(", (code, _) -> code.pop().iconst_0()),
+          new Rule("lang.(Integer.getInteger|Long.getLong)\\(", JdkSubstitutions::emitDefaultValue),
+          new Rule("[^(]+.printStackTrace\\(Ljava/io/PrintStream;", (code, _) -> code.pop().pop()),
+          new Rule("util.stream.Gatherers.mapConcurrent", replaceWith(CALLS, "mapSequentially")),
+          new Rule(
+              "util.concurrent.ConcurrentHashMap.(forEach|reduce|search)\\w*\\(J",
+              JdkSubstitutions::emitSequentialCall),
           // Logging
           new Rule(
               "slf4j.LoggerFactory.getLogger",
@@ -184,6 +192,31 @@ final class JdkSubstitutions {
       MethodReference.emitStaticCall(code.with(call), CALLS, name);
       code.pop();
     };
+  }
+
+  /** Replaces the lookup of a system property with its default value, or null. */
+  private static void emitDefaultValue(CodeBuilder code, InvokeInstruction call) {
+    int[] slots = storeArguments(code, call);
+    if (slots.length == 1) {
+      code.aconst_null();
+      return;
+    }
+    ClassDesc type = call.typeSymbol().parameterType(1);
+    code.loadLocal(TypeKind.from(type), slots[1]);
+    if (type.isPrimitive()) {
+      ClassDesc boxedType = call.typeSymbol().returnType();
+      code.invokestatic(boxedType, "valueOf", MethodTypeDesc.of(boxedType, type));
+    }
+  }
+
+  /** Replaces the first argument, a parallelism threshold, with one that is never reached. */
+  private static void emitSequentialCall(CodeBuilder code, InvokeInstruction call) {
+    int[] slots = storeArguments(code, call);
+    code.loadConstant(Long.MAX_VALUE);
+    for (int index = 1; index < slots.length; index++) {
+      code.loadLocal(TypeKind.from(call.typeSymbol().parameterType(index)), slots[index]);
+    }
+    code.with(call);
   }
 
   /** Moves the arguments from the operand stack to local variables, and returns their slots. */

@@ -63,18 +63,28 @@ final class ReachableCode {
    * @throws CodeRefusedException if the author's own code violates the {@link CallPolicy}
    */
   static ReachableCode analyzeClass(CodeArchive archive, String rootClass) {
+    ReachableCode code = analyzeAdmittedClass(archive, rootClass);
+    if (code.hasViolations()) {
+      throw new CodeRefusedException(
+          code.violations.stream()
+              .limit(MAX_REPORTED_VIOLATIONS)
+              .collect(Collectors.joining("; ")));
+    }
+    return code;
+  }
+
+  /** Like {@link #analyzeClass}, but accepts violations. */
+  static ReachableCode analyzeAdmittedClass(CodeArchive archive, String rootClass) {
     ReachableCode search = new ReachableCode(archive, rootClass);
     search.addCallee(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V"));
     while (!search.pendingMethods.isEmpty()) {
       search.scanMethod(search.pendingMethods.remove());
     }
-    if (!search.violations.isEmpty()) {
-      throw new CodeRefusedException(
-          search.violations.stream()
-              .limit(MAX_REPORTED_VIOLATIONS)
-              .collect(Collectors.joining("; ")));
-    }
     return search;
+  }
+
+  boolean hasViolations() {
+    return !violations.isEmpty();
   }
 
   /** Returns the internal names of the classes, in the same order on every machine. */
@@ -239,7 +249,7 @@ final class ReachableCode {
         followsTrue = instruction.opcode() == Opcode.ICONST_1;
       }
       for (MethodReference callee : MethodReference.findCallees(element)) {
-        if (callee.isForbidden()) {
+        if (CallPolicy.isRefusedAtAdmission(callee)) {
           addViolation(caller, caller.describeCall(callee));
         } else if (isMissing(callee.owner())) {
           addViolation(caller, caller + " calls " + callee + ", whose class is not in the JAR");

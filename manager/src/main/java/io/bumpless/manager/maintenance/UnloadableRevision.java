@@ -26,6 +26,7 @@ record UnloadableRevision(long epoch, long firstTick) {
           Math.max(component.cutTick() + 1, deployment.getActivationTick(revision.epoch()));
       if (revision.equals(deployment.findRevisionAt(component, firstTick))
           && !deployment.isFailedAt(component, firstTick)
+          && evidence.observation.currentNodes().containsAll(component.hosting().hosts())
           && evidence.observation.isUnloadable(component, revision.epoch())) {
         return new UnloadableRevision(revision.epoch(), firstTick);
       }

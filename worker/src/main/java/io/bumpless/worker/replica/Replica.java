@@ -89,6 +89,9 @@ public final class Replica {
               ? known
               : new ReplicaRevision(this, revision));
     }
+    if (!revisions.isEmpty() && !revisions.contains(planned.getLast())) {
+      revisions.forEach(ReplicaRevision::retryFailedLoad);
+    }
     revisions = planned;
     if (current != null && !revisions.contains(current)) {
       discardState(ReplicaState.EMPTY);

@@ -127,6 +127,17 @@ public final class ReplicaRevision {
             });
   }
 
+  /**
+   * Must precede a change of the component. If this revision is then still unloadable, its
+   * remaining steps are failed, so a cause that has passed must not decide that.
+   */
+  void retryFailedLoad() {
+    if (loadFailure != null && loaded == null) {
+      failure = loadFailure.equals(failure) ? null : failure;
+      loadFailure = null;
+    }
+  }
+
   void unloadCode() {
     loaded = null;
   }
