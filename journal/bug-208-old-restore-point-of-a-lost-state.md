@@ -6,9 +6,12 @@ upgrade, `revert --restore-state` succeeded, and the component started from its 
 **Cause.** The cut drops the failure, and with it the mark of bug 143. The managers then confirmed the digest of the placeholder's copies.
 
 **Fix.** A replayed cut discards each unconfirmed restore point whose revision it drops with that mark. The migration of a snapshot discards an image if the
-audit record has a loss of its component between the start of the replaced version and the change. A component that has already started from such an image keeps it.
+audit record has a loss of its component since the start of the replaced version, unless the failure of that loss shows that a cut lay between the change and it.
+A component that has already started from such an image keeps it.
 
-**Cost.** The migration also discards a valid image if the loss's audit line omits names, or if an older loss exists and the history no longer has the
-replaced version (8 days). It cannot recognize a loss between the change and the next cut, because a snapshot does not have the time of that cut.
+The first fix looked only at losses before the change. One between the change and its cut also replays the activation on a placeholder.
 
-**Tests.** `FormatTwoStateLossTest.replayedCutDiscardsOnlyTheRestorePointOfALostState` and `snapshotDiscardsOnlyTheRestorePointThatFollowsTheLoss`.
+**Cost.** The migration discards a valid image if it cannot tell: the loss's audit line omits names, an older loss exists and the history no longer has the
+replaced version (8 days), or a later loss has been ended by another change. A loss of all snapshots has usually taken the image too.
+
+**Tests.** `FormatTwoStateLossTest`.

@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
@@ -19,12 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state loss that was logged in format 2 is remembered after the next cut. */
 class FormatTwoStateLossTest {
   private static final String REMEDY =
       " fails until a change replaces, resets or removes the component";
+  private static final String LOSS_LINE =
+      "no worker has the state of filter-0; every step" + REMEDY;
 
   private final ManagerFixture cluster = ManagerFixture.createRunning();
   private final ClusterState state = new ClusterState(cluster.log.readState());
@@ -90,31 +92,48 @@ class FormatTwoStateLossTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"second", "third"})
-  void snapshotDiscardsOnlyTheRestorePointThatFollowsTheLoss(String changeId) throws IOException {
+  void snapshotDiscardsOnlyTheRestorePointsThatFollowTheCutBeforeTheLoss(String changeId)
+      throws IOException {
+    List<String> changeIds = List.of("second", "third");
+    changeIds.forEach(this::replaceFilter);
+    ClusterState stored = new ClusterState(cluster.log.readState());
+    Change.Result change = stored.getChanges().find(changeId).result();
+    var loss = new ForcedFailure(change.epoch().activationTick(), change.epoch().number());
+    logResolution(
+        stored, component.trust().withFailure(loss, false), LOSS_LINE, change.finishedUs() + 1);
+
+    ClusterState migrated = new ClusterState(migrateSnapshot(stored));
+
+    // The version that "third" has replaced ran during either loss.
+    assertThat(changeIds.stream().filter(id -> getImage(migrated, id).isDiscarded()))
+        .containsExactlyElementsOf(changeIds.subList(changeIds.indexOf(changeId), 2));
+  }
+
+  @Test
+  void snapshotKeepsTheRestorePointOfAVersionThatStartedAfterTheLoss() throws IOException {
     List<String> changeIds = List.of("second", "third");
     changeIds.forEach(this::replaceFilter);
     ClusterState stored = new ClusterState(cluster.log.readState());
     logResolution(
         stored,
         component.trust(),
-        "no worker has the state of filter-0; every step" + REMEDY,
-        stored.getChanges().find(changeId).result().finishedUs() - 1);
+        LOSS_LINE,
+        stored.getChanges().find("second").result().finishedUs() - 1);
 
     ClusterState migrated = new ClusterState(migrateSnapshot(stored));
 
     assertThat(changeIds.stream().filter(id -> getImage(migrated, id).isDiscarded()))
-        .containsExactly(changeId);
+        .containsExactly("second");
   }
 
   @Test
-  @ExpectedToFail("Bug 208: a snapshot does not show whether a loss preceded the change's cut")
   void snapshotDiscardsTheRestorePointOfALossJustAfterItsChange() throws IOException {
     replaceFilter("second");
     ClusterState stored = new ClusterState(cluster.log.readState());
     logResolution(
         stored,
         component.trust(),
-        "no worker has the state of filter-0; every step" + REMEDY,
+        LOSS_LINE,
         stored.getChanges().find("second").result().finishedUs() + 1);
 
     assertThat(getImage(new ClusterState(migrateSnapshot(stored)), "second").isDiscarded())

@@ -74,7 +74,10 @@ final class FormatTwoStateLosses {
             .isPresent();
   }
 
-  /** Discards each image whose component lost its state while the replaced version ran. */
+  /**
+   * Discards each image whose component may have lost its state between the start of the replaced
+   * version and the first cut after the change. The replay then saved a placeholder.
+   */
   private static SavedStates discardLostRestorePoints(ClusterState.Snapshot snapshot) {
     Map<String, Change.Result> resultsById = new HashMap<>();
     snapshot.changes().forEach(change -> resultsById.put(change.getId(), change.result()));
@@ -97,18 +100,31 @@ final class FormatTwoStateLosses {
           .forEach(
               (name, image) -> {
                 long startUs = startUsByStream.getOrDefault(image.id().getComponentStreamId(), 0L);
-                List<Administration.Action> losses =
+                long lossCount =
                     snapshot.administration().actions().stream()
                         .filter(action -> action.unixUs() >= startUs)
-                        .filter(action -> action.unixUs() <= result.finishedUs())
-                        .filter(action -> action.description().startsWith(LOSS_PREFIX))
-                        .toList();
-                if (isLoggedAsLost(name, losses)) {
+                        .filter(action -> isLoggedAsLost(name, List.of(action)))
+                        .count();
+                if (lossCount > (isLastLossAfterCut(snapshot, name, image, result) ? 1 : 0)) {
                   lostIds.add(image.id());
                 }
               });
     }
     return saved.discardRestorePoints(image -> lostIds.contains(image.id()));
+  }
+
+  /**
+   * Returns true if a cut has separated the change from the component's last loss. Only the failure
+   * of a loss shows that, because it starts at the tick after the cut.
+   */
+  private static boolean isLastLossAfterCut(
+      ClusterState.Snapshot snapshot, String name, SavedStates.Image image, Change.Result change) {
+    DeployedComponent component =
+        snapshot.desired().deployment().components().get(image.id().getComponentStreamId());
+    return component != null
+        && !component.trust().failures().isEmpty()
+        && component.trust().failures().getLast().firstTick() > change.epoch().activationTick()
+        && isLoggedAsLost(name, snapshot.administration().actions());
   }
 
   /** Returns true if the last failure that names the component, or may omit it, is a loss. */
