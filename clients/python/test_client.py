@@ -143,7 +143,7 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_accepts_an_input_whose_result_has_no_hash(self) -> None:
         self.client.send_input(CURRENT_TICK, PAYLOAD)
-        self.receive_command(CURRENT_TICK, wire.compute_input_digest(PAYLOAD)._replace(sha256_prefix=None))
+        self.receive_command(CURRENT_TICK, wire.compute_input_digest(PAYLOAD)._replace(payload_hash=None))
         self.listener.handle_status.assert_called_once_with(CURRENT_TICK, "on_time")
 
     def set_clock(self, tick: int) -> None:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import hashlib
 import io
 import struct
 import zlib
@@ -14,6 +13,7 @@ LOCATIONS, REJECTED, RESULTS, SESSION_STATUS = 2, 3, 4, 5
 PRESENT, ABSENT, FAILED = 0, 1, 2
 HAS_INPUT, HAS_COMMAND, HAS_HASH = 1, 2, 16
 HASH_SESSION_PREFIX = 0x48415348
+HASH_PRIME = 2**63 - 790_347_031
 MAX_INPUT_BYTES = 64 * 1024
 
 
@@ -25,11 +25,11 @@ class Output(NamedTuple):
 
 
 class InputDigest(NamedTuple):
-    """`sha256_prefix` is None in a result that an earlier release logged."""
+    """`payload_hash` is None in a result that an earlier release logged."""
 
     crc: int
     length: int
-    sha256_prefix: bytes | None
+    payload_hash: bytes | None
 
 
 class ResultEntry(NamedTuple):
@@ -43,11 +43,12 @@ class ResultEntry(NamedTuple):
 
 
 def compute_input_digest(payload: bytes) -> InputDigest:
-    return InputDigest(zlib.crc32(payload), len(payload), hashlib.sha256(payload).digest()[:8])
+    payload_hash = int.from_bytes(payload, "big") % HASH_PRIME + 1
+    return InputDigest(zlib.crc32(payload), len(payload), payload_hash.to_bytes(8, "little"))
 
 
 def is_same_input(first: InputDigest | None, second: InputDigest | None) -> bool:
-    if first and second and None in (first.sha256_prefix, second.sha256_prefix):
+    if first and second and None in (first.payload_hash, second.payload_hash):
         return (first.crc, first.length) == (second.crc, second.length)
     return first == second
 

@@ -1,14 +1,16 @@
 package io.bumpless.protocol.substation;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.security.DigestException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
- * Computes the hash that identifies an input: the first 8 bytes of its SHA-256. Its CRC-32 does not
- * suffice, because that is one constant for all payloads that end in their own CRC-32.
+ * Computes the hash that identifies an input: 1 plus the remainder of the payload, as a big-endian
+ * integer, modulo a prime. Its CRC-32 does not suffice, because that is one constant for all
+ * payloads that end in their own CRC-32.
+ *
+ * <p>A gateway hashes every input on its event loop, without the optimizing compiler, whose
+ * intrinsics the JDK's message digests need.
  */
 public final class InputHasher {
   /** The hash in a record without an input, or in one that an earlier release logged. */
@@ -17,16 +19,13 @@ public final class InputHasher {
   /** The upper 32 bits of the identifier of a session whose results have hashes. */
   private static final long SESSION_PREFIX = 0x4841_5348;
 
-  private final MessageDigest sha256;
-  private final ByteBuffer result = ByteBuffer.allocate(32).order(ByteOrder.LITTLE_ENDIAN);
+  /** The remainder of 2^63 modulo {@link #PRIME}. It is below 2^30. */
+  private static final long PRIME_OFFSET = 790_347_031;
 
-  public InputHasher() {
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK lacks SHA-256", e);
-    }
-  }
+  private static final long PRIME = Long.MAX_VALUE - PRIME_OFFSET + 1;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Returns a session identifier that requests hashes, with the lower 32 of {@code randomBits}. */
   public static long createSessionId(long randomBits) {
@@ -43,12 +42,17 @@ public final class InputHasher {
   }
 
   public long computeHash(byte[] array, int offset, int length) {
-    sha256.update(array, offset, length);
-    try {
-      sha256.digest(result.array(), 0, result.capacity());
-    } catch (DigestException e) {
-      throw new IllegalStateException("a SHA-256 does not fit into 32 bytes", e);
+    int index = offset;
+    long residue = 0;
+    for (; index < offset + length % Integer.BYTES; index++) {
+      residue = (residue << Byte.SIZE) | Byte.toUnsignedLong(array[index]);
     }
-    return result.getLong(0);
+    for (; index < offset + length; index += Integer.BYTES) {
+      long word = Integer.toUnsignedLong((int) WORDS.get(array, index));
+      // Splits residue * 2^32 + word at bit 63. Both terms are below 2^63, so their unsigned sum
+      // does not overflow.
+      residue = (residue >>> 31) * PRIME_OFFSET + (((residue << 32) & Long.MAX_VALUE) | word);
+    }
+    return Long.remainderUnsigned(residue, PRIME) + 1;
   }
 }
