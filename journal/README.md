@@ -311,4 +311,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 211: re-imaging one worker made the others exit](bug-211-reimage-stops-source-workers.md)
 - [Bug 212: a migration copies large constants twice per component](bug-212-migration-copies-constants.md)
 - [Bug 213: one overrun makes the other components of its type late](bug-213-overrun-recreates-components.md)
+- [Bug 214: an election reopens an expired automatic revert period](bug-214-election-reopens-a-revert-period.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)

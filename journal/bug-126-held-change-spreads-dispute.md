@@ -11,5 +11,6 @@ was submitted during a recomputation.
 With two entries it could be prepared again in between.
 
 **Cost.** The operator must submit a rolled-back change again. A connecting revert waits for the resolution, and its `reason` names the region.
+That wait had no limit. It now ends at the change's preparation timeout, except for an automatic revert, which would not be submitted again.
 
-**Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`, and `changeThatWaitsForADisputeNamesIt`.
+**Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`, `changeThatWaitsForADisputeNamesIt` and `DisputeWaitTest`.

@@ -9,13 +9,17 @@ the former at every tick at which it accepts the latter. A full rehearsal was re
 
 Within an automatic revert period, a consumer that keeps failing reverts the last change upstream of it. Earlier changes stay, because the consumer ran with them.
 
-**Cost.** A change waits for a quorum of every component downstream. A consumer's own defect that starts within the period reverts a good change. The check
-needs live inputs, because a consumer may reject samples.
+**Cost.** A change waits for a quorum of every component downstream. A consumer's own defect that starts within the period reverts a good change. Without live inputs
+the check uses the producers' samples, so a new version whose output on its samples is invalid needs `writeSampleInput`.
 
-**Tests.** `ConsumerRehearsalTest`, in which `checksAConsumerWhoseSubstationIsSilent` is expected to fail, and `AutomaticRevertTest`.
+**Tests.** `ConsumerRehearsalTest` and `AutomaticRevertTest`.
 
 A model that tested the fix found that a pause of 3 s gave an old failure a new first tick, which reverted a good change of its producer. An earlier lasting failure
-that the workers still report now rules that out (`blamesNoProducerForAConsumerThatFailedBeforeItsChange`). Workers forget it when they all restart.
+that the workers still report now rules that out (`blamesNoProducerForAConsumerThatFailedBeforeItsChange`). Workers forget it when they all restart,
+so a watched change logs the components that were failing before it (`blamesNoProducerForAnOldFailureAfterItsWorkersRestart`).
+
+At first, a consumer without live inputs was not checked, because it may reject samples. It is now blamed only if it accepts what the running producers compute from the same
+samples (`checksAConsumerWhoseSubstationIsSilent`).
 
 That model also found two consumers that were not checked. One required its input to carry the current tick, so it rejected the live inputs, which are of earlier ticks.
 Now it suffices that they exist, and that the consumer accepts the control inputs of [bug 176](bug-176-consumer-check-rolls-back-valid-edit.md). Such a consumer may also accept

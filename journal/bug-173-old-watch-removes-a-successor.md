@@ -13,3 +13,6 @@ further changes, a defect of the successor made the managers revert the first ch
 
 A model that tested this fix found that a dropped change of a consumer shifted the blame to its watched producer. The consumer's revision now shows that
 change (`blamesNoProducerForAConsumerWhoseOwnChangeIsNoLongerKept`).
+
+An earlier release may have dropped the later edits before the upgrade. The watch of a change that it applied now ends once a change whose edits are gone has created or last
+revised the component (`watchOfAnEarlierReleaseRemovesNoLaterComponentOfTheSameName`).

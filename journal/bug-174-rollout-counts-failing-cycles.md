@@ -14,3 +14,6 @@ logged it only at its end, which never came if the new version then failed too.
 
 A model that tested this fix repeated the bug in a group with a healthy neighbor. The time in which a component upstream of an edited one keeps throwing now counts as an
 outage too (`AutomaticRevertTest.periodDoesNotElapseWhileAProducerFails`).
+
+So does the time in which a resolution fails such a component, or in which one fails on every replica that is up, without a majority. A model that tested the operator's tools
+suspected both (`waitDoesNotElapseWhileAResolutionFailsAProducer`, `waitDoesNotElapseWhileTheOnlyReplicaThatIsUpFails`).

@@ -20,11 +20,15 @@ A refused node deletes the `owner` that it has just written, so the directory st
 loss with a disk of the previous release. The addresses in Raft's configuration are equal for two clusters on the same machines. Data
 that is older than the authority is legitimate after the authority was replaced. A record of earlier claims does not exist yet at the upgrade.
 
-**Still open.** Without an applied change there is nothing to compare. Before its first network, a cluster of an earlier release can
-adopt another's log, and lose its safeguards and audit record.
+Before its first network, a cluster has no applied change, and so it adopted another's log and lost its safeguards and audit record. Each manager now
+also presents its first and last submission or audited action. The most recent log must have each that a majority presents. One that only
+a minority has may be uncommitted.
+
+**Still open.** Two managers that have logged no submission and no action adopt a foreign log, which costs them no data. Their disks equal those of a manager that lagged
+and one on an old disk, which must adopt the third's log. So no check of the data can tell the cases apart.
 
 **Cost.** Whoever replaces the authority and keeps the data must make `owner` an empty file. A manager of an earlier release's cluster
 replays its log once more at each start.
 
 **Tests.** `TransportSecurityTest.refusesTheDataDirectoryOfAnotherClusterOrNode`, `DataDirectoryOwnerTest`, and `ReleasedClusterTest`, which
-mixes the stored data of two releases. `LineageCheckTest` shows the open part, and is expected to fail.
+mixes the stored data of two releases. `LineageCheckTest.refusesALogWithChangesThatNoPeerHas` shows the open part, and is expected to fail.

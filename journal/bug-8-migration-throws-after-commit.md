@@ -9,8 +9,9 @@ state of another format.
 **Fix.** Workers report such a format, and plans use it. A restore accepts the state as it was. The managers revert the change by themselves, whatever
 its settings. **The steps until that revert still fail**, and are reported as failed. If the old version refuses the revert, an operator must act.
 
-No design avoids them. The rejected record can be written in the last old tick, when the activation is sealed in every region of the change, and the
-converter defines no new state. The first option below was built as a patch, and run with a counter that feeds a second changed component. The
+No design avoids them. The rejected record can be written in the last old tick, when the activation is sealed in every region of the change. The next
+tick must run the new version on a state that has every accepted input, and the converter defines no such state. So any command of that tick is
+wrong, in its version or its state, and only a reported failure is true. The first option below was built as a patch, and run with a counter that feeds a second changed component. The
 automatic revert failed 14 cycles of that run, mixed no versions and kept the count.
 
 | option | result |
@@ -29,6 +30,9 @@ declared format.
 A model that tested the fix found two cases without a revert. With one of two replicas down, the other was no majority. A failed migration now counts if
 a quorum reports it, and every replica that is up (`revertsAFailedMigrationWhileOneOfTwoReplicasIsDown`).
 
-The other case is open: a second component of the change has migrated, and its old version cannot migrate back, so the revert is rolled back
-(`revertsAFailedMigrationBesideASuccessfulOne` is expected to fail). Reverting only the failed component would run a mix of versions that nobody has submitted, and
-`--restore-state` discards the other's newer state. Neither was built, so an operator chooses.
+In the other case, a second component of the change has migrated, and its old version cannot migrate back, so the revert fails. The managers now revert
+the failed component with only the edits that depend on it: those that affect a component or command that it affects too (`DependentEdits`). No path then mixes
+versions, and no state is discarded (`revertsAFailedMigrationBesideASuccessfulOne`). It costs one field in log format 3.
+
+If the component that refuses is on such a path, an operator must still choose (`revertsNoFailedMigrationAloneIfItsConsumerHasMigrated`). Reverting the failed one alone
+would run a mix of versions that nobody has submitted, and `--restore-state` discards the other's newer state.

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds changed producers whose outputs an unchanged consumer cannot process. */
 final class ConsumerCheck {
+  /** The last failure of the steps whose control inputs were accepted, and whether any passed. */
+  private static final class Verdict {
+    @Nullable Throwable failure;
+    boolean hasSucceeded;
+  }
+
   private ConsumerCheck() {}
 
   /**
@@ -20,8 +26,8 @@ final class ConsumerCheck {
    * Rehearsed inputs are of later ticks than live ones, and a consumer may reject that mixture. The
    * control has the same mixture, so only the change can make a difference.
    *
-   * @throws ComponentException if it fails at every tick that has live inputs, and whose control
-   *     inputs it accepts
+   * @throws ComponentException if it fails at every tick whose control inputs it accepts. Ticks
+   *     without live inputs count only if no other does
    */
   static Rehearsal.Result checkInputs(
       Instance consumer,
@@ -32,8 +38,8 @@ final class ConsumerCheck {
       LongSupplier threadCpuNs) {
     List<Value> outputs = new ArrayList<>();
     List<Value> controlOutputs = new ArrayList<>();
-    Throwable failure = null;
-    boolean hasSucceeded = false;
+    Verdict liveVerdict = new Verdict();
+    Verdict sampleVerdict = new Verdict();
     try (Fork changed = new Fork(consumer::createComponent, base);
         Fork live = new Fork(consumer::createComponent, base);
         Fork control = new Fork(consumer::createComponent, base)) {
@@ -48,17 +54,15 @@ final class ConsumerCheck {
         Value controlOutput = stepCounterpart(control, given, controlTicks.get(index), threadCpuNs);
         controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
         // An output without a live counterpart was computed from samples.
-        if (!hasSameKinds(given, liveTicks.get(index))) {
-          continue;
-        }
+        Verdict verdict = hasSameKinds(given, liveTicks.get(index)) ? liveVerdict : sampleVerdict;
         boolean acceptsLive =
             stepCounterpart(live, given, liveTicks.get(index), threadCpuNs) != null;
         if (controlOutput != null) {
-          failure = outcome.failure();
+          verdict.failure = outcome.failure();
           // A consumer that rejects live inputs may compare their tick with its own. The new
           // outputs may carry that earlier tick too.
-          hasSucceeded |=
-              failure == null
+          verdict.hasSucceeded |=
+              verdict.failure == null
                   || (!acceptsLive
                       && acceptsInputs(
                           consumer,
@@ -69,9 +73,14 @@ final class ConsumerCheck {
         }
       }
     }
-    if (failure != null && !hasSucceeded) {
+    boolean hasLiveVerdict = liveVerdict.hasSucceeded || liveVerdict.failure != null;
+    Verdict verdict = hasLiveVerdict ? liveVerdict : sampleVerdict;
+    if (verdict.failure != null && !verdict.hasSucceeded) {
       throw new ComponentException(
-          "its steps fail on the outputs of its changed producers: " + Failures.describe(failure));
+          "its steps fail on the outputs of its changed producers%s: %s"
+              .formatted(
+                  hasLiveVerdict ? "" : ", computed from writeSampleInput",
+                  Failures.describe(verdict.failure)));
     }
     return new Rehearsal.Result(outputs, controlOutputs, 0, 0, 0, 0, null);
   }

@@ -100,7 +100,7 @@ public final class Rehearsal extends ReferenceCounted {
 
   /**
    * Like {@link #run}, for an unchanged component whose producers change. It fails if the component
-   * has {@code liveTicks} and accepts {@code controlTicks}, but none of {@code ticks}.
+   * accepts {@code controlTicks}, but none of {@code ticks}.
    *
    * @param liveTicks the same ticks with the recent outputs of the running producers
    * @param controlTicks {@code ticks}, with what the running producers compute in those steps

@@ -15,6 +15,7 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
+import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
@@ -143,8 +144,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   }
 
   @Override
-  public long getLastMarker() {
-    return LogLineage.findLastMarker(state);
+  public LogMarkers getMarkers() {
+    return LogLineage.findIdentity(state);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import io.bumpless.manager.state.LogLineage;
+import io.bumpless.protocol.LogMarkers;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Supplier;
@@ -30,9 +31,9 @@ public interface ReplicatedLog {
      */
     void changeLeader(@Nullable String leader, long term);
 
-    /** Returns the {@link LogLineage#lastMarker} of the applied entries. */
-    default long getLastMarker() {
-      return 0;
+    /** Returns the {@link LogLineage#identity} of the applied entries. */
+    default LogMarkers getMarkers() {
+      return LogMarkers.EMPTY;
     }
 
     /** Reads a stored log, whose {@code entries} are by index. It is called off the event loop. */

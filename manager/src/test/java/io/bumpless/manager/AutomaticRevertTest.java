@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StepStatistics.ProblemKind;
@@ -422,14 +424,85 @@ class AutomaticRevertTest {
     assertThat(cluster.getComponent("control-0").spec().definition().version()).isEqualTo("1");
   }
 
+  @Test
+  void blamesNoProducerForAnOldFailureAfterItsWorkersRestart() {
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(2);
+    applyUpgrade(600_000);
+    cluster.runSeconds(3);
+    cluster.replaceLeader();
+
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(6);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void watchOfAnEarlierReleaseRemovesNoLaterComponentOfTheSameName() {
+    cluster.log.isLost = entry -> entry instanceof LogEntry.RecordOutage;
+    cluster.log.entryRewriter =
+        bytes ->
+            VersionedCodec.ENTRY.decode(bytes) instanceof LogEntry.Apply apply
+                ? VersionedCodec.ENTRY.encode(
+                    new LogEntry.Apply(apply.epoch(), apply.unixUs(), false, List.of()))
+                : bytes;
+    cluster.network.addRegion(2);
+    applyWatchedChange("addition", 600_000);
+    cluster.network.removeRegion(2);
+    cluster.applyChange("removal");
+    cluster.network.addRegion(2);
+    cluster.applyChange("successor");
+    for (int count = 0; count < ChangeQueue.MAX_REVERTIBLE_COUNT; count++) {
+      cluster.applyChange("unrelated-" + count);
+    }
+    cluster.network.getComponent("filter-2").params.put("gain", "3");
+    cluster.applyChange("setting");
+
+    cluster.reportProblem("filter-2", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(cluster.getDeployment().network()).isEqualTo(cluster.network.build());
+  }
+
+  @Test
+  void electionDoesNotReopenThePeriodWhileCutsStall() {
+    applyUpgrade(5000);
+    cluster.runSeconds(60);
+    cluster.replaceLeader();
+    cluster.runSeconds(3);
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  @Test
+  void electionDoesNotRestartThePeriodWhileCutsStall() {
+    applyUpgrade(100_000);
+    cluster.runSeconds(90);
+    cluster.replaceLeader();
+    cluster.runSeconds(40);
+
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
   private void applyUpgrade(long autoRevertMs) {
     cluster.network.getComponent("filter-0").version = "2";
+    applyWatchedChange("upgrade", autoRevertMs);
+  }
+
+  private void applyWatchedChange(String id, long autoRevertMs) {
     cluster.awaitResult(
         cluster.service.submitChange(
             ManagerFixture.USER,
-            new ChangeRequest("upgrade", cluster.network.build(), null, false, "")
+            new ChangeRequest(id, cluster.network.build(), null, false, "")
                 .withAutoRevertMs(autoRevertMs)));
-    cluster.awaitState("upgrade", ChangeState.APPLIED);
+    cluster.awaitState(id, ChangeState.APPLIED);
   }
 
   private void enableSafeguard(Safeguard safeguard) {

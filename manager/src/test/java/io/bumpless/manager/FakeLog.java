@@ -7,6 +7,7 @@ import io.bumpless.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * A log that outlives its managers. Each new manager starts from a snapshot of the previous one.
@@ -16,6 +17,7 @@ final class FakeLog implements ReplicatedLog {
 
   final List<byte[]> entries = new ArrayList<>();
   Predicate<LogEntry> isLost = _ -> false;
+  UnaryOperator<byte[]> entryRewriter = entry -> entry;
   boolean hasLeaderLease = true;
 
   private Environment environment;
@@ -37,7 +39,8 @@ final class FakeLog implements ReplicatedLog {
   }
 
   @Override
-  public void propose(byte[] entry) {
+  public void propose(byte[] proposed) {
+    byte[] entry = entryRewriter.apply(proposed);
     if (!isLost.test(VersionedCodec.ENTRY.decode(entry))) {
       environment
           .scheduler()

@@ -2,9 +2,11 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
@@ -129,6 +131,21 @@ final class ManagerFixture {
     }
     log.propose(bytes.toByteArray());
     runSeconds(1);
+  }
+
+  /** Logs a resolution that replaces the trust of the component {@code name}. */
+  void logTrust(String name, ComponentTrust trust) {
+    log.propose(
+        VersionedCodec.ENTRY.encode(
+            new LogEntry.Resolve(
+                log.readState().desired().version(),
+                Map.of(),
+                Map.of(getComponent(name).streamId(), trust),
+                List.of(),
+                new LogEntry.Origin(LogEntry.Origin.MANAGER, simulation.getUnixUs()),
+                List.of())));
+    runSeconds(1);
+    assertThat(getComponent(name).trust()).isEqualTo(trust);
   }
 
   ChangeStatus getChange(String id) {

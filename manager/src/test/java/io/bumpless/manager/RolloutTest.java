@@ -3,10 +3,13 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.manager.state.ComponentTrust;
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.GatewayReport.RecentCycles;
 import io.bumpless.protocol.StepStatistics;
+import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RolloutRequest;
@@ -202,6 +205,38 @@ class RolloutTest {
     cluster.runSeconds(3);
 
     assertThat(countUpgradedRegions()).isOne();
+  }
+
+  @Test
+  void waitDoesNotElapseWhileAResolutionFailsAProducer() {
+    IntStream.range(0, REGION_COUNT)
+        .forEach(
+            region -> {
+              cluster.network.getComponent("filter-" + region).version = "1";
+              cluster.network.getComponent("control-" + region).version = "2";
+            });
+    var failure = new WorkerAssignment.ForcedFailure(cluster.getTick(), 1, null);
+    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withFailure(failure, false));
+
+    startRollout(List.of(), List.of("group-sub-0"));
+    cluster.runSeconds(40);
+
+    assertThat(countUpgradedRegions()).isOne();
+  }
+
+  @Test
+  void waitDoesNotElapseWhileTheOnlyReplicaThatIsUpFails() {
+    startRollout(List.of(), List.of("group-sub-0"));
+    cluster.runSeconds(2);
+    // No repair adds a replica, as in a cluster without a spare worker.
+    cluster.log.isLost = entry -> entry instanceof LogEntry.Maintain;
+    cluster.crashNodes("worker-1");
+
+    cluster.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 1);
+    cluster.runSeconds(40);
+
+    assertThat(getRollout().waves().get(1).state()).isNull();
+    assertThat(getRollout().state()).isEqualTo(RolloutState.RUNNING);
   }
 
   private void assertSecondWaveWaits() {

@@ -13,20 +13,19 @@ public sealed interface ManagerPeerMessage extends Message {
    * The sender's Raft term and the end of its log.
    *
    * @param lastIndex -1 for an empty log
-   * @param lastMarker identifies the last applied change of the log, or is 0
    */
-  record Position(long requestId, long term, long lastTerm, long lastIndex, long lastMarker)
+  record Position(long requestId, long term, long lastTerm, long lastIndex, LogMarkers markers)
       implements ManagerPeerMessage {
     public Position(long requestId, long term, long lastTerm, long lastIndex) {
-      this(requestId, term, lastTerm, lastIndex, 0);
+      this(requestId, term, lastTerm, lastIndex, LogMarkers.EMPTY);
     }
 
-    public Position withMarker(long marker) {
-      return new Position(requestId, term, lastTerm, lastIndex, marker);
+    public Position withMarkers(LogMarkers newMarkers) {
+      return new Position(requestId, term, lastTerm, lastIndex, newMarkers);
     }
 
     public Position withTerm(long newTerm) {
-      return new Position(requestId, newTerm, lastTerm, lastIndex, lastMarker);
+      return new Position(requestId, newTerm, lastTerm, lastIndex, markers);
     }
   }
 

@@ -62,7 +62,6 @@ class ConsumerRehearsalTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 146: a consumer without live inputs is not checked")
   void checksAConsumerWhoseSubstationIsSilent() {
     SavedStateFixture fixture = new SavedStateFixture(1);
     fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));

@@ -79,18 +79,40 @@ class FailingComponentTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 8: no revert is applied if another component of the change refuses it")
   void revertsAFailedMigrationBesideASuccessfulOne() {
     fixture.applyNetwork(
         addSecondComponent(
             createNetwork(1, 0),
-            createNetwork(1, Map.of("limit_tick", "0", "is_first", "true"), SHA256)));
+            createNetwork(1, Map.of("limit_tick", "0", "is_first", "true"), SHA256),
+            "north"));
 
     applyFailingMigration(
         limitTick ->
-            addSecondComponent(createNetwork(2, limitTick), createNetwork(2, Long.MAX_VALUE)));
+            addSecondComponent(
+                createNetwork(2, limitTick), createNetwork(2, Long.MAX_VALUE), "north"));
 
     assertThat(listRevertStates()).contains(ChangeState.APPLIED);
+    assertThat(listProblemKinds(fixture)).isEmpty();
+    ChangeStatus change = fixture.callLeader(service -> service.awaitChange("change-2", null, 0));
+    assertThat(change.revertedBy()).isEmpty();
+  }
+
+  @Test
+  void revertsNoFailedMigrationAloneIfItsConsumerHasMigrated() {
+    fixture.applyNetwork(
+        addSecondComponent(
+            createNetwork(1, 0),
+            createNetwork(1, Map.of("limit_tick", "0", "is_first", "true"), SHA256),
+            SavedStateFixture.COMPONENT));
+
+    applyFailingMigration(
+        limitTick ->
+            addSecondComponent(
+                createNetwork(2, limitTick),
+                createNetwork(2, Long.MAX_VALUE),
+                SavedStateFixture.COMPONENT));
+
+    assertThat(listRevertStates()).containsExactly(ChangeState.REFUSED);
   }
 
   @Test
@@ -323,7 +345,7 @@ class FailingComponentTest {
   }
 
   /** Adds the component of {@code template} to {@code network}, under another name. */
-  private static Network addSecondComponent(Network network, Network template) {
+  private static Network addSecondComponent(Network network, Network template, String input) {
     ComponentDefinition old = template.components().getFirst().definition();
     ComponentDefinition second =
         new ComponentDefinition(
@@ -331,7 +353,7 @@ class FailingComponentTest {
             old.type(),
             old.artifactSha256(),
             old.version(),
-            old.inputs(),
+            List.of(input),
             old.delayedInputs(),
             old.wcetUs(),
             old.params(),

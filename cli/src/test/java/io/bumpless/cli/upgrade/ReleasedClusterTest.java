@@ -137,6 +137,36 @@ class ReleasedClusterTest {
     }
   }
 
+  @Test
+  void managersWithoutANetworkRefuseTheLogOfAnotherReleasedCluster() throws Exception {
+    try (InProcessCluster own = new InProcessCluster(root.resolve("own"), ReleaseFixture.SIZE)) {
+      own.runForJson("safeguard", "second_approver", "--timeout=60");
+    }
+    for (String name : List.of("first", "second")) {
+      copyFiles(root.resolve("own/data/manager-0/raft"), root.resolve(name).resolve("raft"));
+    }
+    ClusterDirectory directory = createReleasedDirectory(new ClusterSize(3, 1, 1));
+    extractArchive("format-2.zip", root.resolve("foreign"));
+
+    try (Node first = Node.start(directory, "manager-1", root.resolve("first"));
+        Node second = Node.start(directory, "manager-2", root.resolve("second"))) {
+      assertRefused(directory, "manager-0", root.resolve("foreign/cluster/data/manager-0"));
+
+      assertThat(first.getTermination()).isNotDone();
+      assertThat(second.getTermination()).isNotDone();
+    }
+  }
+
+  private static void copyFiles(Path source, Path destination) throws IOException {
+    try (Stream<Path> entries = Files.walk(source)) {
+      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+        Path target = destination.resolve(source.relativize(entry).toString());
+        Files.createDirectories(target.getParent());
+        Files.copy(entry, target);
+      }
+    }
+  }
+
   private static void assertRefused(ClusterDirectory directory, String name, Path data)
       throws IOException {
     try (Node node = Node.start(directory, name, data)) {
@@ -204,13 +234,8 @@ class ReleasedClusterTest {
   }
 
   private static ReleaseFixture.Expected extractArchive(String name, Path root) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(name));
-        Stream<Path> entries = Files.walk(archive.getPath(""))) {
-      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
-        Path target = root.resolve(entry.toString());
-        Files.createDirectories(target.getParent());
-        Files.copy(entry, target);
-      }
+    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(name))) {
+      copyFiles(archive.getPath("/"), root);
     }
     return new JsonMapper()
         .readValue(root.resolve("expected.json").toFile(), ReleaseFixture.Expected.class);

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
+import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RevertRequest;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reverts a change if a component that it defined, or a consumer of one, shows a defect within its
@@ -34,6 +38,11 @@ public final class AutomaticReverter {
 
   private final LeaderContext context;
   private final RemainingEdits remainingEdits = new RemainingEdits();
+
+  /** The partial reverts for {@link #indexedNetwork}. They take too long to find at every poll. */
+  private final Map<String, List<String>> selectionsByComponent = new HashMap<>();
+
+  private @Nullable Network indexedNetwork;
 
   public AutomaticReverter(LeaderContext context) {
     this.context = context;
@@ -58,9 +67,18 @@ public final class AutomaticReverter {
     Deployment deployment = context.getState().getDesired().deployment();
     DefectDetector detector = new DefectDetector(deployment, observation);
     Map<DefectDetector.Defect, List<Change>> candidatesByDefect = new LinkedHashMap<>();
+    Set<String> revertedIds = new HashSet<>();
     for (DefectDetector.Defect defect : detector.findFailedMigrations()) {
       findMigratingChange(defect)
-          .ifPresent(change -> candidatesByDefect.put(defect, List.of(change)));
+          .ifPresent(
+              change -> {
+                candidatesByDefect.put(defect, List.of(change));
+                if (hasFailedRevert(change)
+                    && !revertedIds.contains(change.getId())
+                    && proposePartialRevert(change, defect)) {
+                  revertedIds.add(change.getId());
+                }
+              });
     }
     if (isWatching) {
       for (DefectDetector.Defect defect : detector.findDefects()) {
@@ -76,14 +94,11 @@ public final class AutomaticReverter {
       for (DefectDetector.Defect defect : detector.findSustainedFailures()) {
         graph = graph == null ? new NetworkGraph(deployment.network()) : graph;
         findProducerChange(defect, graph)
-            .filter(
-                change ->
-                    !detector.hasFailedBefore(defect, change.result().epoch().activationTick()))
+            .filter(change -> !hasFailedBefore(defect, change, detector))
             .ifPresent(change -> candidatesByDefect.putIfAbsent(defect, List.of(change)));
       }
     }
     Map<String, String> defectsByChange = new HashMap<>();
-    Set<String> revertedIds = new HashSet<>();
     candidatesByDefect.forEach(
         (defect, candidates) -> {
           candidates.forEach(
@@ -93,7 +108,7 @@ public final class AutomaticReverter {
               .filter(change -> !hasFailedRevert(change))
               .findFirst()
               .filter(change -> revertedIds.add(change.getId()))
-              .ifPresent(change -> proposeRevert(change, defect));
+              .ifPresent(change -> proposeRevert(change, defect, List.of()));
         });
     return defectsByChange;
   }
@@ -112,6 +127,36 @@ public final class AutomaticReverter {
         .filter(
             change ->
                 findEditInEffect(change, defect).filter(edit -> edit.before() != null).isPresent());
+  }
+
+  /**
+   * Reverts only the edits on which a failed migration depends, because another component may be
+   * what has refused the whole revert. Returns true if it has proposed that.
+   */
+  private boolean proposePartialRevert(Change change, DefectDetector.Defect defect) {
+    ChangeQueue changes = context.getState().getChanges();
+    NetworkDiff edits = requireNonNull(changes.findDiff(change.getId()));
+    Network running = context.getState().getDesired().deployment().network();
+    if (!running.equals(indexedNetwork)) {
+      selectionsByComponent.clear();
+    }
+    indexedNetwork = running;
+    List<String> names =
+        selectionsByComponent.computeIfAbsent(
+            defect.component().name(),
+            name -> {
+              List<String> dependent = DependentEdits.findNames(edits, running, name);
+              return dependent.size() < edits.collectNames().size() ? dependent : List.of();
+            });
+    return !names.isEmpty() && proposeRevert(change, defect, names);
+  }
+
+  /** Workers forget a failure when they restart, so the change has logged those that it saw. */
+  private static boolean hasFailedBefore(
+      DefectDetector.Defect defect, Change change, DefectDetector detector) {
+    String name = defect.component().name();
+    return requireNonNull(change.result().details()).failingNames().contains(name)
+        || detector.findNamesFailingBefore(change.result().epoch().activationTick()).contains(name);
   }
 
   /**
@@ -139,8 +184,8 @@ public final class AutomaticReverter {
   }
 
   /**
-   * Returns true if a later change, whose edits are no longer kept, has revised one of {@code
-   * names}.
+   * Returns true if a later change, whose edits are no longer kept, has created or last revised one
+   * of {@code names}.
    */
   private boolean hasDroppedSuccessor(Change change, Set<String> names) {
     Set<Long> keptEpochs = new HashSet<>();
@@ -151,7 +196,9 @@ public final class AutomaticReverter {
         .forEach(kept -> keptEpochs.add(kept.result().epoch().number()));
     return context.getState().getDesired().deployment().listRunningComponents().stream()
         .filter(component -> names.contains(component.spec().name()))
-        .map(component -> component.revisions().getLast().epoch())
+        .flatMap(
+            component ->
+                Stream.of(component.creationEpoch(), component.revisions().getLast().epoch()))
         .anyMatch(epoch -> epoch > change.result().epoch().number() && !keptEpochs.contains(epoch));
   }
 
@@ -164,7 +211,9 @@ public final class AutomaticReverter {
         .filter(
             change ->
                 isInPeriod(change, defect.firstTick())
-                    && findEditInEffect(change, defect).isPresent())
+                    && findEditInEffect(change, defect).isPresent()
+                    && (requireNonNull(change.result().details()).keepsLaterEdits()
+                        || !hasDroppedSuccessor(change, Set.of(defect.component().name()))))
         .toList();
   }
 
@@ -186,34 +235,47 @@ public final class AutomaticReverter {
                 .countTicks(1000 * change.submission().autoRevertMs());
   }
 
-  private List<Change> listAttempts(Change change) {
+  private List<Change> listAttempts(Change change, List<String> selectedNames) {
     return context.getState().getChanges().findReverts(change.getId()).stream()
-        .filter(Change::isAutomaticRevert)
+        .filter(
+            revert ->
+                revert.isAutomaticRevert()
+                    && revert.submission().selectedNames().equals(selectedNames))
         .toList();
   }
 
   private boolean hasFailedRevert(Change change) {
-    List<ChangeState> states = listAttempts(change).stream().map(Change::state).toList();
+    List<ChangeState> states = listAttempts(change, List.of()).stream().map(Change::state).toList();
     return states.contains(ChangeState.REFUSED)
         || Collections.frequency(states, ChangeState.ROLLED_BACK) >= MAX_ATTEMPT_COUNT;
   }
 
-  private void proposeRevert(Change change, DefectDetector.Defect defect) {
+  /** Returns true if an attempt is due. Empty {@code selectedNames} select the whole change. */
+  private boolean proposeRevert(
+      Change change, DefectDetector.Defect defect, List<String> selectedNames) {
     ChangeQueue changes = context.getState().getChanges();
-    List<Change> attempts = listAttempts(change);
-    if (attempts.size() < MAX_ATTEMPT_COUNT
-        && attempts.stream().allMatch(attempt -> attempt.state() == ChangeState.ROLLED_BACK)
-        && changes.hasCapacity(true)) {
-      String id =
-          Stream.iterate(1, number -> number + 1)
-              .map(number -> change.getId() + "-revert-" + number)
-              .filter(candidate -> changes.find(candidate) == null)
-              .findFirst()
-              .orElseThrow();
-      context.propose(
-          new LogEntry.Revert(
-              new RevertRequest(id, change.getId(), false, defect.description()),
-              context.createOrigin(LogEntry.Origin.MANAGER)));
+    List<Change> attempts = listAttempts(change, selectedNames);
+    if (attempts.size() >= MAX_ATTEMPT_COUNT
+        || attempts.stream().anyMatch(attempt -> attempt.state() != ChangeState.ROLLED_BACK)
+        || !changes.hasCapacity(true)) {
+      return false;
     }
+    String id =
+        Stream.iterate(1, number -> number + 1)
+            .map(number -> change.getId() + "-revert-" + number)
+            .filter(candidate -> changes.find(candidate) == null)
+            .findFirst()
+            .orElseThrow();
+    String scope =
+        selectedNames.isEmpty()
+            ? ""
+            : "reverts only " + AdministrationLog.formatNames(selectedNames) + ": ";
+    context.propose(
+        new LogEntry.Revert(
+            new RevertRequest(id, change.getId(), false, scope + defect.description()),
+            context.createOrigin(LogEntry.Origin.MANAGER),
+            FormatVersions.MANAGER_LOG,
+            selectedNames));
+    return true;
   }
 }

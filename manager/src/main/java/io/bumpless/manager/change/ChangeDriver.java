@@ -237,6 +237,10 @@ final class ChangeDriver {
       if (waitReason.isPresent()) {
         planningStep = PlanningStep.INSPECTED;
         nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
+        // A refused automatic revert is not submitted again.
+        if (!change.isAutomaticRevert()) {
+          checkTimeout(plan.transition(), waitReason.get());
+        }
         return;
       }
       HolderSelector holders = context.createHolderSelector();
@@ -393,7 +397,13 @@ final class ChangeDriver {
     }
     if (!isFirstNetwork() || isWarm(observation)) {
       long unixUs = context.environment().clock().getUnixUs();
-      propose(new LogEntry.Apply(activated.orElseThrow(), unixUs));
+      Epoch epoch = activated.orElseThrow();
+      List<String> failingNames =
+          change.submission().autoRevertMs() == 0
+              ? List.of()
+              : new DefectDetector(context.getState().getDesired().deployment(), observation)
+                  .findNamesFailingBefore(epoch.activationTick());
+      propose(new LogEntry.Apply(epoch, unixUs, /* isFormatThree= */ true, failingNames));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -190,17 +191,51 @@ final class DefectDetector {
     return 1000 * deployment.network().timing().getStartUs(1);
   }
 
-  /** A pause of the steps splits a lasting failure into series, of which workers keep the first. */
-  boolean hasFailedBefore(Defect defect, long tick) {
-    return observation.workers().values().stream()
-        .flatMap(status -> status.steps().endedProblems().stream())
+  /**
+   * Returns the components with a sustained failure that began before {@code tick}. A pause of the
+   * steps splits a lasting failure into series, of which workers keep the first.
+   */
+  List<String> findNamesFailingBefore(long tick) {
+    return listReports()
+        .map(Report::problem)
         .filter(
             problem ->
                 problem.kind() == StepStatistics.ProblemKind.FAILING
-                    && problem.revisionEpoch() == defect.revisionEpoch()
                     && problem.firstTick() < tick
                     && isSustained(problem))
-        .flatMap(problem -> Stream.ofNullable(deployment.components().get(problem.streamId())))
-        .anyMatch(component -> component.spec().name().equals(defect.component().name()));
+        .map(problem -> deployment.getComponent(problem.streamId()).spec().name())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns the components that produce no output although they may show no defect: a resolution
+   * has failed them, or they keep failing on every replica that is up, without a majority.
+   */
+  List<String> findStoppedNames() {
+    Map<Integer, Set<String>> workersByStream =
+        listReports()
+            .filter(report -> report.isOngoingFailure() && isSustained(report.problem()))
+            .collect(
+                Collectors.groupingBy(
+                    report -> report.problem().streamId(),
+                    Collectors.mapping(Report::worker, Collectors.toSet())));
+    List<String> names = new ArrayList<>();
+    for (DeployedComponent component : deployment.components().values()) {
+      Set<String> workers = workersByStream.get(component.streamId());
+      List<String> targets = component.hosting().targets();
+      boolean isStopped =
+          workers != null
+              && 2 * workers.size() <= targets.size()
+              && targets.stream().filter(observation::isUp).allMatch(workers::contains);
+      for (WorkerAssignment.ForcedFailure failure : component.trust().failures()) {
+        isStopped |= failure.lastEpoch() >= component.revisions().getLast().epoch();
+      }
+      if (isStopped && !component.isRemoved()) {
+        names.add(component.spec().name());
+      }
+    }
+    return names;
   }
 }

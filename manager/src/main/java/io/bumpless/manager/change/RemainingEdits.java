@@ -1,7 +1,5 @@
 package io.bumpless.manager.change;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.model.Timing;
@@ -35,8 +33,8 @@ final class RemainingEdits {
     editsByComponent.clear();
     remainingByComponent.clear();
     for (Change change : revertible) {
-      if (changes.findEffectiveRevert(change.getId()).isEmpty()) {
-        NetworkDiff diff = requireNonNull(changes.findDiff(change.getId()));
+      NetworkDiff diff = changes.findUnrevertedDiff(change.getId());
+      if (diff != null) {
         Timing timing = diff.newTiming();
         for (NetworkDiff.ComponentEdit edit : diff.components()) {
           editsByComponent

@@ -6,6 +6,7 @@ import io.bumpless.manager.health.GroupHealth;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Rollout;
 import io.bumpless.model.Timing;
@@ -35,8 +36,8 @@ public final class RunTimeTracker {
   private final Deployment initialDeployment;
   private Map<String, Long> observedTicksByChange = new HashMap<>();
 
-  /** The components downstream of a failing one, as of the last observation. */
-  private Set<String> skippedNames = Set.of();
+  /** The components that cannot show a defect, or null until this observation needs them. */
+  private @Nullable Set<String> skippedNames;
 
   public RunTimeTracker(LeaderContext context) {
     this.context = context;
@@ -50,17 +51,22 @@ public final class RunTimeTracker {
     ClusterState state = context.getState();
     Timing timing = state.getDesired().getTiming();
     Observation observation = context.monitor().observe();
-    skippedNames = findSkippedNames(observation);
+    skippedNames = null;
     Map<String, Long> ticksByChange = new HashMap<>();
     // An outage after the period would move later defects back into it.
     BiConsumer<Change, Long> observeWithinPeriod =
         (change, periodMs) -> {
           String id = change.getId();
-          boolean isWatched =
-              periodMs > 0 && countRunTicks(change) < timing.countTicks(1000 * periodMs);
+          long periodTicks = timing.countTicks(1000 * periodMs);
+          boolean isWatched = periodMs > 0 && countRunTicks(change) < periodTicks;
           ticksByChange.computeIfAbsent(
               id,
-              _ -> isWatched ? observeChange(change, observation) : observedTicksByChange.get(id));
+              _ -> {
+                logProgress(change, periodTicks);
+                return isWatched
+                    ? observeChange(change, observation)
+                    : observedTicksByChange.get(id);
+              });
         };
     for (Rollout rollout : state.getRollouts().getUnfinished()) {
       Change wave = state.getChanges().find(rollout.getChangeId(rollout.startedWaveCount() - 1));
@@ -93,11 +99,7 @@ public final class RunTimeTracker {
       return observedTick;
     }
     // The last cut, from which a new leader starts, is older also without an outage.
-    long maxGapUs =
-        MAX_GAP_US
-            + (observedTick == null
-                ? 2000 * context.settings().checkpointInterval().toMillis()
-                : 0);
+    long maxGapUs = MAX_GAP_US + (observedTick == null ? getMaxCutAgeUs() : 0);
     if (sealedTick.getAsLong() - knownTick
         <= context.getState().getDesired().getTiming().countTicks(maxGapUs)) {
       // While cycles fail, the gap grows and is logged, so the defect that follows is still in the
@@ -105,7 +107,7 @@ public final class RunTimeTracker {
       boolean isFailing =
           change.selectGroups(context.getState().getDesired().deployment()).stream()
               .anyMatch(group -> failsEveryCycle(group, observation));
-      if (isFailing || editsSkippedComponent(change)) {
+      if (isFailing || editsSkippedComponent(change, observation)) {
         return observedTick;
       }
       return Math.max(knownTick, sealedTick.getAsLong());
@@ -114,24 +116,50 @@ public final class RunTimeTracker {
     return knownTick;
   }
 
+  /**
+   * Logs the observed tick when the period ends, and while no cut follows it. A new leader would
+   * otherwise count the time since the last cut as an outage.
+   */
+  private void logProgress(Change change, long periodTicks) {
+    Long observedTick = observedTicksByChange.get(change.getId());
+    Change.Result result = change.result();
+    if (observedTick == null || result.countRunTicks(result.outageEndTick()) >= periodTicks) {
+      return;
+    }
+    DesiredState desired = context.getState().getDesired();
+    if (result.countRunTicks(observedTick) >= periodTicks
+        || observedTick - getLoggedTick(change, findCutTick(change, desired.deployment()))
+            > desired.getTiming().countTicks(getMaxCutAgeUs())) {
+      context.propose(new LogEntry.RecordOutage(change.getId(), observedTick, observedTick));
+    }
+  }
+
+  private long getMaxCutAgeUs() {
+    return 2000 * context.settings().checkpointInterval().toMillis();
+  }
+
   private long getKnownTick(Change change) {
     Long observedTick = observedTicksByChange.get(change.getId());
-    long tick =
-        observedTick != null
-            ? observedTick
-            : change.selectGroups(initialDeployment).stream()
-                .mapToLong(GroupPlan::cutTick)
-                .min()
-                .orElseGet(this::findNewestInitialCutTick);
+    return getLoggedTick(
+        change, observedTick != null ? observedTick : findCutTick(change, initialDeployment));
+  }
+
+  /** Returns the later of {@code tick} and the last tick that the log has for {@code change}. */
+  private static long getLoggedTick(Change change, long tick) {
     return Math.max(
         tick, Math.max(change.result().epoch().activationTick(), change.result().outageEndTick()));
   }
 
-  private long findNewestInitialCutTick() {
-    return initialDeployment.groups().values().stream()
+  private static long findCutTick(Change change, Deployment deployment) {
+    return change.selectGroups(deployment).stream()
         .mapToLong(GroupPlan::cutTick)
-        .max()
-        .orElse(0);
+        .min()
+        .orElseGet(
+            () ->
+                deployment.groups().values().stream()
+                    .mapToLong(GroupPlan::cutTick)
+                    .max()
+                    .orElse(0));
   }
 
   /**
@@ -166,22 +194,26 @@ public final class RunTimeTracker {
 
   private Set<String> findSkippedNames(Observation observation) {
     Deployment deployment = context.getState().getDesired().deployment();
+    DefectDetector detector = new DefectDetector(deployment, observation);
     List<String> failingNames =
-        new DefectDetector(deployment, observation)
-            .findSustainedFailures().stream().map(defect -> defect.component().name()).toList();
-    if (failingNames.isEmpty()) {
+        detector.findSustainedFailures().stream().map(defect -> defect.component().name()).toList();
+    List<String> stoppedNames = detector.findStoppedNames();
+    if (failingNames.isEmpty() && stoppedNames.isEmpty()) {
       return Set.of();
     }
-    Set<String> names =
-        new HashSet<>(new NetworkGraph(deployment.network()).findDownstream(failingNames));
+    NetworkGraph graph = new NetworkGraph(deployment.network());
+    Set<String> names = new HashSet<>(graph.findDownstream(failingNames));
     failingNames.forEach(names::remove);
+    names.addAll(graph.findDownstream(stoppedNames));
     return names;
   }
 
-  private boolean editsSkippedComponent(Change change) {
+  private boolean editsSkippedComponent(Change change, Observation observation) {
+    Set<String> names = skippedNames == null ? findSkippedNames(observation) : skippedNames;
+    skippedNames = names;
     Change.Details details = change.result().details();
     return details != null
         && details.diff().components().stream()
-            .anyMatch(edit -> skippedNames.contains(edit.name()) && edit.changesDefinition());
+            .anyMatch(edit -> names.contains(edit.name()) && edit.changesDefinition());
   }
 }

@@ -20,7 +20,7 @@ import java.util.TreeSet;
 /** The safeguards in force, and the audit record of administrators' actions. */
 public final class AdministrationLog {
   private static final long SAFEGUARD_AUTO_REVERT_MS = Duration.ofMinutes(10).toMillis();
-  private static final int MAX_ACTION_COUNT = 10_000;
+  static final int MAX_ACTION_COUNT = 10_000;
   private static final int MAX_AUDITED_NAME_COUNT = 50;
 
   private final Set<Safeguard> safeguards = new TreeSet<>();

@@ -45,6 +45,7 @@ public record Change(
    *
    * @param logVersion that of a revert's {@link LogEntry.Revert}
    * @param restoredNames the components whose state a revert restores
+   * @param selectedNames those of a revert's {@link LogEntry.Revert}
    */
   public record Submission(
       String id,
@@ -59,7 +60,8 @@ public record Change(
       @Since(2) long autoRevertMs,
       @Since(3) int logVersion,
       @Since(3) List<String> restoredNames,
-      @Since(3) @Nullable RequestDigest digest) {}
+      @Since(3) @Nullable RequestDigest digest,
+      @Since(3) List<String> selectedNames) {}
 
   /**
    * How the change ended. {@code details} are kept for the latest applied changes only.
@@ -92,15 +94,26 @@ public record Change(
 
     Result withOutage(LogEntry.RecordOutage outage) {
       long addedCount = outage.endTick() - Math.max(outage.firstTick(), outageEndTick);
-      return addedCount <= 0
+      return addedCount < 0
           ? this
           : new Result(
               finishedUs, epoch, reason, details, outageTickCount + addedCount, outage.endTick());
     }
   }
 
-  /** The edits of an applied change, and the substations whose epoch it advanced. */
-  public record Details(NetworkDiff diff, List<String> substations) {}
+  /**
+   * The edits of an applied change, and the substations whose epoch it advanced.
+   *
+   * @param keepsLaterEdits false if an earlier release applied it, which dropped later edits of the
+   *     same entries during its automatic revert period
+   * @param failingNames if it has such a period, the components that had a sustained failure before
+   *     its activation
+   */
+  public record Details(
+      NetworkDiff diff,
+      List<String> substations,
+      @Since(3) boolean keepsLaterEdits,
+      @Since(3) List<String> failingNames) {}
 
   static Change createQueued(
       ChangeRequest request, long sequence, Origin origin, String rolloutId, long autoRevertMs) {
@@ -121,7 +134,8 @@ public record Change(
             autoRevertMs,
             0,
             List.of(),
-            RequestDigest.of(request)),
+            RequestDigest.of(request),
+            List.of()),
         request);
   }
 
@@ -142,7 +156,8 @@ public record Change(
             autoRevertMs,
             entry.logVersion(),
             restoredNames,
-            null),
+            null,
+            entry.selectedNames()),
         null);
   }
 
@@ -167,6 +182,10 @@ public record Change(
 
   public boolean isAutomaticRevert() {
     return isRevert() && submission.origin().user().equals(Origin.MANAGER);
+  }
+
+  public boolean isPartialRevert() {
+    return !submission.selectedNames().isEmpty();
   }
 
   /** Such a revert keeps the rules of its format, so that its log replays to the same state. */
@@ -268,7 +287,8 @@ public record Change(
             submission.autoRevertMs(),
             submission.logVersion(),
             submission.restoredNames(),
-            submission.digest());
+            submission.digest(),
+            submission.selectedNames());
     return new Change(completed, request, state, decision, result, regionNames, warnings);
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,11 +97,25 @@ public final class ChangeQueue {
     for (Change change : getRevertible()) {
       if (change.getId().equals(id)) {
         diff = findDiff(id);
-      } else if (diff != null
-          && !change.isRevert()
-          && findEffectiveRevert(change.getId()).isEmpty()) {
-        NetworkDiff later = requireNonNull(findDiff(change.getId()));
-        diff = diff.editsSameEntry(later) ? diff.removeOverwritten(later) : diff;
+      } else if (diff != null && !change.isRevert()) {
+        NetworkDiff later = findUnrevertedDiff(change.getId());
+        diff = later != null && diff.editsSameEntry(later) ? diff.removeOverwritten(later) : diff;
+      }
+    }
+    return diff;
+  }
+
+  /** Like {@link #findDiff}, without reverted entries; null if the whole change is reverted. */
+  public @Nullable NetworkDiff findUnrevertedDiff(String id) {
+    NetworkDiff diff = findEffectiveRevert(id).isPresent() ? null : findDiff(id);
+    for (Change revert : findReverts(id)) {
+      if (diff != null
+          && revert.isPartialRevert()
+          && revert.state() == ChangeState.APPLIED
+          && findEffectiveRevert(revert.getId()).isEmpty()) {
+        Set<String> names = diff.collectNames();
+        revert.submission().selectedNames().forEach(names::remove);
+        diff = diff.selectEntries(names);
       }
     }
     return diff;
@@ -118,7 +133,7 @@ public final class ChangeQueue {
         .toList();
   }
 
-  /** Returns an applied revert of the change {@code id} that has not been reverted itself. */
+  /** Returns an applied revert of the whole change {@code id} that has not been reverted itself. */
   public Optional<Change> findEffectiveRevert(String id) {
     Optional<Change> first = findLastAppliedRevert(id);
     boolean isEffective = false;
@@ -132,7 +147,7 @@ public final class ChangeQueue {
 
   private Optional<Change> findLastAppliedRevert(String id) {
     return findReverts(id).reversed().stream()
-        .filter(revert -> revert.state() == ChangeState.APPLIED)
+        .filter(revert -> revert.state() == ChangeState.APPLIED && !revert.isPartialRevert())
         .findFirst();
   }
 

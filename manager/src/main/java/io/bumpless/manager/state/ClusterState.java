@@ -175,10 +175,18 @@ public final class ClusterState {
     if (diff == null) {
       return null;
     }
-    return change.isFormatTwoRevert()
-        ? FormatTwoReversal.revertIn(diff, running)
-        : requireNonNull(changes.findRemainingDiff(change.submission().revertedId()))
-            .revertIn(running);
+    if (change.isFormatTwoRevert()) {
+      return FormatTwoReversal.revertIn(diff, running);
+    }
+    NetworkDiff remaining =
+        requireNonNull(changes.findRemainingDiff(change.submission().revertedId()));
+    if (change.isPartialRevert()) {
+      remaining =
+          remaining
+              .selectEntries(Set.copyOf(change.submission().selectedNames()))
+              .withoutTimingEdit();
+    }
+    return remaining.revertIn(running);
   }
 
   public void applyEntry(long index, LogEntry entry) {
@@ -513,7 +521,8 @@ public final class ClusterState {
             apply.unixUs(),
             apply.epoch(),
             "",
-            new Change.Details(diff, transition.listSubstations()),
+            new Change.Details(
+                diff, transition.listSubstations(), apply.isFormatThree(), apply.failingNames()),
             0,
             apply.isFormatThree() ? apply.epoch().activationTick() : 0));
   }

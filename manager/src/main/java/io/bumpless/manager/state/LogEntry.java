@@ -55,11 +55,16 @@ public sealed interface LogEntry {
    *
    * @param logVersion the log format whose rules the revert follows, also in a replay; 0 before
    *     format 3
+   * @param selectedNames the only entries to revert; empty for the whole change
    */
-  record Revert(RevertRequest request, Origin origin, @Since(3) int logVersion)
+  record Revert(
+      RevertRequest request,
+      Origin origin,
+      @Since(3) int logVersion,
+      @Since(3) List<String> selectedNames)
       implements LogEntry {
     public Revert(RevertRequest request, Origin origin) {
-      this(request, origin, FormatVersions.MANAGER_LOG);
+      this(request, origin, FormatVersions.MANAGER_LOG, List.of());
     }
   }
 
@@ -86,12 +91,14 @@ public sealed interface LogEntry {
    *
    * @param isFormatThree false in the log of an earlier release, whose replay must drop what that
    *     release dropped
+   * @param failingNames see {@link Change.Details}
    */
-  record Apply(Epoch epoch, long unixUs, @Since(3) boolean isFormatThree) implements LogEntry {
-    public Apply(Epoch epoch, long unixUs) {
-      this(epoch, unixUs, true);
-    }
-  }
+  record Apply(
+      Epoch epoch,
+      long unixUs,
+      @Since(3) boolean isFormatThree,
+      @Since(3) List<String> failingNames)
+      implements LogEntry {}
 
   /** Refuses a queued change, or rolls back an uncommitted one. */
   record Abort(String changeId, String reason, Origin origin) implements LogEntry {}
@@ -184,7 +191,10 @@ public sealed interface LogEntry {
   @Since(3)
   record Part(String entrySha256, int index, int count, byte[] bytes) implements LogEntry {}
 
-  /** The regions of an applied change did not run from {@code firstTick} to {@code endTick}. */
+  /**
+   * The regions of an applied change did not run from {@code firstTick} to {@code endTick}. Equal
+   * ticks record only that no earlier outage is missing.
+   */
   @Since(3)
   record RecordOutage(String changeId, long firstTick, long endTick) implements LogEntry {}
 }

@@ -1,34 +1,50 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.protocol.LogMarkers;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Distinguishes the data of different clusters by their changes. A change's marker is the time of
  * its submission in microseconds. Within one cluster, the more recent of two logs always has the
  * last marker of the other, because a change is applied only after its submission is committed.
  *
- * @param lastMarker that of the last applied change, or 0 without one
+ * @param identity what this log presents to the other managers
  * @param droppedMarker changes up to this one may have been dropped from the history
+ * @param markers those of the changes, and the times of the administrators' actions
+ * @param droppedActionMarker actions up to this one may have been dropped from the audit record
  */
-public record LogLineage(long lastMarker, long droppedMarker, Set<Long> markers) {
-  public static final LogLineage EMPTY = new LogLineage(0, 0, Set.of());
+public record LogLineage(
+    LogMarkers identity, long droppedMarker, long droppedActionMarker, Set<Long> markers) {
+  public static final LogLineage EMPTY = new LogLineage(LogMarkers.EMPTY, 0, 0, Set.of());
 
   public static LogLineage fromState(ClusterState state) {
+    List<Administration.Action> actions = state.getAdministration().createSnapshot().actions();
     return new LogLineage(
-        findLastMarker(state),
+        findIdentity(state),
         findDroppedBound(state, LogLineage::getMarker),
-        listOwnChanges(state).stream().map(LogLineage::getMarker).collect(Collectors.toSet()));
+        actions.size() < AdministrationLog.MAX_ACTION_COUNT
+            ? 0
+            : actions.stream().mapToLong(Administration.Action::unixUs).max().orElseThrow(),
+        Set.copyOf(listMarkers(state)));
   }
 
-  public static long findLastMarker(ClusterState state) {
+  public static LogMarkers findIdentity(ClusterState state) {
     List<Change> applied = state.getChanges().getRevertible();
-    return applied.isEmpty() ? 0 : getMarker(applied.getLast());
+    if (!applied.isEmpty()) {
+      return new LogMarkers(getMarker(applied.getLast()), List.of());
+    }
+    List<Long> markers = listMarkers(state);
+    return markers.isEmpty()
+        ? LogMarkers.EMPTY
+        : new LogMarkers(0, List.of(Collections.min(markers), Collections.max(markers)));
   }
 
   /** Returns false if no change of this cluster has activated at {@code tick}. */
@@ -43,6 +59,19 @@ public record LogLineage(long lastMarker, long droppedMarker, Set<Long> markers)
    */
   public boolean containsMarker(long marker) {
     return marker <= droppedMarker || markers.contains(marker);
+  }
+
+  /** Like {@link #containsMarker}, for one of {@link LogMarkers#earlyMarkers}. */
+  public boolean containsEarlyMarker(long marker) {
+    return marker <= droppedActionMarker || containsMarker(marker);
+  }
+
+  private static List<Long> listMarkers(ClusterState state) {
+    return Stream.concat(
+            listOwnChanges(state).stream().map(LogLineage::getMarker),
+            state.getAdministration().createSnapshot().actions().stream()
+                .map(Administration.Action::unixUs))
+        .toList();
   }
 
   /**

@@ -97,6 +97,10 @@ public record NetworkDiff(
         substations.stream().filter(edit -> names.contains(edit.name())).toList());
   }
 
+  public NetworkDiff withoutTimingEdit() {
+    return new NetworkDiff(newTiming, newTiming, components, substations);
+  }
+
   /**
    * Returns only the edited entries, as they were. Their difference from {@link #createNewEntries}
    * equals this.

@@ -2,22 +2,28 @@ package io.bumpless.node.raft;
 
 import io.bumpless.manager.ReplicatedLog;
 import io.bumpless.manager.state.LogLineage;
+import io.bumpless.protocol.LogMarkers;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
  * Checks that the most recent log, which a recovering manager is about to adopt, has the last
- * applied change of every other. The data of earlier releases does not name its cluster, so one of
- * the logs may be another cluster's.
+ * applied change of every other, and what a majority has logged before the first one. The data of
+ * earlier releases does not name its cluster, so one of the logs may be another cluster's.
  *
  * @param isLocalLog whether {@code mostRecent} is this manager's own log
  */
 record LineageCheck(
-    LogLineage mostRecent, boolean isLocalLog, long localMarker, Map<String, Long> peerMarkers) {
+    LogLineage mostRecent,
+    boolean isLocalLog,
+    LogMarkers localMarkers,
+    Map<String, LogMarkers> peerMarkers,
+    int managerCount) {
   /** Replays {@code image}, which blocks. */
   static LogLineage readLineage(ReplicatedLog.StateMachine stateMachine, RaftImage image)
       throws IOException {
@@ -33,23 +39,34 @@ record LineageCheck(
   }
 
   boolean hasConflict() {
-    return !mostRecent.containsMarker(localMarker) || !listPeers(false).isEmpty();
+    return !mostRecent.containsMarker(localMarkers.lastMarker())
+        || countPeers(false) > 0
+        || lacksEntryOfMajority();
   }
 
   /** Returns true if the logs of a majority of the managers contradict the local one. */
-  boolean isLocalLogForeign(int managerCount) {
-    if (!isLocalLog && mostRecent.containsMarker(localMarker)) {
+  boolean isLocalLogForeign() {
+    if (!isLocalLog && mostRecent.containsMarker(localMarkers.lastMarker())) {
       return false;
     }
-    return 2 * listPeers(!isLocalLog).size() > managerCount;
+    return 2 * countPeers(!isLocalLog) > managerCount || (isLocalLog && lacksEntryOfMajority());
   }
 
-  private List<String> listPeers(boolean isContained) {
-    return peerMarkers.entrySet().stream()
-        .filter(
-            peer ->
-                peer.getValue() != 0 && mostRecent.containsMarker(peer.getValue()) == isContained)
-        .map(Map.Entry::getKey)
-        .toList();
+  private long countPeers(boolean isContained) {
+    return peerMarkers.values().stream()
+        .map(LogMarkers::lastMarker)
+        .filter(marker -> marker != 0 && mostRecent.containsMarker(marker) == isContained)
+        .count();
+  }
+
+  /** An entry that only a minority has may be uncommitted, and so be missing from a later log. */
+  private boolean lacksEntryOfMajority() {
+    return Stream.concat(Stream.of(localMarkers), peerMarkers.values().stream())
+        .flatMap(markers -> markers.earlyMarkers().stream().distinct())
+        .filter(marker -> !mostRecent.containsEarlyMarker(marker))
+        .collect(Collectors.groupingBy(marker -> marker, Collectors.counting()))
+        .values()
+        .stream()
+        .anyMatch(logCount -> 2 * logCount > managerCount);
   }
 }

@@ -6,6 +6,7 @@ import io.bumpless.manager.ReplicatedLog;
 import io.bumpless.manager.state.LogLineage;
 import io.bumpless.model.NodeRole;
 import io.bumpless.node.raft.RunningServer.Leadership;
+import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
 import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
@@ -63,8 +64,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private X509Certificate connectedCertificate;
   private int checkedRevocationCount;
 
-  /** The last marker of the log on disk, which Ratis may not have applied yet. */
-  private long storedMarker;
+  /** The markers of the log on disk, which Ratis may not have applied yet. */
+  private LogMarkers storedMarkers = LogMarkers.EMPTY;
 
   private Leadership reportedLeadership = new Leadership(null, 0);
 
@@ -183,8 +184,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               () -> running.raiseTerm(sender, request.minimumTerm()),
               () -> {});
     }
-    long marker = Math.max(storedMarker, requireNonNull(stateMachine).getLastMarker());
-    environment.transport().send(sender, position.withMarker(marker));
+    LogMarkers markers = storedMarkers.selectNewer(requireNonNull(stateMachine).getMarkers());
+    environment.transport().send(sender, position.withMarkers(markers));
   }
 
   private List<String> getPeerNames() {
@@ -229,7 +230,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
     LOG.info("waiting for the Raft positions of {} before voting", peers);
     source = RaftSource.ofImage(content.image());
-    storedMarker = lineage.lastMarker();
+    storedMarkers = lineage.identity();
     queryPeers(content, lineage, content.image().term());
   }
 
@@ -246,18 +247,22 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void verifyLineage(
       RaftDirectory.Content content, LogLineage local, VoterRecovery.Result result) {
-    Map<String, Long> peerMarkers = requireNonNull(recovery).getPeerMarkers();
+    Map<String, LogMarkers> peerMarkers = requireNonNull(recovery).getPeerMarkers();
     recovery = null;
     source = RaftSource.ofImage(content.image().withTerm(result.term()));
     Consumer<LogLineage> verify =
         mostRecent -> {
           var check =
               new LineageCheck(
-                  mostRecent, result.peerImage() == null, local.lastMarker(), peerMarkers);
+                  mostRecent,
+                  result.peerImage() == null,
+                  local.identity(),
+                  peerMarkers,
+                  getPeerNames().size() + 1);
           if (!cluster.authorityFingerprint().isEmpty() || !check.hasConflict()) {
-            storedMarker = mostRecent.lastMarker();
+            storedMarkers = mostRecent.identity();
             finishRecovery(content, result);
-          } else if (check.isLocalLogForeign(getPeerNames().size() + 1)) {
+          } else if (check.isLocalLogForeign()) {
             DataDirectoryOwner.refuseDirectory(
                 environment,
                 requireNonNull(directory.getRoot().getParent()),
@@ -265,9 +270,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           } else {
             LOG.error(
                 "not voting, because the managers' logs are from different clusters. Give the manager with"
-                    + " another cluster's data its own directory or an empty one. The last applied change was"
-                    + " submitted at unix_us={} here, and at {}",
-                local.lastMarker(),
+                    + " another cluster's data its own directory or an empty one. The times of their last"
+                    + " entries, in unix_us, are {} here, and {}",
+                local.identity(),
                 peerMarkers);
             environment
                 .scheduler()

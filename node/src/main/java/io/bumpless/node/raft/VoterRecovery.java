@@ -2,6 +2,7 @@ package io.bumpless.node.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
 import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
@@ -100,10 +101,10 @@ final class VoterRecovery {
     return minimumTerm;
   }
 
-  /** Returns the last marker of each peer whose answer the result is based on. */
-  Map<String, Long> getPeerMarkers() {
-    Map<String, Long> markers = new TreeMap<>();
-    positions.forEach((peer, position) -> markers.put(peer, position.lastMarker()));
+  /** Returns the markers of each peer whose answer the result is based on. */
+  Map<String, LogMarkers> getPeerMarkers() {
+    Map<String, LogMarkers> markers = new TreeMap<>();
+    positions.forEach((peer, position) -> markers.put(peer, position.markers()));
     return markers;
   }
 
