@@ -24,4 +24,7 @@ samples (`checksAConsumerWhoseSubstationIsSilent`).
 That model also found two consumers that were not checked. One required its input to carry the current tick, so it rejected the live inputs, which are of earlier ticks.
 Now it suffices that they exist, and that the consumer accepts the control inputs of [bug 176](bug-176-consumer-check-rolls-back-valid-edit.md). Such a consumer may also accept
 the new outputs at their earlier tick, since a producer can copy that from its input (`checksAConsumerThatRequiresAnInputOfItsOwnTick`).
-The other read a delayed input. That is open, with no attempt: its region is outside the change (`checksTheConsumerOfADelayedInput` is expected to fail).
+
+The other read a delayed input, and its region can be outside the change. Its workers now get a `DelayedCheck`, and fetch the rehearsed outputs (`checksTheConsumerOfADelayedInput`).
+Nothing waits for that check's outputs, because delayed inputs can form loops, so the components behind that consumer are not checked. The change waits at most 3 s
+for it, and not at all for a worker that is down, since a region's fault must not block another's changes. It costs one field each in the assignment and the worker's status.

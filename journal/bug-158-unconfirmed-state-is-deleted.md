@@ -11,3 +11,6 @@ wave whose plan deletes state of another.
 **Cost.** One field in log format 3.
 
 **Test.** `RolloutTest.laterWaveDeletesNoUnconfirmedState`.
+
+A model that read this fix suspected two gaps, and tests showed them. Confirming one table admitted the loss of any other of that component, and an imported state could replace a component
+that was added after the preview. The request now names tables, and only the imports that the preview replaces (`laterWaveDeletesNoUnconfirmedTable`, `ChangeOptionsTest`).

@@ -1,11 +1,13 @@
 package io.bumpless.engine;
 
+import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
 import io.bumpless.engine.rehearsal.Fork;
 import io.bumpless.engine.state.FrozenTables;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -45,13 +47,17 @@ final class ConsumerCheck {
         Fork control = new Fork(consumer::createComponent, base)) {
       for (int index = 0; index < ticks.size(); index++) {
         Rehearsal.TickInputs given = ticks.get(index);
+        Rehearsal.TickInputs controlTick = controlTicks.get(index);
+        Value[] samples = findSamples(changed.getComponent(), given, controlTick);
+        given = replaceInputs(given, samples);
+        controlTick = replaceInputs(controlTick, samples);
         if (changed.getComponent().classifyInputs(given.inputs()) != ValueKind.PRESENT) {
           outputs.add(new Value());
           continue;
         }
         Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs(), threadCpuNs);
         outputs.add(outcome.output());
-        Value controlOutput = stepCounterpart(control, given, controlTicks.get(index), threadCpuNs);
+        Value controlOutput = stepCounterpart(control, given, controlTick, threadCpuNs);
         controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
         // An output without a live counterpart was computed from samples.
         Verdict verdict = hasSameKinds(given, liveTicks.get(index)) ? liveVerdict : sampleVerdict;
@@ -83,6 +89,32 @@ final class ConsumerCheck {
                   Failures.describe(verdict.failure)));
     }
     return new Rehearsal.Result(outputs, controlOutputs, 0, 0, 0, 0, null);
+  }
+
+  /**
+   * Returns samples of the same-tick inputs if a delayed input changes, but would cause no step.
+   * Otherwise, or if {@code consumer} has none, the result is empty.
+   */
+  private static Value[] findSamples(
+      BoundComponent consumer, Rehearsal.TickInputs given, Rehearsal.TickInputs control) {
+    int sameTickCount = consumer.getDefinition().inputs().size();
+    if (consumer.classifyInputs(given.inputs()) == ValueKind.PRESENT
+        || IntStream.range(sameTickCount, given.inputs().length)
+            .allMatch(input -> given.inputs()[input].hasSameContent(control.inputs()[input]))) {
+      return new Value[0];
+    }
+    try {
+      return Arrays.copyOf(consumer.createSampleInputs(given.tick()), sameTickCount);
+    } catch (ComponentException _) {
+      return new Value[0];
+    }
+  }
+
+  private static Rehearsal.TickInputs replaceInputs(
+      Rehearsal.TickInputs tick, Value[] firstInputs) {
+    Value[] inputs = tick.inputs().clone();
+    System.arraycopy(firstInputs, 0, inputs, 0, firstInputs.length);
+    return new Rehearsal.TickInputs(tick.tick(), inputs);
   }
 
   /** Returns null if {@code counterpart} lacks an input of {@code given}, or its step fails. */

@@ -161,6 +161,7 @@ final class FakeWorker implements Role {
         0,
         steps,
         clusterRevision,
+        List.of(),
         List.of());
   }
 

@@ -179,6 +179,22 @@ class RolloutTest {
   }
 
   @Test
+  void laterWaveDeletesNoUnconfirmedTable() {
+    ChangeRequest change =
+        new ChangeRequest("upgrade", cluster.network.build(), null, false, "")
+            .withDeletableComponents(List.of("filter-0/history", "filter-1/cache"));
+    cluster.workers.forEach(worker -> worker.droppedTables.put("history", 8L));
+    cluster.awaitResult(
+        cluster.service.startRollout(
+            ManagerFixture.USER, new RolloutRequest(change, 1, List.of(), List.of())));
+
+    cluster.runSeconds(10);
+
+    assertThat(getRollout().reason()).contains("delete state of filter-1");
+    assertThat(countUpgradedRegions()).isEqualTo(1);
+  }
+
+  @Test
   void failingCyclesDoNotUseUpTheWaitOrTheRevertPeriod() {
     startRollout(List.of(), List.of());
     cluster.runSeconds(2);

@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,8 @@ public record WorkerAssignment(
       List<Integer> collectedStreamIds,
       List<ComponentPlan> components,
       List<FragmentPlan> fragments,
-      List<Preparation> preparations) {
+      List<Preparation> preparations,
+      List<DelayedCheck> delayedChecks) {
     /** The halt tick may come from the schedule of a region that has since been merged. */
     public boolean isSnapshotTick(long tick) {
       return tick == haltTick || checkpoints.getLastTick(tick) == tick;
@@ -151,6 +153,14 @@ public record WorkerAssignment(
    */
   public record FragmentPlan(
       long firstEpoch, long endEpoch, long priority, List<Integer> streamIds) {}
+
+  /**
+   * Checks an unchanged component on the rehearsed outputs of a delayed input. The change of {@code
+   * epoch} may be another region's.
+   *
+   * @param producerIdsByInput for each input stream whose producer is rehearsed, that producer
+   */
+  public record DelayedCheck(long epoch, int streamId, Map<Integer, Integer> producerIdsByInput) {}
 
   /**
    * An epoch of the region that is not activated yet.

@@ -29,6 +29,7 @@ public sealed interface WorkerReport extends Message {
    * @param divergenceCount entries, since the restart, whose copies differed
    * @param clusterRevision the revision of this worker's cluster file
    * @param pendingArchiveSources the workers whose archived snapshots this one has yet to copy
+   * @param checkingEpochs the epochs with an unfinished {@link WorkerAssignment.DelayedCheck}
    */
   record Status(
       long sequence,
@@ -45,7 +46,8 @@ public sealed interface WorkerReport extends Message {
       long divergenceCount,
       StepStatistics steps,
       long clusterRevision,
-      List<String> pendingArchiveSources)
+      List<String> pendingArchiveSources,
+      List<Long> checkingEpochs)
       implements WorkerReport {
     /** Returns the passed rehearsal of a component, or null. */
     public @Nullable Rehearsal findRehearsal(int streamId) {

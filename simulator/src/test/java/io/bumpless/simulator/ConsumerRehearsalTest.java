@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unchanged consumer is checked on the outputs of its changed producer. */
 class ConsumerRehearsalTest {
@@ -109,21 +108,34 @@ class ConsumerRehearsalTest {
     assertThat(change.state()).as(change.reason()).isEqualTo(expected);
   }
 
-  @Test
-  @ExpectedToFail("Bug 146: the consumer of a delayed input is not checked")
-  void checksTheConsumerOfADelayedInput() {
+  @ParameterizedTest
+  @CsvSource({
+    "north, false, 16, ROLLED_BACK",
+    "north, false, 32, APPLIED",
+    "south, false, 16, ROLLED_BACK",
+    "south, false, 32, APPLIED",
+    "south, true, 16, ROLLED_BACK",
+    "south, true, 32, APPLIED"
+  })
+  void checksTheConsumerOfADelayedInput(
+      String producerInput, boolean isSilent, int newBytes, ChangeState expected) {
     SavedStateFixture fixture = new SavedStateFixture(1);
     fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
-    fixture.callStateService(
-        service -> service.startRestore(new RestoreRequest("change-1", List.of(), List.of())));
-    fixture.applyNetwork(createDelayedNetwork(24));
-    fixture.simulation.runFor(Duration.ofSeconds(3));
+    fixture.applyNetwork(createDelayedNetwork(producerInput, 24));
+    if (isSilent) {
+      fixture.feed.setSubstations(List.of());
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(fixture.applyNetwork(createDelayedNetwork(16)).state())
-        .isEqualTo(ChangeState.ROLLED_BACK);
+    ChangeStatus change = fixture.applyNetwork(createDelayedNetwork(producerInput, newBytes));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
+    assertThat(change.reason().contains("consumer on worker-"))
+        .isEqualTo(expected == ChangeState.ROLLED_BACK);
+    assertThat(change.finishedUs() - change.submittedUs()).isLessThan(2_000_000);
   }
 
-  private static Network createDelayedNetwork(int producerBytes) {
+  private static Network createDelayedNetwork(String producerInput, int producerBytes) {
     ComponentDefinition consumer =
         new ComponentDefinition(
             "consumer",
@@ -138,10 +150,13 @@ class ConsumerRehearsalTest {
             false);
     return new Network(
         NetworkGenerator.TIMING,
-        List.of(new SubstationSpec("north", "consumer", null)),
+        List.of(
+            new SubstationSpec("north", "consumer", null),
+            new SubstationSpec("south", "other", null)),
         List.of(
             new ComponentSpec(consumer, 3, List.of()),
-            createComponent("producer", "north", 0, producerBytes)));
+            createComponent("other", "south", 0, 8),
+            createComponent("producer", producerInput, 0, producerBytes)));
   }
 
   private static Network createTickCheckNetwork(String sha256, Map<String, String> producerParams) {

@@ -207,7 +207,14 @@ final class WorkerFixture {
                         epoch.number(), List.of(ScriptedEdge.GROUP), List.of()))
             .toList();
     return new WorkerAssignment.RegionPlan(
-        ScriptedEdge.GROUP, CHECKPOINTS, Long.MAX_VALUE, List.of(), plans, fragments, preparations);
+        ScriptedEdge.GROUP,
+        CHECKPOINTS,
+        Long.MAX_VALUE,
+        List.of(),
+        plans,
+        fragments,
+        preparations,
+        List.of());
   }
 
   void runTicks(int count) {

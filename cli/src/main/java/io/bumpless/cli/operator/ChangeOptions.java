@@ -96,8 +96,10 @@ final class ChangeOptions {
 
   /** Limits {@code request} to the deletions that {@link #reviewChange} has had confirmed. */
   ChangeRequest limitDeletions(ChangeRequest request, ChangePreview preview) {
-    Set<String> names = new TreeSet<>(preview.plan().deletedState().keySet());
-    names.addAll(request.importedStates().keySet());
+    PlanReport plan = preview.plan();
+    Set<String> names = new TreeSet<>(request.importedStates().keySet());
+    names.retainAll(new HashSet<>(plan.removedComponents()));
+    plan.deletedState().keySet().forEach(name -> names.addAll(plan.listDeletions(name)));
     return isConfirmed ? request : request.withDeletableComponents(List.copyOf(names));
   }
 

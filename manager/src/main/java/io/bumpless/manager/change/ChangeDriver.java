@@ -268,8 +268,12 @@ final class ChangeDriver {
     if (request == null || request.deletableComponents() == null) {
       return List.of();
     }
-    Set<String> names = new TreeSet<>(report.deletedState().keySet());
-    request.deletableComponents().forEach(names::remove);
+    Set<String> confirmed = Set.copyOf(request.deletableComponents());
+    List<String> names =
+        report.deletedState().keySet().stream()
+            .filter(name -> !confirmed.contains(name))
+            .filter(name -> !confirmed.containsAll(report.listDeletions(name)))
+            .toList();
     return names.isEmpty()
         ? List.of()
         : List.of(

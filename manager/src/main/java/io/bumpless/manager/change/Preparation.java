@@ -100,7 +100,16 @@ public final class Preparation {
             () ->
                 findFirst(
                     getTargetsByStream().entrySet(),
-                    targets -> findStraggler(targets.getKey(), targets.getValue())));
+                    targets -> findStraggler(targets.getKey(), targets.getValue())))
+        .or(this::findDelayedCheck);
+  }
+
+  /** A delayed input couples no regions, so its consumer delays a change only as a straggler. */
+  private Optional<String> findDelayedCheck() {
+    return observation.workers().entrySet().stream()
+        .filter(worker -> worker.getValue().checkingEpochs().contains(transition.epoch()))
+        .findFirst()
+        .map(worker -> worker.getKey() + " is checking the consumer of a delayed input");
   }
 
   private Optional<String> findUnmetPrecondition(GroupPlan group) {

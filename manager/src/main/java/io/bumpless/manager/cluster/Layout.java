@@ -80,9 +80,10 @@ public final class Layout {
     regions = Region.findAll(overlap);
     Set<Integer> gatewayStreamIds =
         listGatewayInputs(overlap.groups().values()).collect(Collectors.toSet());
+    DelayedChecks delayedChecks = new DelayedChecks(desired.transitions());
     for (RegionLayout layout :
         regions.parallelStream()
-            .map(region -> createRegionLayout(region, gatewayStreamIds, previous))
+            .map(region -> createRegionLayout(region, gatewayStreamIds, delayedChecks, previous))
             .toList()) {
       Region region = layout.source.region();
       regionLayouts.put(region.getId(), layout);
@@ -174,7 +175,10 @@ public final class Layout {
   }
 
   private RegionLayout createRegionLayout(
-      Region region, Set<Integer> gatewayStreamIds, @Nullable Layout previous) {
+      Region region,
+      Set<Integer> gatewayStreamIds,
+      DelayedChecks delayedChecks,
+      @Nullable Layout previous) {
     Set<Integer> streamIds =
         region.components().stream().map(DeployedComponent::streamId).collect(Collectors.toSet());
     Map<Integer, TransferMessage.Selector> origins = new HashMap<>();
@@ -196,6 +200,7 @@ public final class Layout {
             region,
             getCheckpointSchedule(region),
             preparations,
+            delayedChecks.planChecks(region),
             streamIds.stream().filter(gatewayStreamIds::contains).collect(Collectors.toSet()),
             origins,
             findArchiveSources(streamIds));

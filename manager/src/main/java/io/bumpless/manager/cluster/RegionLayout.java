@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class RegionLayout {
       Region region,
       WorkerAssignment.CheckpointSchedule checkpoints,
       List<WorkerAssignment.Preparation> preparations,
+      List<WorkerAssignment.DelayedCheck> delayedChecks,
       Set<Integer> gatewayStreamIds,
       Map<Integer, TransferMessage.Selector> origins,
       Map<Integer, String> archiveSources) {}
@@ -150,6 +152,15 @@ final class RegionLayout {
               preparation.rehearsedStreamIds().stream().filter(streamIds::contains).toList(),
               preparation.downstreamIds().stream().filter(streamIds::contains).toList()));
     }
+    Set<Integer> heldIds =
+        components.stream()
+            .map(WorkerAssignment.ComponentPlan::streamId)
+            .collect(Collectors.toSet());
+    List<WorkerAssignment.DelayedCheck> delayedChecks =
+        source.delayedChecks().stream()
+            .filter(check -> heldIds.contains(check.streamId()))
+            .toList();
+    delayedChecks.forEach(check -> streamIds.addAll(check.producerIdsByInput().values()));
     Region region = source.region();
     ComponentTrust.Dispute dispute = region.findDispute();
     long haltTick = dispute == null ? Long.MAX_VALUE : dispute.tick();
@@ -165,7 +176,8 @@ final class RegionLayout {
                     .toList(),
                 components,
                 fragments,
-                preparations)),
+                preparations,
+                delayedChecks)),
         streamIds,
         epochNumbers);
   }

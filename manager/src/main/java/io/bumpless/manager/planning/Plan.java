@@ -21,6 +21,7 @@ public record Plan(PlanReport report, @Nullable Transition transition) {
             List.of(),
             List.of(),
             new TreeMap<>(),
+            new TreeMap<>(),
             0,
             0,
             0,

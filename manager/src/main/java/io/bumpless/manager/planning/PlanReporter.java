@@ -31,6 +31,7 @@ final class PlanReporter {
   private final List<String> changed = new ArrayList<>();
   private final List<String> moved = new ArrayList<>();
   private final SortedMap<String, Long> deletedState = new TreeMap<>();
+  private final SortedMap<String, List<String>> deletedTables = new TreeMap<>();
   private final List<String> removed = new ArrayList<>();
   private long createdBytes;
   private long movedBytes;
@@ -65,6 +66,7 @@ final class PlanReporter {
         removed,
         transition.listSubstations(),
         deletedState,
+        deletedTables,
         movedBytes,
         migratedBytes,
         admission.marginBeforeUs(),
@@ -88,6 +90,7 @@ final class PlanReporter {
         List.of(),
         List.of(),
         mode.substations().stream().map(SubstationSpec::name).sorted().toList(),
+        new TreeMap<>(),
         new TreeMap<>(),
         0,
         0,
@@ -145,6 +148,7 @@ final class PlanReporter {
     if (sizesByTable != null && !sizesByTable.isEmpty()) {
       long maxBytes = sizesByTable.values().stream().mapToLong(Long::longValue).sum();
       deletedState.put(name, Math.min(maxBytes, stateBytes));
+      deletedTables.put(name, List.copyOf(sizesByTable.keySet()));
       warnings.add("the new version of " + name + " deletes the tables " + sizesByTable.keySet());
     }
   }

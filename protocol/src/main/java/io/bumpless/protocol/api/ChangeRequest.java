@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceSha256 identifies what the client derived the request from. A repeated id with the
  *     same value counts as the same edits
  * @param deletableComponents the change is refused if it would delete state of any other component;
- *     null accepts any
+ *     COMPONENT/TABLE names one table only; null accepts any
  */
 public record ChangeRequest(
     String id,

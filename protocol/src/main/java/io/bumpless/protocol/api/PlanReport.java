@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusals why the change would be refused; empty if it would be admitted
  * @param deletedState the components that would lose their state or a table of it, with the bytes
  *     deleted
+ * @param deletedTables for those of them that keep the rest of their state, the deleted tables
  * @param marginBeforeUs the deadline minus the worst response time bound; likewise during and after
  * @param workerLoadsUs each used worker's stepping time per tick, after the change
  * @param criticalPath the path with the least margin after the change; null if none was analyzed
@@ -25,6 +26,7 @@ public record PlanReport(
     List<String> removedComponents,
     List<String> affectedSubstations,
     SortedMap<String, Long> deletedState,
+    SortedMap<String, List<String>> deletedTables,
     long movedStateBytes,
     long migratedStateBytes,
     long marginBeforeUs,
@@ -32,4 +34,12 @@ public record PlanReport(
     long marginAfterUs,
     long expectedDurationUs,
     SortedMap<String, Long> workerLoadsUs,
-    @Nullable CriticalPath criticalPath) {}
+    @Nullable CriticalPath criticalPath) {
+  /** Names what deleting state of {@code component} needs in {@code deletable_components}. */
+  public List<String> listDeletions(String component) {
+    List<String> tables = deletedTables.get(component);
+    return tables == null
+        ? List.of(component)
+        : tables.stream().map(table -> component + "/" + table).toList();
+  }
+}

@@ -3,6 +3,7 @@ package io.bumpless.worker.region;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.worker.rehearsal.DelayedCheckSet;
 import io.bumpless.worker.rehearsal.RehearsalRound;
 import io.bumpless.worker.rehearsal.ReplicaRehearsal;
 import io.bumpless.worker.replica.Replica;
@@ -23,8 +24,16 @@ final class PreparationStatus {
   final List<WorkerReport.Failure> failures = new ArrayList<>();
   final List<WorkerReport.Rehearsal> rehearsals = new ArrayList<>();
   final List<WorkerReport.Transfer> migrations = new ArrayList<>();
+  final List<Long> checkingEpochs = new ArrayList<>();
 
-  PreparationStatus(Collection<RehearsalRound> rounds, Collection<Replica> replicas) {
+  PreparationStatus(
+      Collection<RehearsalRound> rounds,
+      @Nullable DelayedCheckSet delayedChecks,
+      Collection<Replica> replicas) {
+    if (delayedChecks != null) {
+      checkingEpochs.addAll(delayedChecks.findPendingEpochs());
+      failures.addAll(delayedChecks.listFailures());
+    }
     for (RehearsalRound round : rounds) {
       for (Replica replica : replicas) {
         boolean isRevisionPrepared =

@@ -5,6 +5,7 @@ import io.bumpless.worker.fragment.Fragment;
 import io.bumpless.worker.fragment.FragmentHost;
 import io.bumpless.worker.fragment.FragmentSet;
 import io.bumpless.worker.recovery.RecoverySet;
+import io.bumpless.worker.rehearsal.DelayedCheckSet;
 import io.bumpless.worker.rehearsal.RehearsalExchange;
 import io.bumpless.worker.rehearsal.RehearsalRound;
 import io.bumpless.worker.replica.RecoveryPath;
@@ -36,11 +37,12 @@ final class RegionRunner implements FragmentHost {
   private final Runnable reconcileRequest = this::requestReconcile;
   private final Queue<Runnable> deferredActions = new ArrayDeque<>();
   private final Map<Long, RehearsalRound> rounds = new TreeMap<>();
+  private final @Nullable DelayedCheckSet delayedChecks;
 
   private final Map<Integer, Long> crashTicks = new TreeMap<>();
   private WorkerAssignment.RegionPlan plan;
   private Map<Integer, Replica> replicas = Map.of();
-  private PreparationStatus preparationStatus = new PreparationStatus(List.of(), List.of());
+  private PreparationStatus preparationStatus = new PreparationStatus(List.of(), null, List.of());
   private long latestEpoch;
   private int steppingCount;
   private boolean isPlanApplied;
@@ -62,6 +64,8 @@ final class RegionRunner implements FragmentHost {
     this.plan = plan;
     this.exchange = exchange;
     this.onProgress = onProgress;
+    delayedChecks =
+        exchange == null ? null : new DelayedCheckSet(services, exchange, reconcileRequest);
     fragments = new FragmentSet(services, this);
     recoveries = new RecoverySet(services, this, this::runBetweenTicks);
   }
@@ -86,6 +90,7 @@ final class RegionRunner implements FragmentHost {
             plan.regionId(),
             plan.checkpoints(),
             Long.MAX_VALUE,
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -136,7 +141,10 @@ final class RegionRunner implements FragmentHost {
       fragments.updateTicks();
     }
     crashTicks.entrySet().removeIf(crash -> hasPassed(crash.getKey(), crash.getValue()));
-    if (isReconcileDue || !fragments.isComplete() || !rounds.isEmpty()) {
+    if (isReconcileDue
+        || !fragments.isComplete()
+        || !rounds.isEmpty()
+        || !plan.delayedChecks().isEmpty()) {
       requestReconcile();
     }
   }
@@ -240,7 +248,10 @@ final class RegionRunner implements FragmentHost {
     recoveries.recoverEmptyReplicas(replicas.values());
     fragments.rebuild(replicas::get);
     rounds.values().forEach(round -> round.advance(replicas.values()));
-    preparationStatus = new PreparationStatus(rounds.values(), replicas.values());
+    if (delayedChecks != null) {
+      delayedChecks.advance(replicas);
+    }
+    preparationStatus = new PreparationStatus(rounds.values(), delayedChecks, replicas.values());
     onProgress.run();
   }
 
@@ -256,9 +267,10 @@ final class RegionRunner implements FragmentHost {
     }
     recoveries.cancelRecoveries(outdated::contains);
     RehearsalExchange peers = exchange;
-    if (peers == null) {
+    if (peers == null || delayedChecks == null) {
       return;
     }
+    delayedChecks.applyPlan(plan.delayedChecks());
     Map<Long, RehearsalRound> unplanned = new TreeMap<>(rounds);
     for (WorkerAssignment.Preparation preparation : plan.preparations()) {
       unplanned.remove(preparation.epoch());

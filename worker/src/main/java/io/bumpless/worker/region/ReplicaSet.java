@@ -113,6 +113,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
         recomputeRegion(region);
       }
       plan.preparations().forEach(preparation -> preparedEpochs.add(preparation.epoch()));
+      plan.delayedChecks().forEach(check -> preparedEpochs.add(check.epoch()));
     }
     for (RegionRunner region : unplanned.values()) {
       closeReplays(replay -> replay.isIn(region));
@@ -120,8 +121,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     }
     removeUnassignedReplicas();
     replays.forEach(Replay::followPlan);
-    exchange.retainEpochs(
-        epoch -> epoch > assignment.latestEpoch() || preparedEpochs.contains(epoch));
+    exchange.retainEpochs(preparedEpochs, assignment.latestEpoch());
   }
 
   public void checkTimeouts() {

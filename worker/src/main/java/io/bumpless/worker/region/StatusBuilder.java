@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
@@ -43,6 +45,7 @@ public final class StatusBuilder {
   private final List<WorkerReport.Transfer> transfers = new ArrayList<>();
   private final List<WorkerReport.StateSize> stateSizes = new ArrayList<>();
   private final Map<Integer, String> unmigratedFormats = new TreeMap<>();
+  private final Set<Long> checkingEpochs = new TreeSet<>();
 
   public StatusBuilder(ReplicaServices services) {
     this.services = services;
@@ -77,7 +80,8 @@ public final class StatusBuilder {
         services.hub().getDivergenceCount(),
         services.statistics().createReport(),
         services.environment().transport().getClusterRevision(),
-        pendingArchiveSources);
+        pendingArchiveSources,
+        List.copyOf(checkingEpochs));
   }
 
   void addRegion(RegionRunner region) {
@@ -125,8 +129,11 @@ public final class StatusBuilder {
           .getCrashTicks()
           .forEach((streamId, tick) -> crashes.add(new StreamReport.Position(streamId, tick)));
       addPreparation(region.getPreparationStatus());
-    } else if (!region.getPlan().preparations().isEmpty()) {
-      unpreparedStreamIds.addAll(region.getReplicas().keySet());
+    } else {
+      if (!region.getPlan().preparations().isEmpty()) {
+        unpreparedStreamIds.addAll(region.getReplicas().keySet());
+      }
+      region.getPlan().delayedChecks().forEach(check -> checkingEpochs.add(check.epoch()));
     }
   }
 
@@ -160,6 +167,7 @@ public final class StatusBuilder {
     rehearsals.addAll(status.rehearsals);
     status.failures.stream().limit(MAX_FAILURE_COUNT).forEach(failures::add);
     transfers.addAll(status.migrations);
+    checkingEpochs.addAll(status.checkingEpochs);
   }
 
   private static int[] sortIds(IntArrayList streamIds) {

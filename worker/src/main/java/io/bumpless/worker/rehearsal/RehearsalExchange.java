@@ -5,13 +5,13 @@ import io.bumpless.runtime.Transport;
 import io.bumpless.stream.StreamHub;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ public final class RehearsalExchange {
   private final Transport transport;
   private final StreamHub hub;
   private final Map<Key, WorkerPeerMessage.RehearsalOutputs> outputs = new HashMap<>();
-  private final Map<Key, Runnable> waitingRegions = new LinkedHashMap<>();
+  private final Map<Key, Set<Runnable>> waitingRegions = new LinkedHashMap<>();
   private final Map<Key, Set<String>> waitingWorkers = new HashMap<>();
 
   public RehearsalExchange(Transport transport, StreamHub hub) {
@@ -32,11 +32,14 @@ public final class RehearsalExchange {
     this.hub = hub;
   }
 
-  /** Forgets the epochs that {@code isNeeded} rejects. */
-  public void retainEpochs(LongPredicate isNeeded) {
-    for (Map<Key, ?> map : List.of(outputs, waitingRegions, waitingWorkers)) {
-      map.keySet().removeIf(key -> !isNeeded.test(key.epoch()));
+  /** Forgets all other epochs, except for requests that are ahead of {@code latestEpoch}. */
+  public void retainEpochs(Set<Long> preparedEpochs, long latestEpoch) {
+    for (Map<Key, ?> map : List.of(outputs, waitingRegions)) {
+      map.keySet().removeIf(key -> !preparedEpochs.contains(key.epoch()));
     }
+    waitingWorkers
+        .keySet()
+        .removeIf(key -> key.epoch() <= latestEpoch && !preparedEpochs.contains(key.epoch()));
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchRehearsal request) {
@@ -52,7 +55,8 @@ public final class RehearsalExchange {
   public void addOutputs(WorkerPeerMessage.RehearsalOutputs added) {
     Key key = new Key(added.epoch(), added.streamId());
     outputs.put(key, added);
-    Optional.ofNullable(waitingRegions.remove(key)).ifPresent(Runnable::run);
+    Optional.ofNullable(waitingRegions.remove(key))
+        .ifPresent(waiting -> waiting.forEach(Runnable::run));
     for (String worker : Objects.requireNonNullElse(waitingWorkers.remove(key), Set.<String>of())) {
       transport.send(worker, Transport.TrafficClass.BULK, added);
     }
@@ -68,8 +72,11 @@ public final class RehearsalExchange {
       long epoch, int streamId, Runnable onOutputs) {
     Key key = new Key(epoch, streamId);
     WorkerPeerMessage.RehearsalOutputs known = outputs.get(key);
-    if (known == null && waitingRegions.put(key, onOutputs) == null) {
-      sendFetch(key);
+    if (known == null) {
+      Set<Runnable> waiting = waitingRegions.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+      if (waiting.add(onOutputs) && waiting.size() == 1) {
+        sendFetch(key);
+      }
     }
     return known;
   }
