@@ -313,3 +313,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 213: one overrun makes the other components of its type late](bug-213-overrun-recreates-components.md)
 - [Bug 214: an election reopens an expired automatic revert period](bug-214-election-reopens-a-revert-period.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
+- [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
+- [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)

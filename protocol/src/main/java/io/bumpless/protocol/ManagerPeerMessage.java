@@ -42,7 +42,7 @@ public sealed interface ManagerPeerMessage extends Message {
   /**
    * {@code roleCount} counts the roles, of gateway and worker, whose majority the sender reaches.
    */
-  record Reachability(long round, int roleCount, int unreachableGatewayCount)
+  record Reachability(long round, int roleCount, int unreachableGatewayCount, long clusterRevision)
       implements ManagerPeerMessage {
     /** The {@code roleCount} of a sender that cannot write its log. */
     public static final int LOG_STALLED = -1;

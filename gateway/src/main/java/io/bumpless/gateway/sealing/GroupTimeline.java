@@ -49,7 +49,7 @@ final class GroupTimeline {
     GroupRevision revision = findRevision(epoch);
     Timing timing = (revision != null ? revision : plan.revisions().getLast()).timing();
     if (epoch.activationTick() != decided.getEndTick()) {
-      return timing;
+      return limitInputWait(timing);
     }
     Timing previous = timing;
     for (GroupRevision other : plan.revisions()) {
@@ -60,6 +60,26 @@ final class GroupTimeline {
             timing.rateHz(),
             timing.deadlineUs(),
             Math.min(previous.inputWaitUs(), timing.inputWaitUs()))
+        : timing;
+  }
+
+  /**
+   * Ticks are sealed in order, so those before the activation of a shorter input wait must not
+   * outlast its first tick. They catch up at twice the tick rate.
+   */
+  private Timing limitInputWait(Timing timing) {
+    Epoch next = decided.getState().newest();
+    GroupRevision revision =
+        next.activationTick() > decided.getEndTick() ? findRevision(next) : null;
+    if (revision == null
+        || timing.inputWaitUs() <= revision.timing().inputWaitUs() + timing.getStartUs(1)) {
+      return timing;
+    }
+    long remainingUs =
+        timing.getStartUs(next.activationTick()) - timing.getStartUs(decided.getEndTick());
+    long limitUs = revision.timing().inputWaitUs() + remainingUs / 2;
+    return limitUs < timing.inputWaitUs()
+        ? new Timing(timing.rateHz(), timing.deadlineUs(), limitUs)
         : timing;
   }
 

@@ -22,6 +22,24 @@ class TimingChangeTest {
   }
 
   @Test
+  void longerInputWaitOfEarlierTicksDelaysNoTickOfAShorterDeadline() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    cluster.feed.setSentMask(1);
+    cluster.manager.timingsByEpoch.put(2L, new Timing(20, 2_000_000, 800_000));
+    cluster.manager.timingsByEpoch.put(3L, ScriptedManager.TIMING);
+    cluster.applyEpoch();
+    cluster.runForMs(2000);
+
+    cluster.applyEpoch();
+    cluster.runForMs(2000);
+
+    long tick = cluster.manager.getAppliedEpoch().activationTick();
+    assertThat(cluster.history.getReleasesBetween(tick, tick + 20))
+        .hasSize(20)
+        .allMatch(release -> release.latencyUs() < ScriptedManager.TIMING.deadlineUs());
+  }
+
+  @Test
   void aFastClockSealsNoTickMoreThanOneDeadlineEarly() {
     for (int gatewayIndex = 0; gatewayIndex < 3; gatewayIndex++) {
       SealingCluster cluster = new SealingCluster(1, 3, 1);

@@ -81,7 +81,12 @@ final class LeadershipTransfer {
 
   void handleQuery(String leader, QueryReachability query) {
     transport.send(
-        leader, new Reachability(query.round(), countReachableRoles(), countUnreachableGateways()));
+        leader,
+        new Reachability(
+            query.round(),
+            countReachableRoles(),
+            countUnreachableGateways(),
+            transport.getClusterRevision()));
   }
 
   void handleReply(String peer, Reachability reply) {
@@ -95,6 +100,10 @@ final class LeadershipTransfer {
   }
 
   private boolean isBetterConnected(Reachability peer) {
+    // A peer with an older cluster file does not count the nodes that were added since.
+    if (!isLogStalled && peer.clusterRevision() < transport.getClusterRevision()) {
+      return false;
+    }
     int roleCount = countReachableRoles();
     return peer.roleCount() > roleCount
         || (peer.roleCount() == roleCount

@@ -20,6 +20,7 @@ class LeadershipTransferTest implements Transport {
   private List<String> gateways = List.of(NodeRole.GATEWAY.name());
   private List<String> unreachableNodes = List.of(NodeRole.WORKER.name());
   private long round;
+  private long clusterRevision;
   private boolean isLogStalled;
   private boolean isGatewaySilent;
 
@@ -69,6 +70,22 @@ class LeadershipTransferTest implements Transport {
     assertThat(successors).containsExactly("peer");
   }
 
+  @Test
+  void keepsTheLeaderIfThePeerDoesNotKnowTheAddedGateways() {
+    clusterRevision = 2;
+    gateways = List.of("a", "b", "c", "added-1", "added-2");
+    unreachableNodes = List.of("added-1", "added-2");
+
+    runRounds(2, 2, 2, 2, 2, 2);
+
+    assertThat(successors).isEmpty();
+  }
+
+  @Override
+  public long getClusterRevision() {
+    return clusterRevision;
+  }
+
   private void runRounds(int... peerRoleCounts) {
     for (int roleCount : peerRoleCounts) {
       transfer.startRound(true, isLogStalled);
@@ -77,8 +94,8 @@ class LeadershipTransferTest implements Transport {
       }
       transfer.recordMessage(NodeRole.WORKER.name());
       // The transport may duplicate a message.
-      transfer.handleReply("peer", new Reachability(round, roleCount, 0));
-      transfer.handleReply("peer", new Reachability(round, roleCount, 0));
+      transfer.handleReply("peer", new Reachability(round, roleCount, 0, 0));
+      transfer.handleReply("peer", new Reachability(round, roleCount, 0, 0));
     }
   }
 
