@@ -22,6 +22,14 @@ replay fetches each from a worker that has it. If none has, the step's own outpu
 
 Outputs beyond the memory cost one write to the page cache, and up to 32 MiB more heap.
 
-**Not covered.** Outputs that only restarted workers had, or that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take.
+**Restarts.** The recordings were lost with their processes, and a replay then continued with other outputs. Workers now append them to a journal, which they do not sync, and load it at the start.
+A replay from the cut that computes another output from the same inputs stops before it publishes it. If a quorum stops, the dispute fails the component after its recorded outputs.
+That costs one write per burst of steps beside the cycle path, and up to 256 MiB of disk.
 
-**Tests.** `DefectiveVersionTest`, `LargeOutputTest` and the simulator, with `DIVERGE_IN_FIELD`. `UnrecordedOutputTest` shows the restart, and is expected to fail.
+**Still open.** A power loss of all workers that have the outputs, or a kill of all of them between a step and its write. The delivered output then exists nowhere, and no computation gives it again.
+Only an fsync before each publication prevents that. On the development machine, one took 0.7 ms at the median, but 24 ms at p99 and 39 ms at p99.9 beside a snapshot that was being written. Every fragment
+on a cycle's path would wait for one, which breaks the deadlines of clusters within the fault model. So it was not built.
+
+**Not covered.** Outputs that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take.
+
+**Tests.** `DefectiveVersionTest`, `LargeOutputTest`, `UnrecordedOutputTest` and the simulator, with `DIVERGE_IN_FIELD` and `KILL`. The power loss in `UnrecordedOutputTest` is expected to fail.

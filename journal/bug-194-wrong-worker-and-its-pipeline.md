@@ -11,4 +11,4 @@ unconfirmed.
 
 **Cost.** One field per route in formats 3. For one cut interval, such inputs wait for a second replica.
 
-**Test.** `WrongReplicaTest.changeThatEndsPipelinesBesideAWrongWorkerCostsNoCycle`. The rule on cuts has no test of its own.
+**Tests.** `WrongReplicaTest.changeThatEndsPipelinesBesideAWrongWorkerCostsNoCycle`. `CutTest.cutBeforeTheEndOfThePipelinesDoesNotEndTheVoteOnLocalInputs` has the rule on cuts.

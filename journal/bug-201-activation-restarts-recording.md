@@ -6,6 +6,6 @@ A model that read the fix of [bug 3](bug-3-state-lost-rewrites-ticks.md) suspect
 
 **Fix.** A fragment records its inputs only once its replicas have reached it.
 
-**Not covered.** By reading, a new consumer that is ahead of a lagging one on the same worker still restarts that worker's recording. The other workers keep theirs.
+A consumer that was ahead of a lagging one on the same worker restarted the recording too. It now follows the fragment that is furthest behind.
 
-**Test.** `RecordingRetentionTest.lostStateAfterAnActivationAndAReplayOfItsConsumers`.
+**Tests.** `RecordingRetentionTest.lostStateAfterAnActivationAndAReplayOfItsConsumers` and `OutputRecorderTest`.

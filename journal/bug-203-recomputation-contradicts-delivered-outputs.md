@@ -4,10 +4,13 @@ A model that read the code suspected it, and the simulator showed it. A componen
 
 **Cause.** Replicas were compared only with each other.
 
-**Fix.** Each worker reports the last recorded output that it did not reproduce. If a quorum of at least two reports the same one, the component is failed, and its recorded outputs are logged.
+**Fix.** Each worker reports the first recorded output that it did not reproduce from the same inputs. If a quorum reports the same one, the component is failed, and its recorded outputs are logged.
+Two replicas must both report it.
 
-**Not covered.** A single replica, whose own step may have been the wrong one, and a region with an earlier failure, whose recordings may predate it.
+The first version ignored the inputs. It had to exempt single replicas and regions with an earlier failure, and caused [bug 215](bug-215-transient-fault-fails-consumer.md).
 
-**Cost.** One field in node protocol 3.
+**Not covered.** A recording that starts after the cut, because its replica has copied its state since. The earlier inputs cannot be compared.
+
+**Cost.** One field in node protocol 3. A single replica is failed also if its first step was the wrong one.
 
 **Test.** `RecordingRetentionTest.agreedRecomputationThatDiffersFromTheDeliveredOutputs`.

@@ -4,10 +4,19 @@ A model that tested the fix of bug 167 found it. With 500 JAR components downstr
 
 **Cause.** Each status repeated the recordings of all those components until the resolution.
 
-**Fix.** Besides those of the failing components, a resolution collects at most 20,000 outputs, direct consumers first.
+**First fix.** Besides those of the failing components, a resolution collects at most 20,000 outputs, direct consumers first. Beyond that, a second nondeterministic component lost delivered ticks as in bug 167.
 
-**Cost.** Beyond that limit, a second nondeterministic component loses delivered ticks as in bug 167. Keeping the recordings through the replay would need no limit, but was not tried.
+**Fix.** A recording outlasts a replay for as long as its component reads the same inputs. If the replay contradicts it, the replica stops, and a further dispute fails that component after its recorded outputs.
+So a resolution can leave components out:
 
-**Not covered.** Healthy consumers with large outputs still fetch their logged payloads, which lengthened one dispute from 1.4 s to 4 s and 16 s.
+- It logs no references for components that it does not fail. Fetching their payloads had lengthened one dispute from 1.4 s to 4 s and 16 s.
+- It collects at most 100,000 outputs, or those of one component. Further failing components get their own resolutions.
 
-**Test.** `RecordingRetentionTest.statusesReportABoundedCountOfDownstreamOutputs`; `secondNondeterministicStageBehindManyConsumers` is expected to fail.
+Workers that restart during the dispute load their recordings from [the journal](bug-1-delivered-ticks-failed.md).
+
+**Cost.** One more recomputation for each such resolution.
+
+**Not covered.** Each resolution repeats the outputs that its region has logged since the cut. By calculation, about 1.7 million of them exceed a log entry, and that dispute does not end. No test reaches this.
+
+**Tests.** `RecordingRetentionTest` (`statusesReportABoundedCountOfDownstreamOutputs`, `secondNondeterministicStageBehindManyConsumers`, `manyCausesAreFailedByBoundedEntriesAndKeepTheirOutputs`)
+and `LargeOutputTest.processesThatRestartBeforeTheResolutionKeepTheirSpilledOutputs`.

@@ -79,7 +79,12 @@ public final class Gateway implements Role {
   @Override
   public void handleMessage(String sender, Message message) {
     switch (message) {
-      case StreamMessage streamMessage -> hub.handleMessage(sender, streamMessage);
+      case StreamMessage streamMessage -> {
+        if (streamMessage instanceof StreamMessage.Controls controls) {
+          sealer.addReferenceTime(sender, controls.unixUs());
+        }
+        hub.handleMessage(sender, streamMessage);
+      }
       case GatewayPeerMessage peerMessage -> sealer.handlePeerMessage(sender, peerMessage);
       case SubstationRequest request -> delivery.handleRequest(sender, request);
       case ResultPeerMessage resultMessage -> delivery.handlePeerMessage(sender, resultMessage);
@@ -121,7 +126,7 @@ public final class Gateway implements Role {
           assignments.receive(version, assignment);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll(long sequence, boolean isMasked, long referenceUnixUs) -> {
-        sealer.setReferenceTime(referenceUnixUs);
+        sealer.addReferenceTime(sender, referenceUnixUs);
         isPauseMasked = isMasked;
         manager = sender;
         pollSequence = sequence;

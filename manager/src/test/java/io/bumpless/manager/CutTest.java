@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,37 @@ class CutTest {
     cluster.runSeconds(2);
 
     assertThat(cluster.getComponent("control-0").cutTick()).isEqualTo(tick);
+  }
+
+  /** A wrong worker may have spoiled its former pipeline after the tick of such a cut. */
+  @Test
+  void cutBeforeTheEndOfThePipelinesDoesNotEndTheVoteOnLocalInputs() {
+    for (String name : List.of("filter-0", "control-0")) {
+      cluster.network.getComponent(name).replicas = 3;
+      cluster.network.getComponent(name).nodes = List.of("worker-0", "worker-1", "worker-2");
+    }
+    cluster.applyChange("pipelines");
+    cluster.takeCheckpoint();
+    long tick = cluster.getTick();
+    cluster.gateways.forEach(gateway -> gateway.maxResultTick = tick);
+    cluster.network.getComponent("control-0").nodes = List.of("worker-0", "worker-1", "worker-3");
+    cluster.network.addComponent("monitor", "filter-0");
+    cluster.network.getComponent("monitor").replicas = 3;
+    cluster.network.getComponent("monitor").nodes = List.of("worker-2", "worker-3", "worker-0");
+    cluster.applyChange("join");
+    cluster.workers.forEach(worker -> worker.checkpointTick = tick);
+    cluster.runSeconds(7);
+
+    assertThat(cluster.getComponent("control-0").hosting().hasUnconfirmedHosts()).isTrue();
+    assertThat(cluster.getComponent("control-0").cutTick()).isEqualTo(tick);
+    assertThat(cluster.workers.getFirst().assignment.routes())
+        .anyMatch(StreamRoute::isLocalCopyVoted);
+
+    cluster.gateways.forEach(gateway -> gateway.maxResultTick = Long.MAX_VALUE);
+    cluster.runSeconds(7);
+    cluster.takeCheckpoint();
+    assertThat(cluster.workers.getFirst().assignment.routes())
+        .noneMatch(StreamRoute::isLocalCopyVoted);
   }
 
   @Test

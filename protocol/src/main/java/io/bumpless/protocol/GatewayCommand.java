@@ -10,7 +10,7 @@ public sealed interface GatewayCommand extends Message {
    * Asks for a {@link GatewayReport.Status}. {@code isPauseMasked} is false while any gateway is
    * down or recovering.
    *
-   * @param referenceUnixUs the highest wall clock of the leader and its workers; 0 without a worker
+   * @param referenceUnixUs the leader's wall clock
    */
   record Poll(long sequence, boolean isPauseMasked, long referenceUnixUs)
       implements GatewayCommand {

@@ -79,6 +79,10 @@ public record RecordedOutputs(
     return new RecordedOutputs(streamId, firstTick, List.copyOf(extended), holders);
   }
 
+  public boolean hasReferences() {
+    return outputs.stream().anyMatch(Output::isReference);
+  }
+
   public long countPayloadBytes() {
     return outputs.stream().mapToLong(output -> output.payload().length).sum();
   }

@@ -10,7 +10,8 @@ import java.util.Map;
  * @param laggingStreamIds the replicas that are not live
  * @param statelessStreamIds those of them that neither have a state nor are loading one
  * @param divergedStreamIds those of the latter whose state was found wrong
- * @param crashes the steps at which this machine failed, and which it has not passed since
+ * @param crashes the steps at which this machine failed or contradicted its recorded output, and
+ *     which it has not passed since
  * @param haltChecksums the outputs at the halt tick of each region that a resolution recomputes
  * @param unmigratedFormats by stream, the format of each state whose migration has failed
  * @param recordedOutputs those that the assignment requests
@@ -37,8 +38,8 @@ public record ReplicaReport(
    * @param historiesByEpoch cover its outputs from the cut until before the halt tick, for each
    *     revision that has any
    * @param value covers its output at the halt tick; 0 if it was removed before
-   * @param recordedValue covers the last output that the worker had recorded and did not reproduce;
-   *     0 if there is none
+   * @param recordedValue covers the first recorded output that the same inputs did not reproduce; 0
+   *     if there is none
    */
   public record Checksum(
       int streamId, Map<Long, Integer> historiesByEpoch, int value, int recordedValue) {

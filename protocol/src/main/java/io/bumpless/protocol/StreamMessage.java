@@ -53,8 +53,8 @@ public sealed interface StreamMessage extends Message {
    */
   record Outvoted(int streamId, long tick, boolean isConclusive) implements Control {}
 
-  /** One turn's control messages. */
-  record Controls(List<Control> controls) implements StreamMessage {}
+  /** One turn's control messages. {@code unixUs} is the sender's wall clock. */
+  record Controls(List<Control> controls, long unixUs) implements StreamMessage {}
 
   /**
    * Frames of any subscriptions and ticks, packed so that neither side allocates per frame.

@@ -88,6 +88,12 @@ public record WorkerAssignment(
       return baseImage != null && SavedStateId.isReserved(baseImage.streamId());
     }
 
+    /** Returns true if a resolution has failed a step, or fixed an output, after the cut. */
+    public boolean hasResolvedTicks() {
+      return failures.stream()
+          .anyMatch(failure -> failure.firstTick() > cutTick || failure.outputs() != null);
+    }
+
     /** Returns the hosts, then the archives. */
     public List<String> getHolders() {
       return Stream.concat(hosts.stream(), archives.stream()).toList();

@@ -5,6 +5,8 @@ import java.util.List;
 /** A fault of one node. */
 enum Fault {
   CRASH,
+  /** The process ends, and its unsynced writes stay. */
+  KILL,
   CRASH_IN_SYNC,
   EMPTY_DISK,
   OLD_DISK,

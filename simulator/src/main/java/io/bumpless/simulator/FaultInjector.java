@@ -110,6 +110,10 @@ final class FaultInjector {
         }
         yield node::start;
       }
+      case KILL -> {
+        node.killProcess();
+        yield node::start;
+      }
       case CORRUPT_DISK -> {
         node.crash();
         node.getStorage().flipRandomBit(random);

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,6 +34,7 @@ class DeliveredResultTest {
   private final FaultFixture fixture =
       new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), ManagerSettings.DEFAULT);
   private final Testbed testbed = fixture.testbed;
+  private Consumer<List<String>> restartWorkers = fixture::restartNodes;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -61,9 +63,9 @@ class DeliveredResultTest {
       worker.setStorage(new MemoryStorage());
       worker.start();
     }
-    restartWorkers(earlyWorkers);
+    restartWorkers.accept(earlyWorkers);
     waitForProblem(Problem.Kind.COMPONENT_FAILED);
-    restartWorkers(lateWorkers);
+    restartWorkers.accept(lateWorkers);
     fixture.runSeconds(2);
     fixture.applyNetwork(createNetwork(2, Defect.NONE, 0));
     fixture.runSeconds(1);
@@ -171,16 +173,15 @@ class DeliveredResultTest {
 
   @Test
   @ExpectedToFail(
-      "Bug 3: recorded outputs do not survive a restart of all consumers before the resolution")
+      "Bug 3: recorded outputs do not survive a power loss of all consumers before the resolution")
   void restartedConsumersOfALostStateKeepTheDeliveredTicks() {
     checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
   }
 
-  private void restartWorkers(List<String> names) {
-    for (String name : names) {
-      fixture.simulation.getNode(name).crash();
-      fixture.simulation.getNode(name).start();
-    }
+  @Test
+  void restartedProcessesOfALostStatesConsumersKeepTheDeliveredTicks() {
+    restartWorkers = fixture::restartProcesses;
+    checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
   }
 
   private void waitForProblem(Problem.Kind kind) {

@@ -94,6 +94,14 @@ final class FaultFixture {
     }
   }
 
+  /** Unlike {@link #restartNodes}, it keeps the unsynced writes. */
+  void restartProcesses(List<String> names) {
+    for (String name : names) {
+      simulation.getNode(name).killProcess();
+      simulation.getNode(name).start();
+    }
+  }
+
   void replaceDisk(String name) {
     SimulatedNode node = simulation.getNode(name);
     node.crash();

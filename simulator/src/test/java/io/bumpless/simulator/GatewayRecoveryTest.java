@@ -9,6 +9,7 @@ import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.StreamMessage;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,15 +80,20 @@ class GatewayRecoveryTest {
 
   @Test
   void statusNamesTicksThatFastClocksHaveSealed() {
-    FaultFixture fixture = restartSilentGateways(NodeRole.GATEWAY, NodeRole.WORKER);
+    FaultFixture fixture = restartSilentGateways(name -> !name.startsWith("manager"), false);
 
     assertThat(fixture.testbed.fetchStatus().problems())
         .anyMatch(problem -> problem.description().contains("while their clocks were fast"));
   }
 
-  @Test
-  void gatewaysThatStartWithFastClocksAndNoInputsSealNoFutureTick() {
-    FaultFixture fixture = restartSilentGateways(NodeRole.GATEWAY);
+  /** Besides the gateways, one more node is fast, or the managers are down. */
+  @ParameterizedTest
+  @CsvSource({"gateway-0, false", "gateway-0, true", "worker-0, false", "worker-0, true"})
+  void gatewaysThatStartWithFastClocksAndNoInputsSealNoFutureTick(
+      String fastNode, boolean areManagersDown) {
+    FaultFixture fixture =
+        restartSilentGateways(
+            name -> name.startsWith("gateway") || name.equals(fastNode), areManagersDown);
 
     long firstTick = fixture.testbed.getCurrentTick() + 20;
     fixture.testbed.feed.setSubstations(List.of("a"));
@@ -97,6 +104,39 @@ class GatewayRecoveryTest {
         .filteredOn(result -> result.tick() >= firstTick && result.status() != CycleStatus.UNSENT)
         .hasSizeGreaterThan(20)
         .allMatch(result -> result.status() == CycleStatus.ON_TIME);
+  }
+
+  @Test
+  void silentGroupResumesWithoutManagersOnceItsWorkersConfirmTheTime() {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
+    fixture.testbed.feed.setSubstations(List.of());
+    fixture.crashNodes(NodeRole.MANAGER);
+    fixture.crashNodes(NodeRole.GATEWAY);
+    fixture.runSeconds(20);
+    fixture.startNodes(NodeRole.GATEWAY);
+    fixture.runSeconds(4);
+    List<Long> requestedTicks = new ArrayList<>();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) -> {
+              if (sender.startsWith("worker")
+                  && message instanceof StreamMessage.Controls(var controls, _)) {
+                for (StreamMessage.Control control : controls) {
+                  if (control instanceof StreamMessage.Renew renewal) {
+                    requestedTicks.add(renewal.firstTick());
+                  }
+                }
+              }
+              return true;
+            });
+    long firstTick = fixture.testbed.getCurrentTick();
+
+    fixture.runSeconds(3);
+
+    assertThat(requestedTicks).anyMatch(tick -> tick > firstTick);
   }
 
   @Test
@@ -115,16 +155,21 @@ class GatewayRecoveryTest {
     fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
   }
 
-  /** The clocks of the nodes of {@code fastRoles} are a minute fast for the first 6 s. */
-  private static FaultFixture restartSilentGateways(NodeRole... fastRoles) {
+  /** The clocks of the nodes that {@code isFast} accepts are a minute fast for the first 6 s. */
+  private static FaultFixture restartSilentGateways(
+      Predicate<String> isFast, boolean areManagersDown) {
     FaultFixture fixture = new FaultFixture(1, 3);
     fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
     fixture.testbed.feed.setSubstations(List.of());
     List<SimulatedNode> nodes =
-        Stream.of(fastRoles)
+        Stream.of(NodeRole.values())
             .flatMap(role -> fixture.testbed.getNames(role).stream())
+            .filter(isFast)
             .map(fixture.simulation::getNode)
             .toList();
+    if (areManagersDown) {
+      fixture.crashNodes(NodeRole.MANAGER);
+    }
     fixture.crashNodes(NodeRole.GATEWAY);
     nodes.forEach(node -> node.setClockOffsetUs(60_000_000));
     fixture.startNodes(NodeRole.GATEWAY);

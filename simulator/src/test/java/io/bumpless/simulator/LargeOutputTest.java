@@ -63,6 +63,15 @@ class LargeOutputTest {
 
   @Test
   void consumerOfALostStateKeepsTheDeliveredTicksThroughAReplay() {
+    checkLostState(List.of());
+  }
+
+  @Test
+  void processesThatRestartBeforeTheResolutionKeepTheirSpilledOutputs() {
+    checkLostState(HOSTS);
+  }
+
+  private void checkLostState(List<String> restartedProcesses) {
     List<String> sourceHosts = List.of("worker-3", "worker-4");
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(createNetwork(1, sourceHosts, 1, Defect.NONE, 0));
@@ -70,6 +79,7 @@ class LargeOutputTest {
     long lossTick = fixture.fetchCutTick() + DEFECT_DELAY_TICKS;
     fixture.runUntilJustBefore(lossTick);
     sourceHosts.forEach(fixture::replaceDisk);
+    fixture.restartProcesses(restartedProcesses);
     waitForFailure();
 
     fixture.restartNodes(HOSTS.subList(0, 2));

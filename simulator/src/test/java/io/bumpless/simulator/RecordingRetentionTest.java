@@ -2,6 +2,7 @@ package io.bumpless.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.client.substation.CycleResult;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
@@ -27,8 +28,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failure keeps the delivered ticks, whatever else has happened since the cut. */
 class RecordingRetentionTest {
@@ -118,8 +119,10 @@ class RecordingRetentionTest {
   }
 
   /** All replicas count the recomputed steps a second time, and so agree with each other. */
-  @Test
-  void agreedRecomputationThatDiffersFromTheDeliveredOutputs() {
+  @ParameterizedTest
+  @CsvSource({"3, false", "1, false", "3, true"})
+  void agreedRecomputationThatDiffersFromTheDeliveredOutputs(
+      int replicaCount, boolean hasEarlierFailure) {
     byte[] jar = DefectiveArtifact.createJar(FieldCounterType.class);
     String sha256 = Sha256.computeHex(jar);
     testbed.callLeader(service -> service.storeArtifact(sha256, jar));
@@ -127,19 +130,31 @@ class RecordingRetentionTest {
     ComponentDefinition counter =
         Probes.createDefinition(
             "a-relay", "1", "source", 200, Map.of("first_tick", Long.toString(firstTick)));
+    DefectiveArtifact.uploadJar(testbed);
+    ComponentDefinition monitor =
+        DefectiveArtifact.createDefinition(
+            Probes.createProbe("b-relay", 1, "source").definition(),
+            1,
+            hasEarlierFailure ? Defect.DIVERGE_IN_OUTPUT : Defect.NONE,
+            firstTick - 100);
     fixture.applyNetwork(
         Probes.createNetwork(
             Probes.createProbe("source", 1, "a", 0, 1, 2),
-            new ComponentSpec(counter.withArtifact(sha256), 3, HOSTS)));
+            new ComponentSpec(monitor, 3, HOSTS),
+            new ComponentSpec(
+                counter.withArtifact(sha256), replicaCount, HOSTS.subList(3 - replicaCount, 3))));
     fixture.runUntilJustBefore(firstTick + 40);
+    int earlierCount = hasEarlierFailure ? 1 : 0;
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED))
+        .isEqualTo(earlierCount);
 
     corruptInputsOfTwoWorkers();
-    waitForResolutions(Resolution.Kind.RECOMPUTATION_STARTED, 1);
+    waitForResolutions(Resolution.Kind.RECOMPUTATION_STARTED, earlierCount + 1);
     fixture.runSeconds(3);
 
     List<Long> counts =
         testbed.feed.getResults().values().stream()
-            .filter(result -> result.tick() >= firstTick)
+            .filter(result -> result.tick() >= firstTick && result.substation().equals("a"))
             .flatMap(result -> Stream.ofNullable(result.command()))
             .map(
                 command ->
@@ -149,11 +164,64 @@ class RecordingRetentionTest {
     assertThat(counts)
         .isNotEmpty()
         .isEqualTo(LongStream.rangeClosed(1, counts.size()).boxed().toList());
-    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    waitForResolutions(Resolution.Kind.COMPONENT_FAILED, earlierCount + 1);
+  }
+
+  /** The consumer's replicas record one output for the three differing inputs. */
+  @Test
+  void transientFaultOfAProducerFailsNoConsumer() {
+    byte[] jar = DefectiveArtifact.createJar(ThresholdType.class);
+    String sha256 = Sha256.computeHex(jar);
+    testbed.callLeader(service -> service.storeArtifact(sha256, jar));
+    long faultTick = testbed.getCurrentTick() + 150;
+    ComponentDefinition filter =
+        Probes.createDefinition(
+            "filter", "1", "a", 200, Map.of("fault_tick", Long.toString(faultTick)));
+    ComponentDefinition threshold =
+        Probes.createDefinition("a-relay", "1", "filter", 200, Map.of());
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            new ComponentSpec(filter.withArtifact(sha256), 3, HOSTS),
+            new ComponentSpec(threshold.withArtifact(sha256), 3, HOSTS)));
+
+    waitForResolutions(Resolution.Kind.RECOMPUTATION_STARTED, 1);
+    fixture.runSeconds(3);
+
+    assertThat(testbed.feed.getResults().values()).noneMatch(CycleResult::hasFailed);
+    assertThat(testbed.isHealthy()).isTrue();
   }
 
   @Test
-  void statusesReportABoundedCountOfDownstreamOutputs() {
+  void manyCausesAreFailedByBoundedEntriesAndKeepTheirOutputs() {
+    IntSummaryStatistics outputCounts = countReportedOutputs();
+    long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
+    fixture.applyNetwork(createCauses(2, Defect.DIVERGE_IN_FIELD, defectTick));
+    fixture.runUntilJustBefore(defectTick);
+    waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1);
+    fixture.runSeconds(5);
+
+    fixture.applyNetwork(createCauses(3, Defect.NONE, 0));
+    fixture.runSeconds(1);
+
+    assertThat(outputCounts.getMax()).isBetween(50_000, 100_000);
+    expectNetwork(1, createCauses(2, Defect.THROW, defectTick));
+    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  /** The command reads the last of the components. */
+  private static Network createCauses(int version, Defect defect, long defectTick) {
+    List<ComponentSpec> components = new ArrayList<>();
+    for (int index = 100; index < 320; index++) {
+      ComponentDefinition probe = Probes.createDefinition("cause-" + index, "1", "a", 10, Map.of());
+      components.add(
+          new ComponentSpec(
+              DefectiveArtifact.createDefinition(probe, version, defect, defectTick), 3, HOSTS));
+    }
+    components.add(Probes.createProbe("a-relay", 1, components.getLast().name(), 0, 1, 2));
+    return Probes.createNetwork(components.toArray(ComponentSpec[]::new));
+  }
+
+  private IntSummaryStatistics countReportedOutputs() {
     IntSummaryStatistics outputCounts = new IntSummaryStatistics();
     fixture
         .simulation
@@ -168,6 +236,12 @@ class RecordingRetentionTest {
               }
               return true;
             });
+    return outputCounts;
+  }
+
+  @Test
+  void statusesReportABoundedCountOfDownstreamOutputs() {
+    IntSummaryStatistics outputCounts = countReportedOutputs();
     long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
     List<ComponentSpec> components =
         new ArrayList<>(
@@ -180,14 +254,12 @@ class RecordingRetentionTest {
     assertThat(outputCounts.getMax()).isBetween(10_000, 25_000);
   }
 
-  /** Returns the tick of the first cut. */
   @Test
   void secondNondeterministicStageBehindOneConsumer() {
     checkSecondStage(1);
   }
 
   @Test
-  @ExpectedToFail("Bug 205: a resolution collects at most 20,000 outputs of downstream components")
   void secondNondeterministicStageBehindManyConsumers() {
     checkSecondStage(80);
   }
@@ -230,6 +302,7 @@ class RecordingRetentionTest {
         .toList();
   }
 
+  /** Returns the tick of the first cut. */
   private long startNetwork(List<String> sourceHosts, int outputBytes) {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(createNetwork(sourceHosts, 1, Defect.NONE, 0, outputBytes));

@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -28,8 +29,43 @@ class UnrecordedOutputTest {
   private final Testbed testbed = fixture.testbed;
 
   @Test
-  @ExpectedToFail("Bug 1: recorded outputs do not survive a restart of all workers that have them")
+  @ExpectedToFail(
+      "Bug 1: recorded outputs do not survive a power loss of all workers that have them")
   void consumerOfANondeterministicComponentKeepsItsSumThroughAPowerLoss() {
+    checkSum(fixture::restartNodes);
+  }
+
+  @Test
+  void consumerOfANondeterministicComponentKeepsItsSumThroughARestartOfAllProcesses() {
+    checkSum(fixture::restartProcesses);
+
+    assertThat(testbed.fetchStatus().problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED)
+        .flatMap(Problem::subjects)
+        .containsExactly("counter");
+    long sum = listSums().getLast();
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            createComponent("counter", "a", Map.of("first_tick", Long.toString(1L << 60))),
+            createComponent("a-relay", "counter", Map.of())));
+    int sumCount = listSums().size();
+    fixture.runSeconds(2);
+    assertThat(listSums()).hasSizeGreaterThan(sumCount).last().isEqualTo(sum);
+  }
+
+  @Test
+  void journalKeepsOnlyTheFilesAfterTheCut() {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));
+    for (int count = 0; count < 5; count++) {
+      fixture.waitForCutAfter(testbed.getCurrentTick());
+    }
+
+    assertThat(fixture.simulation.getNode("worker-0").getStorage().list("recorded-outputs-"))
+        .hasSizeBetween(1, 2);
+  }
+
+  private void checkSum(Consumer<List<String>> restartWorkers) {
     testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
     long firstTick = testbed.getCurrentTick() + 200;
     fixture.applyNetwork(
@@ -39,16 +75,19 @@ class UnrecordedOutputTest {
     fixture.waitForCutAfter(firstTick + 100);
     fixture.runSeconds(2);
 
-    fixture.restartNodes(testbed.getNames(NodeRole.WORKER));
-    fixture.runSeconds(3);
+    restartWorkers.accept(testbed.getNames(NodeRole.WORKER));
+    fixture.runSeconds(8);
 
-    assertThat(
-            testbed.feed.getResults().values().stream()
-                .filter(result -> result.command() != null)
-                .sorted(Comparator.comparingLong(CycleResult::tick))
-                .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
-                .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong()))
-        .isSorted();
+    assertThat(listSums()).isSorted();
+  }
+
+  private List<Long> listSums() {
+    return testbed.feed.getResults().values().stream()
+        .filter(result -> result.command() != null)
+        .sorted(Comparator.comparingLong(CycleResult::tick))
+        .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
+        .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong())
+        .toList();
   }
 
   @Test

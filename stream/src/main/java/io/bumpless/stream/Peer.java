@@ -1,6 +1,7 @@
 package io.bumpless.stream;
 
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.EntrySender;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
@@ -31,6 +32,7 @@ final class Peer {
   final Int2ObjectHashMap<Subscriber> subscribers = new Int2ObjectHashMap<>();
 
   private final Transport transport;
+  private final Clock clock;
   private final StreamHub hub;
   private final EntrySender batchSender;
   private final FrameBatch batch = new FrameBatch();
@@ -45,6 +47,7 @@ final class Peer {
     this.name = name;
     this.hub = hub;
     transport = environment.transport();
+    clock = environment.clock();
     isLocal = name.equals(environment.nodeName());
     batchSender = isLocal ? this::deliverLocally : transport.getEntrySender(name);
   }
@@ -111,7 +114,8 @@ final class Peer {
   }
 
   private void sendControls() {
-    StreamMessage.Controls message = new StreamMessage.Controls(List.copyOf(controls));
+    StreamMessage.Controls message =
+        new StreamMessage.Controls(List.copyOf(controls), clock.getUnixUs());
     controls.clear();
     if (isLocal) {
       hub.handleMessage(this, message);

@@ -136,7 +136,7 @@ public final class StreamHub {
         sender.recordAnswer();
         FrameBatch.readFrames(sender, entries, receivedFrame, frameReceiver);
       }
-      case StreamMessage.Controls(var controls) ->
+      case StreamMessage.Controls(var controls, _) ->
           controls.forEach(control -> handleControl(sender, control));
     }
   }

@@ -94,7 +94,7 @@ public final class Worker implements Role {
   public void start() throws IOException {
     Scheduler scheduler = services.environment().scheduler();
     services.store().load();
-    services.outputRecorder().deleteSpilledOutputs();
+    services.outputRecorder().loadRecordings();
     services.store().verifySnapshots(services.pacer());
     services.hub().start();
     services.pacer().start();
@@ -131,7 +131,11 @@ public final class Worker implements Role {
   public boolean finishTurn() {
     services.jobs().runSlice();
     services.imageClient().flush();
-    return services.hub().flush() || services.jobs().hasWork();
+    boolean hasWork = services.hub().flush() || services.jobs().hasWork();
+    if (!hasWork) {
+      services.outputRecorder().flush();
+    }
+    return hasWork;
   }
 
   @Override
@@ -195,6 +199,7 @@ public final class Worker implements Role {
   private void checkTimeouts() {
     long nowNs = services.environment().clock().getMonotonicNs();
     replicas.checkTimeouts();
+    services.outputRecorder().flush();
     imageServer.checkTimeouts(nowNs);
     shadows.checkTimeouts(nowNs);
     services.imageClient().checkTimeouts(nowNs);

@@ -71,7 +71,7 @@ class WorkerTest {
     List<String> outvotedWorkers = new ArrayList<>();
     network.addFilter(
         (_, receiver, message) -> {
-          if (message instanceof StreamMessage.Controls(var controls)
+          if (message instanceof StreamMessage.Controls(var controls, _)
               && controls.stream().anyMatch(StreamMessage.Outvoted.class::isInstance)) {
             outvotedWorkers.add(receiver);
           }

@@ -1,5 +1,9 @@
 package io.bumpless.gateway.sealing;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
 /**
  * The time by which a gateway stops waiting for inputs. It is never ahead of the wall clock, and
  * follows a forward step only once an input or a decided tick confirms the new time. Sealed ticks
@@ -33,15 +37,18 @@ final class ExpiryClock {
   private boolean hasTimedOut;
   private boolean hasStarted;
 
-  /** The difference between the time of the other nodes and the monotonic clock. */
-  private long referenceOffsetUs;
+  /** The difference between another node's wall clock and the monotonic clock. */
+  private record Reference(long offsetUs, long expiryUs) {}
 
-  private long referenceExpiryUs = Long.MIN_VALUE;
+  private final Map<String, Reference> referencesByNode = new HashMap<>();
 
-  /** Takes the time of the other nodes, which applies if no input judges the first wall clock. */
-  void setReference(long unixUs, long monotonicNs) {
-    referenceOffsetUs = unixUs - monotonicNs / 1000;
-    referenceExpiryUs = monotonicNs / 1000 + REFERENCE_EXPIRY_US;
+  /** Takes the time of {@code node}, which applies if no input judges the first wall clock. */
+  void addReference(String node, long unixUs, long monotonicNs) {
+    if (!hasStarted) {
+      long monotonicUs = monotonicNs / 1000;
+      referencesByNode.put(
+          node, new Reference(unixUs - monotonicUs, monotonicUs + REFERENCE_EXPIRY_US));
+    }
   }
 
   /**
@@ -64,12 +71,12 @@ final class ExpiryClock {
   long getTimeUs(long unixUs, long monotonicNs) {
     long monotonicUs = monotonicNs / 1000;
     if (!hasStarted) {
-      long referenceUs = monotonicUs + referenceOffsetUs;
-      boolean hasReference = monotonicUs < referenceExpiryUs;
-      if (hasTimedOut && hasReference && unixUs > referenceUs + MAX_REFERENCE_LEAD_US) {
-        return Math.min(unixUs, Math.max(startLimitUs, referenceUs));
+      // Without a worker, no command waits for the ticks that are not sealed meanwhile.
+      OptionalLong referenceUs = hasTimedOut ? findReferenceUs(monotonicUs) : OptionalLong.empty();
+      if (referenceUs.isPresent() && unixUs > referenceUs.getAsLong() + MAX_REFERENCE_LEAD_US) {
+        return Math.min(unixUs, Math.max(startLimitUs, referenceUs.getAsLong()));
       }
-      if (!hasTimedOut || monotonicUs <= startTimeoutUs) {
+      if (referenceUs.isEmpty() || monotonicUs <= startTimeoutUs) {
         return Math.min(unixUs, startLimitUs);
       }
       hasStarted = true;
@@ -83,6 +90,16 @@ final class ExpiryClock {
       trustedOffsetUs = Math.min(offsetUs, trustedOffsetUs + slewUs);
     }
     return monotonicUs + Math.min(offsetUs, trustedOffsetUs);
+  }
+
+  /** Returns the upper median of the other nodes' times, which one wrong clock of three keeps. */
+  private OptionalLong findReferenceUs(long monotonicUs) {
+    referencesByNode.values().removeIf(reference -> reference.expiryUs() <= monotonicUs);
+    return referencesByNode.values().stream()
+        .mapToLong(reference -> monotonicUs + reference.offsetUs())
+        .sorted()
+        .skip(referencesByNode.size() / 2)
+        .findFirst();
   }
 
   /** Trusts the wall clock's reading {@code unixUs}, because another machine agrees with it. */

@@ -110,11 +110,11 @@ public final class GroupSealer implements Sealer {
     context.links().handleMessage(peer, message);
   }
 
-  /** See {@link GatewayCommand.Poll}. */
-  public void setReferenceTime(long unixUs) {
-    if (unixUs != 0) {
-      context.expiryClock().setReference(unixUs, context.environment().clock().getMonotonicNs());
-    }
+  /** Takes the wall clock of {@code node}, which is a worker or the leading manager. */
+  public void addReferenceTime(String node, long unixUs) {
+    context
+        .expiryClock()
+        .addReference(node, unixUs, context.environment().clock().getMonotonicNs());
   }
 
   public void handleActivate(GatewayCommand.Activate request) {

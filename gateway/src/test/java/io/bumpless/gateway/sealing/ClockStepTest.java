@@ -1,11 +1,11 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The wall clocks of a majority of gateways step, while a silent substation makes ticks expire. */
 class ClockStepTest {
@@ -46,10 +46,11 @@ class ClockStepTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 9: a fast clock is trusted after 2 s without inputs or a reference",
-      withExceptions = AssertionError.class)
   void aStartWithFastClocksAndSilentSubstationsSealsNoFutureTick() {
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof GatewayCommand.Poll));
     cluster.feed.setSentMask(0);
     cluster.gateways.forEach(SimulatedNode::crash);
     cluster.gateways.forEach(gateway -> gateway.setClockOffsetUs(20_000_000));

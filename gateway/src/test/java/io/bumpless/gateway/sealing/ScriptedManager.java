@@ -154,7 +154,10 @@ final class ScriptedManager implements Role {
 
   private void pollGateways() {
     gateways.forEach(
-        gateway -> environment.transport().send(gateway, new GatewayCommand.Poll(0, true)));
+        gateway ->
+            environment
+                .transport()
+                .send(gateway, new GatewayCommand.Poll(0, true, environment.clock().getUnixUs())));
     if (!isApplied()) {
       Group deciding = groups.get((int) (committedEpoch % groups.size()));
       int[] scope = groups.stream().mapToInt(Group::id).toArray();

@@ -77,6 +77,7 @@ final class SealerRole implements Role {
           assignments.receive(assign.version(), assign.assignment());
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll poll -> {
+        sealer.addReferenceTime(sender, poll.referenceUnixUs());
         var groups = plans.keySet().stream().map(this::getStatus).toList();
         long version = assignments.getAppliedVersion();
         environment

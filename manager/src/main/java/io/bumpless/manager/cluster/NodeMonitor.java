@@ -92,7 +92,7 @@ public final class NodeMonitor {
 
   public void pollGateways() {
     boolean isPauseMasked = isFullyRedundant(NodeRole.GATEWAY);
-    long referenceUnixUs = estimateReferenceUnixUs();
+    long referenceUnixUs = environment.clock().getUnixUs();
     for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
       environment
           .transport()
@@ -197,15 +197,6 @@ public final class NodeMonitor {
       state.sender.sendIfDue();
     }
     return state;
-  }
-
-  /** A reference delays sealing only if it is too low, which one slow clock must not cause. */
-  private long estimateReferenceUnixUs() {
-    return nodes.values().stream()
-        .filter(state -> state.workerStatus != null && failures.isUp(state))
-        .mapToLong(state -> environment.clock().getUnixUs() + Math.max(0, state.clockOffsetUs))
-        .max()
-        .orElse(0);
   }
 
   private boolean isFullyRedundant(NodeRole role) {

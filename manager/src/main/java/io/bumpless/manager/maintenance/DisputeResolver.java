@@ -5,6 +5,7 @@ import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.Collections;
@@ -75,15 +76,10 @@ final class DisputeResolver {
       recompute(dispute);
       return;
     }
-    // A recording from before a failure differs from the recomputation through no fault.
-    boolean areRecordingsCurrent =
-        components.stream().allMatch(component -> component.trust().failures().isEmpty());
     List<RecomputationVote> unconfirmed =
         components.stream()
             .map(component -> new RecomputationVote(evidence, component, dispute))
-            .filter(
-                vote ->
-                    !vote.isConfirmed() || (areRecordingsCurrent && vote.contradictsRecordings()))
+            .filter(vote -> !vote.isConfirmed() || vote.contradictsRecordings())
             .toList();
     if (unconfirmed.isEmpty()) {
       components.forEach(
@@ -104,23 +100,47 @@ final class DisputeResolver {
     List<RecomputationVote> causes =
         candidates.stream().filter(vote -> vote.isComplete(isExcused)).toList();
     if (!causes.isEmpty()) {
-      List<RecomputationVote> recorded = selectRecordedVotes(unconfirmed, causes, dispute);
-      if (collectOutputs(recorded) && areGatewaysFenced()) {
-        long failureTick = Long.MAX_VALUE;
-        for (RecomputationVote cause : causes) {
-          failureTick = Math.min(failureTick, failComponent(cause, dispute));
-        }
-        for (RecomputationVote vote : recorded) {
-          if (!causes.contains(vote)) {
-            preserveOutputs(vote, dispute, failureTick);
-          }
-        }
-        restartFromCut(null);
-      }
+      failCauses(unconfirmed, causes, dispute);
     } else if (mayRetry
         && candidates.stream().anyMatch(vote -> vote.isComplete(host -> !observation.isUp(host)))) {
       recompute(dispute.addRetry());
     }
+  }
+
+  /** The causes that exceed the limit of one entry differ again, and are failed by a later one. */
+  private void failCauses(
+      List<RecomputationVote> unconfirmed,
+      List<RecomputationVote> allCauses,
+      ComponentTrust.Dispute dispute) {
+    long tickCount = Math.max(1, dispute.tick() - Math.max(region.getCutTick(), getFirstTick()));
+    List<RecomputationVote> causes =
+        allCauses.stream()
+            .filter(cause -> !cause.isRecorded() || resolution.reserveCollection(tickCount))
+            .toList();
+    if (causes.isEmpty()) {
+      return;
+    }
+    List<RecomputationVote> others = selectPreservedVotes(unconfirmed, allCauses, tickCount);
+    List<RecomputationVote> recorded =
+        Stream.concat(causes.stream().filter(RecomputationVote::isRecorded), others.stream())
+            .toList();
+    if (collectOutputs(recorded) && areGatewaysFenced()) {
+      long failureTick = Long.MAX_VALUE;
+      for (RecomputationVote cause : causes) {
+        failureTick = Math.min(failureTick, failComponent(cause, dispute));
+      }
+      for (RecomputationVote vote : others) {
+        preserveOutputs(vote, dispute, failureTick);
+      }
+      restartFromCut(null);
+    }
+  }
+
+  /**
+   * Returns the first activation tick of the region, which bounds a replay before the first cut.
+   */
+  private long getFirstTick() {
+    return region.groups().stream().mapToLong(GroupPlan::firstTick).min().orElse(0);
   }
 
   /** Recomputing discards the running states, so each must be recoverable without them. */
@@ -144,20 +164,16 @@ final class DisputeResolver {
     return first.isEmpty() ? unconfirmed : first;
   }
 
-  /** Returns the causes, and the other components within the limit, direct consumers first. */
-  private List<RecomputationVote> selectRecordedVotes(
-      List<RecomputationVote> unconfirmed,
-      List<RecomputationVote> causes,
-      ComponentTrust.Dispute dispute) {
+  /** Returns the components besides the causes within the limits, direct consumers first. */
+  private List<RecomputationVote> selectPreservedVotes(
+      List<RecomputationVote> unconfirmed, List<RecomputationVote> causes, long tickCount) {
     Set<Integer> causeIds =
         causes.stream().map(vote -> vote.component.streamId()).collect(Collectors.toSet());
-    long tickCount = Math.max(1, dispute.tick() - region.getCutTick());
-    return Stream.concat(
-            causes.stream().filter(RecomputationVote::isRecorded),
-            unconfirmed.stream()
-                .filter(vote -> vote.isRecorded() && !causeIds.contains(vote.component.streamId()))
-                .sorted(Comparator.comparing(vote -> !readsAny(vote.component, causeIds)))
-                .limit(MAX_PRESERVED_OUTPUT_COUNT / tickCount))
+    return unconfirmed.stream()
+        .filter(vote -> vote.isRecorded() && !causeIds.contains(vote.component.streamId()))
+        .sorted(Comparator.comparing(vote -> !readsAny(vote.component, causeIds)))
+        .limit(MAX_PRESERVED_OUTPUT_COUNT / tickCount)
+        .filter(_ -> resolution.reserveCollection(tickCount))
         .toList();
   }
 
@@ -176,7 +192,8 @@ final class DisputeResolver {
 
   /**
    * Logs the outputs of a component that has differed too, but is not failed. It may only have read
-   * a cause, or be as unable to reproduce them.
+   * a cause, or be as unable to reproduce them. References would slow its replay down, and a replay
+   * that contradicts the workers' recordings starts another dispute.
    */
   private void preserveOutputs(
       RecomputationVote vote, ComponentTrust.Dispute dispute, long failureTick) {
@@ -188,7 +205,7 @@ final class DisputeResolver {
                 vote.component,
                 Math.min(dispute.tick(), acceptedEndTick),
                 Math.max(Math.min(dispute.tick(), failureTick), acceptedEndTick)));
-    if (outputs != null) {
+    if (outputs != null && !outputs.hasReferences()) {
       resolution.updateTrust(
           vote.component,
           trust -> trust.withFailure(WorkerAssignment.ForcedFailure.ofOutputs(outputs), false));

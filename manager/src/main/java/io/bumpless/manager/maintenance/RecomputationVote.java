@@ -65,8 +65,9 @@ final class RecomputationVote {
   }
 
   /**
-   * Returns true if a quorum of at least two replicas has recorded one output that it did not
-   * reproduce. Gateways may have delivered it, however well the replicas agree now.
+   * Returns true if a quorum has recorded one output that it did not reproduce from the same
+   * inputs; both of two replicas must have. Gateways may have delivered it, however well the
+   * replicas agree now.
    */
   boolean contradictsRecordings() {
     Map<String, Integer> recordedValues = new TreeMap<>();
@@ -74,7 +75,11 @@ final class RecomputationVote {
         .getHaltChecksums(component)
         .forEach((host, checksum) -> recordedValues.put(host, checksum.recordedValue()));
     return SnapshotVote.findQuorumValue(hosting, recordedValues)
-        .filter(value -> value != 0 && Collections.frequency(recordedValues.values(), value) > 1)
+        .filter(
+            value ->
+                value != 0
+                    && Collections.frequency(recordedValues.values(), value)
+                        >= Math.min(2, hosting.hosts().size()))
         .isPresent();
   }
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Resolution {
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
+  /** Bounds the statuses that report recorded outputs, and the entry that logs them. */
+  private static final long MAX_COLLECTED_OUTPUT_COUNT = 100_000;
+
   /** What a resolution does. The simulator counts these. */
   public enum Kind {
     QUORUM_LOWERED,
@@ -40,6 +43,17 @@ public final class Resolution {
 
   private final List<Long> requeuedEpochs = new ArrayList<>();
   private long outputBytes;
+  private long collectedOutputCount;
+
+  /** Returns true if this entry can take {@code outputCount} further outputs, or has none yet. */
+  boolean reserveCollection(long outputCount) {
+    if (collectedOutputCount > 0
+        && collectedOutputCount + outputCount > MAX_COLLECTED_OUTPUT_COUNT) {
+      return false;
+    }
+    collectedOutputCount += outputCount;
+    return true;
+  }
 
   /** Requests the recorded outputs of {@code component}. Returns false if that was done before. */
   boolean requestOutputs(DeployedComponent component) {

@@ -172,8 +172,7 @@ public record ComponentTrust(
   public boolean hasOutputReferences() {
     return failures.stream()
         .flatMap(failure -> Stream.ofNullable(failure.outputs()))
-        .flatMap(outputs -> outputs.outputs().stream())
-        .anyMatch(RecordedOutputs.Output::isReference);
+        .anyMatch(RecordedOutputs::hasReferences);
   }
 
   public ComponentTrust withoutOutputReferences() {

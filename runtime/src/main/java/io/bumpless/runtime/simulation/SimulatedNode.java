@@ -46,6 +46,11 @@ public final class SimulatedNode {
     storage = storage.copyAfterPowerLoss(simulation.splitRandom());
   }
 
+  /** Ends the process. The machine keeps its unsynced writes. */
+  public void killProcess() {
+    process = null;
+  }
+
   /** Cuts the power in the middle of a task: when the node next syncs a file. */
   public void crashAtNextSync() {
     storage.losePowerAtNextSync();

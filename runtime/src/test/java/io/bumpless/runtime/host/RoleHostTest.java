@@ -88,7 +88,7 @@ class RoleHostTest {
     }
   }
 
-  private static final Message NODE_MESSAGE = new StreamMessage.Controls(List.of());
+  private static final Message NODE_MESSAGE = new StreamMessage.Controls(List.of(), 0);
 
   private final List<Peer> peers = new ArrayList<>();
   private ClusterDirectory directory;

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replicas that step each tick together: it waits for its input frames, runs its {@link Program},
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It owns no state, so a swap, a split or a merge only replaces fragments between two ticks.
  */
 public final class Fragment extends Job {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Fragment.class);
+
   private final ReplicaServices services;
   private final FragmentHost host;
   private final List<ReplicaRevision> revisions;
@@ -128,6 +132,7 @@ public final class Fragment extends Job {
       inputs = subscribe(inputs.set);
       program = null;
     }
+    closeRecorder();
     recorder = createRecorder();
     for (Replica replica : replicas) {
       program = replica.getPlan().failures().isEmpty() ? program : null;
@@ -160,6 +165,7 @@ public final class Fragment extends Job {
 
   void close() {
     isClosed = true;
+    closeRecorder();
     inputs.set.close();
     finishOutputs();
   }
@@ -252,10 +258,11 @@ public final class Fragment extends Job {
         replicas[slot].getChecksums().addOutput(frame, slot, host.getPlan().haltTick());
       }
     }
-    if (finished.hasCrashed()) {
-      host.recordCrash(replicas[finished.getCompletedStepCount()].getStreamId(), nextTick);
+    Replica stopped = findStoppedReplica(finished);
+    if (stopped != null) {
+      host.recordCrash(stopped.getStreamId(), nextTick);
     }
-    if (finished.hasCrashed() || requireNonNull(outputs).isWithdrawn()) {
+    if (stopped != null || requireNonNull(outputs).isWithdrawn()) {
       finishOutputs();
       getReplicas().forEach(Replica::abandonTick);
     } else {
@@ -264,9 +271,27 @@ public final class Fragment extends Job {
     host.handleTickEnd();
   }
 
+  /** Returns the replica whose step has crashed or contradicted its recorded output, or null. */
+  private @Nullable Replica findStoppedReplica(Program finished) {
+    if (finished.hasCrashed()) {
+      return replicas[finished.getCompletedStepCount()];
+    }
+    Replica stopped =
+        recorder == null || requireNonNull(outputs).isWithdrawn()
+            ? null
+            : recorder.verifySteps(finished);
+    if (stopped != null) {
+      LOGGER.warn(
+          "The replay of {} has not reproduced its recorded output at tick={}",
+          requireNonNull(stopped.getRevision(0).getDefinition()).name(),
+          nextTick);
+    }
+    return stopped;
+  }
+
   private void publishFrame(Frame frame) {
     if (recorder != null) {
-      recorder.recordSteps(frame, isLive, replicas[0].getPlan().cutTick());
+      recorder.recordSteps(requireNonNull(program), isLive);
     }
     nextTick = frame.getEndTick();
     requireNonNull(outputs).publishFrame(frame);
@@ -308,7 +333,14 @@ public final class Fragment extends Job {
             revisions,
             inputStreamIds,
             inputs.set,
-            host.getPlan().haltTick() != Long.MAX_VALUE);
+            host.getPlan().haltTick() != Long.MAX_VALUE,
+            nextTick);
+  }
+
+  private void closeRecorder() {
+    if (recorder != null) {
+      recorder.close();
+    }
   }
 
   private void scheduleUnlessClosed() {

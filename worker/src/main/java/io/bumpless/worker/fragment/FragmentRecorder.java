@@ -2,15 +2,16 @@ package io.bumpless.worker.fragment;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
 import io.bumpless.worker.replica.OutputRecorder;
+import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes to the {@link OutputRecorder} the inputs whose producers can lose their state while this
@@ -19,7 +20,7 @@ import java.util.Set;
 final class FragmentRecorder {
   private record Input(OutputRecorder.Writer writer, Subscription subscription, int slot) {}
 
-  private record Step(OutputRecorder.Writer writer, int slot) {}
+  private record Step(OutputRecorder.Writer writer, Replica replica, int slot) {}
 
   private final List<Input> inputs = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
@@ -29,14 +30,15 @@ final class FragmentRecorder {
       List<ReplicaRevision> revisions,
       Set<Integer> inputStreamIds,
       SubscriptionSet inputSet,
-      boolean isRecomputing) {
+      boolean isRecomputing,
+      long nextTick) {
     OutputRecorder recorder = services.outputRecorder();
     for (int streamId : inputStreamIds) {
       if (recorder.isRemoteComponent(streamId, services.environment().nodeName())) {
         SubscriptionSet.Location location = inputSet.locateStream(streamId);
         inputs.add(
             new Input(
-                recorder.openWriter(streamId, isRecomputing),
+                recorder.openInputWriter(streamId, isRecomputing, nextTick),
                 inputSet.getSubscriptions().get(location.subscriptionIndex()),
                 location.slot()));
       }
@@ -45,9 +47,17 @@ final class FragmentRecorder {
       int streamId = revisions.get(slot).getReplica().getStreamId();
       if (requireNonNull(revisions.get(slot).getDefinition()).artifactSha256() != null
           || services.hub().getRoute(streamId).hasUnvotedReplicas()) {
-        steps.add(new Step(recorder.openWriter(streamId, isRecomputing), slot));
+        steps.add(
+            new Step(
+                recorder.openWriter(streamId, isRecomputing),
+                revisions.get(slot).getReplica(),
+                slot));
       }
     }
+  }
+
+  void close() {
+    inputs.forEach(input -> input.writer().close());
   }
 
   void recordInputs(long nextTick, long cutTick) {
@@ -57,9 +67,25 @@ final class FragmentRecorder {
     }
   }
 
-  void recordSteps(Frame frame, boolean isLive, long cutTick) {
+  /** Returns the first replica whose output contradicts its recording, or null. */
+  @Nullable Replica verifySteps(Program program) {
     for (int index = 0; index < steps.size(); index++) {
-      steps.get(index).writer().recordStep(frame, steps.get(index).slot(), isLive, cutTick);
+      Step step = steps.get(index);
+      int inputChecksum = program.getInputChecksum(step.slot());
+      if (!step.writer()
+          .verifyStep(program.getOutputs(), step.slot(), inputChecksum, step.replica())) {
+        return step.replica();
+      }
+    }
+    return null;
+  }
+
+  void recordSteps(Program program, boolean isLive) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      int inputChecksum = program.getInputChecksum(step.slot());
+      step.writer()
+          .recordStep(program.getOutputs(), step.slot(), inputChecksum, isLive, step.replica());
     }
   }
 }

@@ -71,6 +71,7 @@ final class Program implements Runnable {
   private final long[] durationsNs;
   private final long[] cpuTimesNs;
   private final boolean[] needsCpuTime;
+  private final int[] inputChecksums;
   private final FrameBuilder outputs = new FrameBuilder();
 
   private int nextStepIndex;
@@ -91,6 +92,7 @@ final class Program implements Runnable {
     durationsNs = new long[steps.length];
     cpuTimesNs = new long[steps.length];
     needsCpuTime = new boolean[steps.length];
+    inputChecksums = new int[steps.length];
     Int2IntHashMap slotsByStream = new Int2IntHashMap(-1);
     for (int index = 0; index < steps.length; index++) {
       ReplicaRevision revision = revisions.get(index);
@@ -201,6 +203,11 @@ final class Program implements Runnable {
     return outputs.getFrame();
   }
 
+  /** Returns the checksum of what the completed step of {@code slot} has read. */
+  int getInputChecksum(int slot) {
+    return inputChecksums[slot];
+  }
+
   int getCompletedStepCount() {
     return nextStepIndex;
   }
@@ -260,6 +267,7 @@ final class Program implements Runnable {
       provenance = Provenance.addInput(provenance, frames[index].getProvenance(slots[index]));
       checksum = chainChecksum(checksum, frames[index].getChecksum(slots[index]));
     }
+    inputChecksums[nextStepIndex] = checksum;
     if (tick >= step.forcedFailureTick() && isStepDue(step.instance().getDefinition(), inputs)) {
       output.setMarker(ValueKind.FAILED);
     } else {

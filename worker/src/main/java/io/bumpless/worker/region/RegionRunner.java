@@ -122,6 +122,7 @@ final class RegionRunner implements FragmentHost {
             .findFirst()
             .orElse(List.of(wrong));
     recoveries.cancelRecoveries(affected::contains);
+    affected.forEach(replica -> services.outputRecorder().markSuspect(replica.getStreamId()));
     affected.forEach(replica -> services.savedStates().revokeVotes(replica.getStreamId()));
     affected.stream()
         .filter(replica -> replica.getState() != null)

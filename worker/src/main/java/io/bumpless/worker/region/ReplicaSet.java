@@ -102,6 +102,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     boolean isConsistent = services.epochs().applyAssignment(assignment);
     Map<Integer, RegionRunner> unplanned = regions;
     regions = new TreeMap<>();
+    services.outputRecorder().discardJournalBefore(findFirstReplayTick(assignment));
     Set<Long> preparedEpochs = new HashSet<>();
     for (WorkerAssignment.RegionPlan plan : assignment.regions()) {
       RegionRunner region =
@@ -263,6 +264,18 @@ public final class ReplicaSet implements StreamListener, LiveStates {
                     services, activation.region(), streamIds.toIntArray(), activation.tick()));
           }
         });
+  }
+
+  private long findFirstReplayTick(WorkerAssignment assignment) {
+    return assignment.regions().stream()
+        .flatMap(region -> region.components().stream())
+        .mapToLong(
+            plan ->
+                plan.cutTick() > 0
+                    ? plan.cutTick() + 1
+                    : services.epochs().getActivationTick(plan.revisions().getFirst().epoch()))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private boolean isCovered(int streamId, long tick) {

@@ -13,10 +13,12 @@ import io.bumpless.stream.FrameLog;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps, back to the cut, the outputs that a replay may be unable to compute again. A resolution
  * that fails their component logs them, so that its consumers lose no delivered tick. The newest
- * are in memory. Older ones are in the {@link OutputSpill}, and are logged as references.
+ * are in memory. Older ones are in the {@link OutputSpill}, and are logged as references. The
+ * {@link OutputJournal} restores both after a restart.
+ *
+ * <p>A recording outlasts a replay from the cut for as long as that has the same inputs. A replay
+ * that then computes another output must stop, because gateways may have delivered the first.
  */
 public final class OutputRecorder {
   private static final int MAX_TOTAL_BYTES = 32 << 20;
@@ -33,10 +39,15 @@ public final class OutputRecorder {
   private final StreamHub hub;
   private final Environment environment;
   private final OutputSpill spill;
+  private final OutputJournal journal;
+  private final OutputJournal.Entry entry = new OutputJournal.Entry();
   private final Map<Integer, Recording> recordingsByStream = new HashMap<>();
 
   /** The outputs of a recomputation. The recorded ones stay the evidence until it has agreed. */
   private final Map<Integer, Recording> recomputationsByStream = new HashMap<>();
+
+  /** The writers of the fragments that read each stream. */
+  private final Map<Integer, List<Writer>> inputWritersByStream = new HashMap<>();
 
   private final Map<String, Boolean> isWorkerByNode = new HashMap<>();
   private final FrameBuilder builder = new FrameBuilder();
@@ -46,11 +57,35 @@ public final class OutputRecorder {
     this.hub = hub;
     this.environment = environment;
     spill = new OutputSpill(environment);
+    journal = new OutputJournal(environment);
   }
 
-  /** Deletes what an earlier process has left on disk. Blocks on storage. */
-  public void deleteSpilledOutputs() throws IOException {
+  /** Restores the recordings of earlier processes. Blocks on storage. */
+  public void loadRecordings() throws IOException {
     spill.deleteFiles();
+    spill.writesInline = true;
+    journal.loadEntries(this::loadEntry);
+    spill.writesInline = false;
+    // An interrupted recomputation starts again.
+    new TreeMap<>(recomputationsByStream).values().forEach(Recording::close);
+    recomputationsByStream.clear();
+    recordingsByStream.values().forEach(recording -> recording.isCollected = true);
+  }
+
+  /** Starts to write the outputs since the last call to the journal. */
+  public void flush() {
+    journal.flush();
+  }
+
+  /** Frees the journal's files that no replay from {@code tick} on needs. */
+  public void discardJournalBefore(long tick) {
+    journal.discardBefore(tick);
+  }
+
+  /** Lets a replay contradict the recording of a replica that was found wrong. */
+  public void markSuspect(int streamId) {
+    Optional.ofNullable(recordingsByStream.get(streamId))
+        .ifPresent(recording -> recording.isSuspect = true);
   }
 
   /** Returns true if {@code streamId} is a component without a replica on {@code worker}. */
@@ -68,26 +103,36 @@ public final class OutputRecorder {
    * recomputation, the states derive from the recomputed outputs, which replace the recorded ones.
    */
   public Writer openWriter(int streamId, boolean isRecomputing) {
-    long generation = hub.getRoute(streamId).generation();
+    return openWriter(streamId, hub.getRoute(streamId).generation(), isRecomputing);
+  }
+
+  /** Returns a writer for a fragment at {@code nextTick}, which must close it. */
+  public Writer openInputWriter(int streamId, boolean isRecomputing, long nextTick) {
+    Writer writer = openWriter(streamId, isRecomputing);
+    writer.nextTick = nextTick;
+    inputWritersByStream.computeIfAbsent(streamId, _ -> new ArrayList<>()).add(writer);
+    return writer;
+  }
+
+  private Writer openWriter(int streamId, long generation, boolean isRecomputing) {
     Recording recording =
         recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation));
     if (isRecomputing) {
       return new Writer(
+          streamId,
           recomputationsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation)),
           generation,
           recording);
     }
     Recording recomputed = recomputationsByStream.remove(streamId);
-    if (recomputed != null
-        && recomputed.generation == generation
-        && recomputed.frames.getFrameCount() > 0) {
+    if (recomputed != null && recomputed.generation == generation && !recomputed.isEmpty()) {
       recomputed.takeCollectedOutputs(recording);
       recordingsByStream.put(streamId, recomputed);
       recording = recomputed;
     } else if (recomputed != null) {
       recomputed.close();
     }
-    return new Writer(recording, generation, null);
+    return new Writer(streamId, recording, generation, null);
   }
 
   /** Frees the recordings of the streams that the assignment no longer names. */
@@ -106,7 +151,7 @@ public final class OutputRecorder {
             recording -> recording.copyOutputs(streamId, environment.nodeName(), maxPayloadBytes));
   }
 
-  /** Returns a hash of the last recorded output that a recomputation has not reproduced, or 0. */
+  /** Returns a hash of the first recorded output that a recomputation has contradicted, or 0. */
   public int getUnreproducedHash(int streamId) {
     Recording recomputed = recomputationsByStream.get(streamId);
     return recomputed == null ? 0 : recomputed.unreproducedHash;
@@ -130,8 +175,35 @@ public final class OutputRecorder {
     }
   }
 
+  private void loadEntry(OutputJournal.Entry loaded) {
+    Recording recording =
+        openWriter(loaded.streamId, loaded.generation, loaded.isRecomputed).recording;
+    if (loaded.isFirst
+        || loaded.tick < recording.getFirstTick()
+        || loaded.tick > recording.frames.getEndTick()) {
+      recording.isCollected = !loaded.isRecomputed && loaded.generation != recording.generation;
+      recording.restartAt(loaded.generation, loaded.tick);
+    } else if (loaded.tick < recording.frames.getEndTick()) {
+      recording.discardFrom(loaded.tick);
+    }
+    recording.generation = loaded.generation;
+    appendOutput(recording, loaded);
+  }
+
+  private void appendOutput(Recording recording, OutputJournal.Entry output) {
+    int recordingCount = recordingsByStream.size() + recomputationsByStream.size();
+    int maxBytes = Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingCount + 1));
+    while (recording.frames.getSizeBytes() > maxBytes) {
+      recording.spillOldestFrame();
+    }
+    builder.startFrame(output.tick, output.endTick, 0, 1);
+    builder.addValue(output.value, output.checksum, 0);
+    recording.frames.appendFrame(builder.getFrame());
+  }
+
   /** Records one stream. Within a generation, the first output of each tick counts. */
   public final class Writer {
+    private final int streamId;
     private final Recording recording;
     private final FrameLog frames;
     private final long generation;
@@ -139,32 +211,108 @@ public final class OutputRecorder {
     /** What a recomputation is compared with; null outside one. */
     private final @Nullable Recording original;
 
-    private Writer(Recording recording, long generation, @Nullable Recording original) {
+    /** For inputs, the next tick of the fragment that reads them. */
+    private long nextTick;
+
+    private Writer(
+        int streamId, Recording recording, long generation, @Nullable Recording original) {
+      this.streamId = streamId;
       this.original = original;
       this.recording = recording;
       this.frames = recording.frames;
       this.generation = generation;
     }
 
-    /** Records this worker's own step. A replay after a restart is no evidence of the first run. */
-    public void recordStep(Frame frame, int slot, boolean isLive, long cutTick) {
+    /**
+     * Returns false if the step of {@code replica} contradicts the recording, so that its output
+     * must not be published. Call it for all steps of a frame before any is recorded.
+     */
+    public boolean verifyStep(Frame frame, int slot, int inputChecksum, Replica replica) {
+      Recording.Comparison comparison =
+          original == null && generation >= recording.generation
+              ? compareStep(recording, frame, slot, inputChecksum, replica)
+              : null;
+      if (comparison != null) {
+        recording.generation = generation;
+        recording.isCollected = false;
+      }
+      if (comparison == Recording.Comparison.SUPERSEDED) {
+        recording.discardFrom(frame.getTick());
+      }
+      return comparison != Recording.Comparison.CONTRADICTED;
+    }
+
+    /** Records this worker's own step. A replay after a gap is no evidence of the first run. */
+    public void recordStep(
+        Frame frame, int slot, int inputChecksum, boolean isLive, Replica replica) {
       if ((isLive || original != null || frame.getTick() <= frames.getEndTick())
           && seekTo(frame.getTick())
           && frame.getEndTick() > frames.getEndTick()) {
-        appendSlot(frame, slot, cutTick);
-        if (original != null) {
-          recording.compareOutput(frame.getTick(), original);
+        appendSlot(frame, slot, inputChecksum, replica.getPlan().cutTick());
+        if (original != null
+            && compareStep(original, frame, slot, inputChecksum, replica)
+                == Recording.Comparison.CONTRADICTED) {
+          recording.unreproducedHash = original.hashOutput(frame.getTick());
         }
       }
     }
 
-    /** Records what {@code subscription} has accepted from {@code firstTick} on. */
+    /**
+     * Records what {@code subscription} has accepted from {@code firstTick} on. Of several
+     * fragments that read the stream, the recording follows the one that is furthest behind.
+     */
     public void recordInputs(Subscription subscription, int slot, long firstTick, long cutTick) {
-      if (subscription.getEndTick() > firstTick && seekTo(firstTick)) {
+      nextTick = firstTick;
+      if (subscription.getEndTick() <= firstTick
+          || (firstTick > frames.getEndTick() && hasLaggingWriter())) {
+        return;
+      }
+      if (generation == recording.generation
+          && firstTick > cutTick
+          && firstTick < recording.startTick) {
+        recording.restartAt(generation, firstTick);
+      }
+      if (seekTo(firstTick)) {
         while (subscription.readFrame(frames.getEndTick(), view)) {
-          appendSlot(view, slot, cutTick);
+          appendSlot(view, slot, view.getChecksum(slot), cutTick);
         }
       }
+    }
+
+    /** Ends a writer of inputs. */
+    public void close() {
+      inputWritersByStream.computeIfPresent(
+          streamId, (_, writers) -> writers.remove(this) && writers.isEmpty() ? null : writers);
+    }
+
+    private boolean hasLaggingWriter() {
+      return inputWritersByStream.getOrDefault(streamId, List.of()).stream()
+          .anyMatch(
+              writer -> writer.generation == generation && writer.nextTick <= frames.getEndTick());
+    }
+
+    /** Returns null unless the replay has reproduced {@code recorded} from the cut to this step. */
+    private Recording.@Nullable Comparison compareStep(
+        Recording recorded, Frame frame, int slot, int inputChecksum, Replica replica) {
+      long tick = frame.getTick();
+      if (tick >= recorded.frames.getEndTick()
+          || tick < recorded.getFirstTick()
+          || (tick != recorded.verifiedEndTick && tick != replica.getReplayTick())
+          || recorded.isSuspect
+          || replica.getPlan().hasResolvedTicks()) {
+        recorded.verifiedEndTick = Recording.NO_TICK;
+        return null;
+      }
+      frame.readValue(slot, entry.value);
+      Recording.Comparison comparison =
+          recorded.compareOutput(
+              tick,
+              new RecordedOutputs.Output(
+                  frame.getEndTick(), entry.value.kind(), entry.value.copyPayload()),
+              inputChecksum);
+      recorded.verifiedEndTick =
+          comparison == Recording.Comparison.REPRODUCED ? frame.getEndTick() : Recording.NO_TICK;
+      return comparison;
     }
 
     /** Starts anew after a gap or a resolution. Returns false if this writer is outdated. */
@@ -178,16 +326,18 @@ public final class OutputRecorder {
       return true;
     }
 
-    private void appendSlot(Frame frame, int slot, long cutTick) {
+    private void appendSlot(Frame frame, int slot, int checksum, long cutTick) {
       recording.discardBefore(cutTick + 1);
-      int recordingCount = recordingsByStream.size() + recomputationsByStream.size();
-      int maxBytes = Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingCount + 1));
-      while (frames.getSizeBytes() > maxBytes) {
-        recording.spillOldestFrame();
-      }
-      builder.startFrame(frame.getTick(), frame.getEndTick(), frame.getEpoch(), 1);
-      builder.copySlot(frame, slot);
-      frames.appendFrame(builder.getFrame());
+      frame.readValue(slot, entry.value);
+      entry.streamId = streamId;
+      entry.generation = generation;
+      entry.tick = frames.getEndTick();
+      entry.endTick = frame.getEndTick();
+      entry.checksum = checksum;
+      entry.isRecomputed = original != null;
+      entry.isFirst = recording.isEmpty();
+      journal.appendEntry(entry);
+      appendOutput(recording, entry);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +31,16 @@ final class OutputSpill {
   private static final int MAX_FILE_COUNT = 256;
 
   /** A full disk stops the worker, so this space is left to its snapshots. */
-  private static final long MIN_USABLE_BYTES = 1 << 30;
+  static final long MIN_USABLE_BYTES = 1 << 30;
 
   private static final int MAX_ENTRY_COUNT = 100_000;
 
   /** One output, whose payload is in {@code batch} if it is a reference and there was capacity. */
-  record Entry(Output output, @Nullable Batch batch, int index, int position, int sizeBytes) {}
+  record Entry(Output output, @Nullable Batch batch, int index, int position, int sizeBytes) {
+    Entry withEndTick(long endTick) {
+      return new Entry(output.withEndTick(endTick), batch, index, position, sizeBytes);
+    }
+  }
 
   /** The payloads of one file. */
   static final class Batch {
@@ -59,6 +64,9 @@ final class OutputSpill {
   private int unwrittenFileCount;
   private int fileCount;
   private int entryCount;
+
+  /** True while the worker starts, when no lane task can complete. */
+  boolean writesInline;
 
   OutputSpill(Environment environment) {
     this.environment = environment;
@@ -136,6 +144,15 @@ final class OutputSpill {
 
   private void writeBatch(Batch batch, List<byte[]> payloads) {
     fileCount++;
+    if (writesInline) {
+      try {
+        batch.isWritten = writeFile(batch.name, payloads);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      batch.payloads = null;
+      return;
+    }
     unwrittenFileCount++;
     environment
         .scheduler()

@@ -1,6 +1,7 @@
 package io.bumpless.worker.replica;
 
 import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.RecordedOutputs.Output;
 import io.bumpless.stream.Frame;
@@ -16,21 +17,51 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The recorded outputs of one stream: the spilled ones, and then those in memory. */
+/**
+ * The recorded outputs of one stream: the spilled ones, and then those in memory. In place of its
+ * checksum, the frame of a worker's own step has that of the step's inputs.
+ */
 final class Recording {
+  static final long NO_TICK = -1;
+
+  private record Spilled(OutputSpill.Entry entry, int checksum) {}
+
+  /** How a replayed step relates to the recorded one. */
+  enum Comparison {
+    REPRODUCED,
+
+    /** A resolution has changed an input or repaired the step, so no later output is comparable. */
+    SUPERSEDED,
+
+    /** The inputs are equal, and the output is not. */
+    CONTRADICTED
+  }
+
   final FrameLog frames = new FrameLog();
   long generation;
 
-  /** In a recomputation, covers the last recorded output that it has not reproduced, or is 0. */
+  /** The first tick since the last restart, which may have been discarded since. */
+  long startTick;
+
+  /** The next tick of a replay from the cut that has reproduced every output so far. */
+  long verifiedEndTick = NO_TICK;
+
+  /** In a recomputation, covers the first recorded output that it has contradicted, or is 0. */
   int unreproducedHash;
+
+  /** True if the replica was found wrong, so that a correct replay may contradict it. */
+  boolean isSuspect;
+
+  /** True if a resolution may reference the outputs, so that they must outlast a restart. */
+  boolean isCollected;
 
   private final OutputSpill spill;
 
   /** By first tick. They end at the first tick of {@link #frames}. */
-  private final NavigableMap<Long, OutputSpill.Entry> spilled = new TreeMap<>();
+  private final NavigableMap<Long, Spilled> spilled = new TreeMap<>();
 
   /** By first tick, the outputs from before a restart that a resolution may reference. */
-  private final NavigableMap<Long, OutputSpill.Entry> collected = new TreeMap<>();
+  private final NavigableMap<Long, Spilled> collected = new TreeMap<>();
 
   /** The last result of {@link #copyOutputs} since the restart. Each status repeats it. */
   private @Nullable RecordedOutputs report;
@@ -40,25 +71,33 @@ final class Recording {
     this.generation = generation;
   }
 
+  long getFirstTick() {
+    return spilled.isEmpty() ? frames.getFirstTick() : spilled.firstKey();
+  }
+
+  boolean isEmpty() {
+    return getFirstTick() == frames.getEndTick();
+  }
+
   /**
    * Returns the outputs for a resolution, with references for all but the newest {@code
    * maxPayloadBytes}. Their payloads are kept until the cut passes them.
    */
   Optional<RecordedOutputs> copyOutputs(int streamId, String worker, long maxPayloadBytes) {
-    if (frames.getFrameCount() == 0) {
+    if (isEmpty()) {
       return Optional.empty();
     }
+    isCollected = true;
     if (report == null || report.getEndTick() != frames.getEndTick()) {
       List<Output> outputs = new ArrayList<>();
-      spilled.values().forEach(entry -> outputs.add(entry.output()));
+      spilled.values().forEach(each -> outputs.add(each.entry().output()));
       for (long tick = frames.getFirstTick();
           tick < frames.getEndTick();
           tick = outputs.getLast().endTick()) {
         outputs.add(copyOutput(tick));
       }
-      long firstTick = spilled.isEmpty() ? frames.getFirstTick() : spilled.firstKey();
       report =
-          new RecordedOutputs(streamId, firstTick, outputs, List.of(worker))
+          new RecordedOutputs(streamId, getFirstTick(), outputs, List.of(worker))
               .limitPayloads(maxPayloadBytes);
     }
     return Optional.of(report);
@@ -66,10 +105,10 @@ final class Recording {
 
   /** Passes the payload that {@code reference} stands for, or an empty one. */
   void readPayload(long tick, Output reference, Consumer<byte[]> onPayload) {
-    for (NavigableMap<Long, OutputSpill.Entry> entries : List.of(collected, spilled)) {
-      Map.Entry<Long, OutputSpill.Entry> entry = entries.floorEntry(tick);
-      if (entry != null && entry.getValue().output().hasSameValue(reference)) {
-        spill.readPayload(entry.getValue(), onPayload);
+    for (NavigableMap<Long, Spilled> entries : List.of(collected, spilled)) {
+      Map.Entry<Long, Spilled> floor = entries.floorEntry(tick);
+      if (floor != null && floor.getValue().entry().output().hasSameValue(reference)) {
+        spill.readPayload(floor.getValue().entry(), onPayload);
         return;
       }
     }
@@ -77,26 +116,52 @@ final class Recording {
     onPayload.accept(isInMemory ? copyOutput(tick).payload() : new byte[0]);
   }
 
-  /** Compares the output of {@code tick} with that of {@code original}, if both have one. */
-  void compareOutput(long tick, Recording original) {
-    Output expected = original.findOutput(tick);
-    Output actual = findOutput(tick);
-    if (expected != null && actual != null && !expected.hasSameValue(actual)) {
-      unreproducedHash =
-          Objects.hash(
-                  tick,
-                  expected.kind().ordinal(),
-                  Arrays.hashCode(expected.toReference().payload()))
-              | 1;
+  /** Compares {@code output}, which starts at a recorded {@code tick}, with the recorded ones. */
+  Comparison compareOutput(long tick, Output output, int inputChecksum) {
+    long endTick = Math.min(output.endTick(), frames.getEndTick());
+    for (long next = tick; next < endTick; ) {
+      Output recorded = findOutput(next);
+      if (findChecksum(next) != inputChecksum) {
+        return Comparison.SUPERSEDED;
+      }
+      if (!recorded.hasSameValue(output)) {
+        return recorded.kind() == ValueKind.FAILED
+            ? Comparison.SUPERSEDED
+            : Comparison.CONTRADICTED;
+      }
+      next = recorded.endTick();
     }
+    return Comparison.REPRODUCED;
+  }
+
+  /** Returns a nonzero hash that is equal on two workers if their frames of {@code tick} were. */
+  int hashOutput(long tick) {
+    Output output = findOutput(tick).toReference();
+    return Objects.hash(
+            tick, findChecksum(tick), output.kind().ordinal(), Arrays.hashCode(output.payload()))
+        | 1;
   }
 
   void spillOldestFrame() {
-    spilled.put(frames.getFirstTick(), spill.addOutput(copyOutput(frames.getFirstTick())));
+    long tick = frames.getFirstTick();
+    spilled.put(tick, new Spilled(spill.addOutput(copyOutput(tick)), findChecksum(tick)));
     frames.discardOldestFrame();
     if (spill.hasTooManyEntries()) {
-      spill.releaseEntry(spilled.pollFirstEntry().getValue());
+      spill.releaseEntry(spilled.pollFirstEntry().getValue().entry());
     }
+  }
+
+  /** Discards the outputs from a recorded {@code tick} on. */
+  void discardFrom(long tick) {
+    while (!spilled.isEmpty() && spilled.lastKey() >= tick) {
+      spill.releaseEntry(spilled.pollLastEntry().getValue().entry());
+    }
+    if (!spilled.isEmpty() && tick < frames.getFirstTick()) {
+      Spilled last = spilled.lastEntry().getValue();
+      spilled.put(spilled.lastKey(), new Spilled(last.entry().withEndTick(tick), last.checksum()));
+    }
+    frames.discardFrom(tick);
+    report = null;
   }
 
   /** Discards the outputs that end at or before {@code tick}. */
@@ -107,20 +172,26 @@ final class Recording {
   }
 
   void restartAt(long newGeneration, long tick) {
-    if (report != null) {
+    if (isCollected) {
       for (; frames.getFrameCount() > 0; frames.discardOldestFrame()) {
-        spilled.put(frames.getFirstTick(), spill.keepInMemory(copyOutput(frames.getFirstTick())));
+        spilled.put(
+            frames.getFirstTick(),
+            new Spilled(spill.keepInMemory(copyOutput(frames.getFirstTick())), 0));
       }
       spilled.forEach(
           (firstTick, entry) ->
               Optional.ofNullable(collected.putIfAbsent(firstTick, entry))
-                  .ifPresent(_ -> spill.releaseEntry(entry)));
+                  .ifPresent(_ -> spill.releaseEntry(entry.entry())));
       spilled.clear();
     }
     releaseEntries(spilled, Long.MAX_VALUE);
     report = null;
+    isCollected = false;
+    isSuspect = false;
+    verifiedEndTick = NO_TICK;
     unreproducedHash = 0;
     generation = newGeneration;
+    startTick = tick;
     frames.restartAt(tick);
   }
 
@@ -138,18 +209,24 @@ final class Recording {
     generation = Long.MAX_VALUE;
   }
 
-  private void releaseEntries(NavigableMap<Long, OutputSpill.Entry> entries, long endTick) {
-    while (!entries.isEmpty() && entries.firstEntry().getValue().output().endTick() <= endTick) {
-      spill.releaseEntry(entries.pollFirstEntry().getValue());
+  private void releaseEntries(NavigableMap<Long, Spilled> entries, long endTick) {
+    while (!entries.isEmpty()
+        && entries.firstEntry().getValue().entry().output().endTick() <= endTick) {
+      spill.releaseEntry(entries.pollFirstEntry().getValue().entry());
     }
   }
 
-  private @Nullable Output findOutput(long tick) {
-    if (tick >= frames.getFirstTick()) {
-      return tick < frames.getEndTick() ? copyOutput(tick) : null;
-    }
-    Map.Entry<Long, OutputSpill.Entry> entry = spilled.floorEntry(tick);
-    return entry == null ? null : entry.getValue().output();
+  private Output findOutput(long tick) {
+    return tick >= frames.getFirstTick()
+        ? copyOutput(tick)
+        : spilled.floorEntry(tick).getValue().entry().output();
+  }
+
+  private int findChecksum(long tick) {
+    Frame frame = new Frame();
+    return frames.readFrame(tick, frame)
+        ? frame.getChecksum(0)
+        : spilled.floorEntry(tick).getValue().checksum();
   }
 
   private Output copyOutput(long tick) {
