@@ -41,6 +41,29 @@ class RevertTest {
   }
 
   @Test
+  void undoesAnIncreaseOfAResetCountButNoDecrease() {
+    TestNetwork.Component dispatcher = cluster.network.getComponent("control-0");
+    dispatcher.type = "breaker-dispatcher";
+    dispatcher.params.put("reset_count", "2");
+    cluster.applyChange("dispatcher");
+    dispatcher.params.put("reset_count", "10");
+    cluster.applyChange("increase");
+    cluster.submitRevert("undo-increase", "increase", false);
+    cluster.awaitState("undo-increase", ChangeState.APPLIED);
+    assertThat(cluster.getComponent("control-0").spec().definition().params())
+        .containsEntry("reset_count", "2");
+
+    dispatcher.params.clear();
+    filter.version = "2";
+    cluster.applyChange("decrease");
+    cluster.submitRevert("undo-decrease", "decrease", false);
+    cluster.awaitState("undo-decrease", ChangeState.APPLIED);
+
+    assertThat(cluster.getComponent("control-0").spec().definition().params()).isEmpty();
+    assertThat(cluster.getComponent("filter-0").spec().definition().version()).isEqualTo("1");
+  }
+
+  @Test
   void keepsLaterEditsOfTheSameComponent() {
     TestNetwork.Component control = cluster.network.getComponent("control-0");
     cluster.network.addComponent("guard", "filter-0");

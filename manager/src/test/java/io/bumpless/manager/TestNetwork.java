@@ -19,6 +19,7 @@ final class TestNetwork {
   /** The editable fields of one component. */
   static final class Component {
     final SortedMap<String, String> params = new TreeMap<>();
+    String type = "probe";
     String version = "1";
     String artifactSha256;
     List<String> inputs;
@@ -70,7 +71,7 @@ final class TestNetwork {
                 new ComponentSpec(
                     new ComponentDefinition(
                         name,
-                        "probe",
+                        component.type,
                         component.artifactSha256,
                         component.version,
                         component.inputs,

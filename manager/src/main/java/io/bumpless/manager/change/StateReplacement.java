@@ -93,7 +93,10 @@ final class StateReplacement {
       case RESTORE -> resolveRestorePoint(desired.savedStates(), revert.revertedId(), network);
     }
     if (diff.isEmpty() && sizesByComponent.isEmpty() && refusals.isEmpty()) {
-      refusals.add("the running network has none of the edits of " + revert.revertedId());
+      refusals.add(
+          "the running network has none of the edits of "
+              + revert.revertedId()
+              + " that a revert undoes");
     }
   }
 

@@ -7,6 +7,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.FormatTwoReversal;
 import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.model.plan.ResetCounts;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.SavedStateId;
@@ -186,7 +187,7 @@ public final class ClusterState {
               .selectEntries(Set.copyOf(change.submission().selectedNames()))
               .withoutTimingEdit();
     }
-    return remaining.revertIn(running);
+    return ResetCounts.removeIncreases(running, remaining.revertIn(running));
   }
 
   public void applyEntry(long index, LogEntry entry) {
