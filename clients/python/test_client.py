@@ -8,8 +8,8 @@ from pathlib import Path
 from unittest import mock
 
 from bumpless import Listener, SubstationClient, wire
+from bumpless.connection import CYCLE
 from bumpless.credential import Credential
-
 RATE_HZ = 20
 DEADLINE_US = 100_000
 CURRENT_TICK = 1_000
@@ -27,6 +27,25 @@ class CredentialTest(unittest.TestCase):
             credential.reload_files()
             credential.adopt_candidate()
         self.assertEqual(credential.revoked_serials, set(b"12"))
+
+
+class LocationTest(unittest.TestCase):
+    def test_accepts_a_lower_version_only_after_most_gateways_have_reconnected(self) -> None:
+        self.enterContext(mock.patch("bumpless.client.Credential"))
+        gateways = {f"gateway-{index}": ("", 0) for index in range(3)}
+        client = SubstationClient("sub-1", gateways, Path(), Listener(), rate_hz=RATE_HZ, deadline_ms=100)
+        connections = [client._connections[gateway, CYCLE] for gateway in gateways]
+
+        def receive_reply(*fields: object) -> None:
+            client._handle_reply(connections[0], wire.Reader(wire.encode_value((wire.REPLY, *fields))))
+
+        receive_reply(wire.LOCATIONS, 50, [], ["sub-1"])
+        for connection, expected_group_id in zip(connections, (None, GROUP_ID)):
+            connection.connection_count = 2
+            client._queried_connections.clear()
+            receive_reply(wire.SESSION_STATUS, client._session_id, 0, 20, RATE_HZ)
+            receive_reply(wire.LOCATIONS, 20, [(GROUP_ID, list(gateways), ["sub-1"])], [])
+            self.assertEqual(client._group_id, expected_group_id)
 
 
 class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):

@@ -152,7 +152,9 @@ class SubstationClient:
         # The group's identifier is also the handle, so a handle never changes its meaning.
         self._group_id: int | None = None
         self._gateways_by_group_id: dict[int, list[str]] = {}
-        self._location_version = 0
+        self._location_version = self._generation = 0
+        # By gateway, the connection count when the location version was last reset.
+        self._initial_connection_counts = dict.fromkeys(gateways, 1)
         self._attached = asyncio.Event()
         self._queried_connections: set[Connection] = set()
         self._cycles: OrderedDict[int, _Cycle] = OrderedDict()
@@ -271,21 +273,30 @@ class SubstationClient:
         # Every input of an unknown session gets a status. A query for each would exceed the gateway's rate limit.
         if connection in self._queried_connections:
             return
+        self._reset_location_version_after_restart()
         if directory_version > self._location_version:
             self._queried_connections.add(connection)
             connection.send_request(wire.LOCATE, [self._substation])
         if connection in self._get_connections(self._group_id, CYCLE):
-            if generation == self._location_version:
+            if generation == self._generation:
                 self._attached.set()
             else:
                 self._queried_connections.add(connection)
                 self._send_attach(connection)
+
+    def _reset_location_version_after_restart(self) -> None:
+        """If most gateways have reconnected, the cluster may have restarted from older data, whose versions are lower."""
+        counts = {gateway: self._connections[gateway, CYCLE].connection_count for gateway in self._initial_connection_counts}
+        if 2 * sum(counts[gateway] > count for gateway, count in self._initial_connection_counts.items()) > len(counts):
+            self._initial_connection_counts = counts
+            self._location_version = 0
 
     def _handle_locations(self, reader: wire.Reader) -> None:
         version, group_count = reader.read_integer(), reader.read_integer()
         if version <= self._location_version:
             return
         self._location_version, self._group_id = version, None
+        self._generation += 1
         if group_count:
             self._group_id, gateways = reader.read_integer(), reader.read_strings()
             if missing := [gateway for gateway in gateways if (gateway, CYCLE) not in self._connections]:
@@ -298,7 +309,7 @@ class SubstationClient:
 
     def _send_attach(self, connection: Connection) -> None:
         binding = (self._group_id, self._group_id, self._substation)
-        connection.send_request(wire.ATTACH, self._session_id, self._location_version, [binding])
+        connection.send_request(wire.ATTACH, self._session_id, self._generation, [binding])
 
     def _handle_entry(self, entry: wire.ResultEntry) -> None:
         elapsed_us = self.get_elapsed_us(entry.tick)

@@ -26,6 +26,7 @@ class Connection:
     def __init__(self, gateway: str, address: tuple[str, int], traffic_class: int, credential: Credential) -> None:
         self.gateway = gateway
         self.traffic_class = traffic_class
+        self.connection_count = 0
         self._address = address
         self._credential = credential
         self._writer: asyncio.StreamWriter | None = None
@@ -57,6 +58,7 @@ class Connection:
                     reader, writer = await asyncio.open_connection(*self._address)
                     await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
                 self._writer = writer
+                self.connection_count += 1
                 logged_error_type = None
                 while True:
                     if body := await self._read_frame(reader):

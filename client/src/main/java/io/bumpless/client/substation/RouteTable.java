@@ -7,9 +7,11 @@ import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Environment;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ final class RouteTable {
   private final List<Route> routes = new ArrayList<>();
 
   private final List<String> addedNames = new ArrayList<>();
+
+  private final Set<GatewaySession> confirmedSessions = new HashSet<>();
+
+  /** Those that their gateway has lost since the location versions were last reset. */
+  private final Set<GatewaySession> lostSessions = new HashSet<>();
 
   RouteTable(
       Environment environment,
@@ -72,11 +79,12 @@ final class RouteTable {
         gateway, _ -> new GatewaySession(environment, gateway, sessionId));
   }
 
-  /** Asks {@code session} for the locations that are older than its {@code directoryVersion}. */
-  void refreshLocations(GatewaySession session, long directoryVersion) {
+  /** Asks {@code session} for the locations that are older than its directory version. */
+  void refreshLocations(GatewaySession session, SubstationReply.SessionStatus status) {
+    trackSessionLoss(session, status.generation());
     List<String> names = new ArrayList<>();
     for (Substation substation : substations.values()) {
-      if (substation.locationVersion < directoryVersion) {
+      if (substation.locationVersion < status.directoryVersion()) {
         names.add(substation.name);
       }
     }
@@ -125,6 +133,21 @@ final class RouteTable {
     addedNames.clear();
   }
 
+  /**
+   * If most gateways have lost their session, the cluster may have restarted from older data, whose
+   * versions are lower. The substations are then located as by a new client.
+   */
+  private void trackSessionLoss(GatewaySession session, long gatewayGeneration) {
+    if (gatewayGeneration != 0) {
+      confirmedSessions.add(session);
+    } else if (confirmedSessions.remove(session)
+        && lostSessions.add(session)
+        && 2 * lostSessions.size() > sessions.size()) {
+      lostSessions.clear();
+      substations.values().forEach(substation -> substation.locationVersion = 0);
+    }
+  }
+
   private void setLocation(
       String name, long version, @Nullable GroupLocation location, long unbindDelayUs) {
     Substation substation = substations.get(name);
@@ -133,7 +156,8 @@ final class RouteTable {
     }
     substation.locationVersion = version;
     Route route = substation.route;
-    if (route != null && (location == null || location.groupId() != route.group().groupId())) {
+    Group group = location == null ? null : getGroup(location);
+    if (route != null && (group == null || !route.group().isSameGroup(group))) {
       environment
           .scheduler()
           .schedule(
@@ -145,8 +169,8 @@ final class RouteTable {
                       .forEach(session -> session.removeBinding(route.binding())));
       substation.route = null;
     }
-    if (substation.route == null && location != null) {
-      substation.route = addRoute(substation, getGroup(location));
+    if (substation.route == null && group != null) {
+      substation.route = addRoute(substation, group);
     }
   }
 
@@ -160,8 +184,9 @@ final class RouteTable {
   }
 
   private Group getGroup(GroupLocation location) {
-    return groupsById.computeIfAbsent(
-        location.groupId(),
-        groupId -> new Group(groupId, location.gateways().stream().map(this::getSession).toList()));
+    Group group =
+        new Group(location.groupId(), location.gateways().stream().map(this::getSession).toList());
+    groupsById.put(group.groupId(), group);
+    return group;
   }
 }

@@ -12,7 +12,12 @@ final class Substation {
   record Route(Substation substation, SubstationRequest.Binding binding, Group group) {}
 
   /** An input group and the sessions with its gateways, which are fixed for the group's life. */
-  record Group(int groupId, List<GatewaySession> sessions) {}
+  record Group(int groupId, List<GatewaySession> sessions) {
+    /** Avoids the generated equals of records, whose first call would stall the event loop. */
+    boolean isSameGroup(Group other) {
+      return groupId == other.groupId && sessions.equals(other.sessions);
+    }
+  }
 
   /** Keeps deferred reports within a gateway's rate limit. */
   private static final int MAX_REPORTS_PER_BATCH = 200;

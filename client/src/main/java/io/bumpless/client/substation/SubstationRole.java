@@ -159,7 +159,7 @@ public final class SubstationRole implements Role {
     if (session.isAttached(status.generation())) {
       routes.sendDeferredReports(session);
     }
-    routes.refreshLocations(session, status.directoryVersion());
+    routes.refreshLocations(session, status);
   }
 
   private void reportResults() {

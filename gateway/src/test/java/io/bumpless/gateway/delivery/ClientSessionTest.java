@@ -3,6 +3,7 @@ package io.bumpless.gateway.delivery;
 import static io.bumpless.gateway.delivery.DeliveryFixture.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.client.substation.Command;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.client.substation.SensorInput;
@@ -10,6 +11,7 @@ import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ClientSessionTest {
@@ -63,5 +65,24 @@ class ClientSessionTest {
     fixture.runForSeconds(3);
 
     assertThat(delivery.getStatistics(GROUP_ID).lateCount()).isOne();
+  }
+
+  @Test
+  void locatesASubstationAfterTheClusterHasRestartedWithLowerVersions() {
+    DeliveryFixture restarted = new DeliveryFixture(1);
+    restarted.version = 50;
+    restarted.fedSubstations.add("c");
+    restarted.runForSeconds(2);
+
+    restarted.version = 20;
+    for (String gateway : DeliveryFixture.GATEWAYS) {
+      restarted.simulation.getNode(gateway).crash();
+      restarted.simulation.getNode(gateway).start();
+    }
+    restarted.runForSeconds(2);
+    restarted.addRevision(DeliveryFixture.TIMING, Map.of("a", 0, "b", 1, "c", 2));
+    restarted.runForSeconds(3);
+
+    assertThat(restarted.executedCommands).extracting(Command::substation).contains("c");
   }
 }

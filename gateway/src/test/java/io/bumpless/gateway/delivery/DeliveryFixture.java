@@ -58,7 +58,7 @@ final class DeliveryFixture implements SubstationListener {
   private final List<GatewayAssignment.EndedGroup> endedGroups = new ArrayList<>();
   final List<GatewayAssignment.EpochBarrier> barriers = new ArrayList<>();
   private final Map<String, EpochBarriers> barriersByGateway = new TreeMap<>();
-  private long version = 1;
+  long version = 1;
   private int sentCount;
   long cutTick;
 

@@ -1,0 +1,13 @@
+# Bug 224: clients keep their locations after a return to older data
+
+**Found by** a model that tested the clients. After the documented way back from an upgrade, running clients never served substations that were added
+later.
+
+**Cause.** Clients keep the locations with the highest version, and the version goes back with the managers' data.
+
+**Fix.** Once most gateways have lost the client's session, or its connection in Python, a client accepts any version again, as a new client does. A
+lower version from one gateway is no sufficient sign: a gateway with a stale disk reports one too, and a cluster that went back may report none.
+
+**Cost.** One more `Locate` after most gateways have restarted.
+
+**Test.** `ClientSessionTest.locatesASubstationAfterTheClusterHasRestartedWithLowerVersions` and `LocationTest` in `test_client.py`.
