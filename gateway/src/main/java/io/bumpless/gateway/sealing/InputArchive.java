@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps the segments of the seal log that no recovery needs any more, for operators who ask what a
@@ -87,10 +88,10 @@ public final class InputArchive implements InputHistory {
 
   @Override
   public long getFirstTick() {
-    if (!archivedSegments.isEmpty()) {
-      return archivedSegments.getFirst().firstTick;
-    }
-    return liveSegments.isEmpty() ? 0 : liveSegments.firstEntry().getValue().firstTick;
+    return Stream.concat(archivedSegments.stream(), liveSegments.values().stream())
+        .mapToLong(segment -> segment.firstTick)
+        .min()
+        .orElse(0);
   }
 
   /** Notes that the seal log has {@code sealed} at {@code position}. */

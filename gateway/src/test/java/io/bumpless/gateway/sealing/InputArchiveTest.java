@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +81,28 @@ class InputArchiveTest {
     assertThat(node.getStorage().list("inputs-")).hasSize(2);
   }
 
+  @Test
+  void firstTickIsThatOfALiveSegmentThatPrecedesACopy() {
+    node.execute(() -> log.getArchive().deleteExpiredSegments(Long.MAX_VALUE, 0));
+    node.execute(() -> appendRecord(GROUP_ID, 201, 1));
+    simulation.runFor(Duration.ofSeconds(1));
+    long expectedTick = log.getArchive().getFirstTick();
+
+    node.execute(
+        () ->
+            log.getArchive()
+                .storeRecords(Map.of(GROUP_ID, List.of(createRecord(300, 1))), () -> {}));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(readRecords(300, 301)).hasSize(1);
+    assertThat(log.getArchive().getFirstTick()).isPositive().isEqualTo(expectedTick);
+  }
+
+  private static SealRecord createRecord(long tick, int payload) {
+    return new SealRecord(
+        tick, new int[] {5}, new int[] {1}, new byte[] {(byte) payload}, null, null, 0);
+  }
+
   private void sealTick(long tick) {
     node.execute(
         () -> {
@@ -91,11 +114,9 @@ class InputArchiveTest {
   }
 
   private long appendRecord(int groupId, long tick, int payload) {
-    SealRecord sealed =
-        new SealRecord(
-            tick, new int[] {5}, new int[] {1}, new byte[] {(byte) payload}, null, null, 0);
     return log.append(
-        new SealLogEntry.Proposed(groupId, new GroupMessage.Proposal(Ballot.NONE, sealed)));
+        new SealLogEntry.Proposed(
+            groupId, new GroupMessage.Proposal(Ballot.NONE, createRecord(tick, payload))));
   }
 
   private List<SealRecord> readRecords(long firstTick, long endTick) {
