@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Rehearsal;
 import io.bumpless.protocol.SavedStateId;
-import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
@@ -13,12 +12,11 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,22 +38,15 @@ final class Replay {
   Replay(ReplicaServices services, RegionRunner live, int[] streamIds, long requestedTick) {
     this.live = live;
     this.requestedTick = requestedTick;
-    Deque<Replica> frontier = new ArrayDeque<>();
-    addIntermediates(streamIds, streamId -> listInputIds(live.getReplicas().get(streamId))).stream()
-        .map(live.getReplicas()::get)
-        .filter(Objects::nonNull)
-        .forEach(frontier::add);
-    while (!frontier.isEmpty()) {
-      Replica original = frontier.remove();
-      WorkerAssignment.ComponentPlan plan = original.getPlan();
-      if (replicas.putIfAbsent(plan.streamId(), new Replica(plan, services, null)) == null) {
-        listInputIds(original).stream()
-            .flatMap(streamId -> Stream.ofNullable(live.getReplicas().get(streamId)))
-            .filter(
-                producer ->
-                    !producer.getPlan().isExported()
-                        && !producer.retainsOutput(producer.getReplayTick()))
-            .forEach(frontier::add);
+    Map<Integer, Replica> originals = live.getReplicas();
+    for (int streamId :
+        selectStreams(
+            streamIds,
+            id -> listInputIds(originals.get(id)),
+            id -> lacksReplayInput(originals.get(id)))) {
+      Replica original = originals.get(streamId);
+      if (original != null) {
+        replicas.put(streamId, new Replica(original.getPlan(), services, null));
       }
     }
     runner = new RegionRunner(services, live.getPlan(), null, () -> {});
@@ -63,12 +54,27 @@ final class Replay {
   }
 
   /**
-   * Returns {@code streamIds} and the streams on a path between two of them. A fragment without
-   * those would wait for an input that is computed from its own output.
+   * Returns the smallest set that has {@code streamIds}, each unavailable input of a member, and
+   * the streams on a path between two members.
    */
-  static Set<Integer> addIntermediates(int[] streamIds, IntFunction<List<Integer>> listInputs) {
+  static Set<Integer> selectStreams(
+      int[] streamIds, IntFunction<List<Integer>> listInputs, IntPredicate isUnavailable) {
     Set<Integer> selectedIds = new TreeSet<>();
-    Arrays.stream(streamIds).forEach(selectedIds::add);
+    List<Integer> addedIds = Arrays.stream(streamIds).boxed().toList();
+    while (selectedIds.addAll(addedIds)) {
+      addIntermediates(selectedIds, listInputs);
+      addedIds =
+          selectedIds.stream()
+              .flatMap(streamId -> listInputs.apply(streamId).stream())
+              .filter(isUnavailable::test)
+              .toList();
+    }
+    return selectedIds;
+  }
+
+  /** A fragment without them would wait for an input that is computed from its own output. */
+  private static void addIntermediates(
+      Set<Integer> selectedIds, IntFunction<List<Integer>> listInputs) {
     Set<Integer> upstreamIds = new TreeSet<>();
     for (Deque<Integer> frontier = new ArrayDeque<>(selectedIds); !frontier.isEmpty(); ) {
       listInputs.apply(frontier.remove()).stream().filter(upstreamIds::add).forEach(frontier::add);
@@ -81,7 +87,12 @@ final class Replay {
                 && selectedIds.add(streamId);
       }
     }
-    return selectedIds;
+  }
+
+  private static boolean lacksReplayInput(@Nullable Replica producer) {
+    return producer != null
+        && !producer.getPlan().isExported()
+        && !producer.retainsOutput(producer.getReplayTick());
   }
 
   private static List<Integer> listInputIds(@Nullable Replica replica) {

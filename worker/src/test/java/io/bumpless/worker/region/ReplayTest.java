@@ -25,8 +25,23 @@ class ReplayTest {
             List.of(6));
 
     assertThat(
-            Replay.addIntermediates(
-                new int[] {2, 6}, streamId -> inputsByStream.getOrDefault(streamId, List.of())))
+            Replay.selectStreams(
+                new int[] {2, 6},
+                streamId -> inputsByStream.getOrDefault(streamId, List.of()),
+                _ -> false))
         .containsExactly(2, 3, 4, 6);
+  }
+
+  @Test
+  void includesTheComponentsBetweenARequestedOneAndItsUnavailableProducers() {
+    Map<Integer, List<Integer>> inputsByStream =
+        Map.of(2, List.of(1), 3, List.of(2, 5), 4, List.of(2, 3));
+
+    assertThat(
+            Replay.selectStreams(
+                new int[] {4},
+                streamId -> inputsByStream.getOrDefault(streamId, List.of()),
+                streamId -> streamId == 2 || streamId == 5))
+        .containsExactly(2, 3, 4, 5);
   }
 }
