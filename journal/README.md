@@ -312,7 +312,11 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 212: a migration copies large constants twice per component](bug-212-migration-copies-constants.md)
 - [Bug 213: one overrun makes the other components of its type late](bug-213-overrun-recreates-components.md)
 - [Bug 214: an election reopens an expired automatic revert period](bug-214-election-reopens-a-revert-period.md)
+- [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
+- [Bug 223: a revert releases a latched breaker](bug-223-revert-releases-breaker.md)
+- [Bug 224: clients keep their locations after a return to older data](bug-224-clients-keep-locations.md)
 - [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
 - [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
-- [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
+- [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
+- [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)

@@ -11,4 +11,4 @@ lower themselves. The same election took 2.1 s. Lowering every thread but Raft's
 **Cost.** Without real-time scheduling, a manager's start and event loop compete with cycles. On two cores of a loaded machine, the change
 of `smoke` missed 16 and 789 cycles, against 172 and 0 before. Four runs cannot tell that from noise.
 
-**Test.** `NodeJvmTest.startsAManagerAtNormalPriority`. It failed before the fix only without the permission, and shows the cause, not a lost election.
+**Test.** `NodeJvmTest.startsAManagerAtNormalPriorityWithoutRealTimePermission`. It failed before the fix only without the permission, and shows the cause, not a lost election.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
+import io.bumpless.runtime.host.ThreadPriority;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,14 +44,39 @@ class NodeJvmTest {
   }
 
   @Test
-  void startsAManagerAtNormalPriority() {
-    Member manager = new Member("manager", NodeRole.MANAGER, "zone", 0, "host", 7000, 7001, 7002);
+  void startsAManagerAtNormalPriorityWithoutRealTimePermission() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    List<String> command = new ArrayList<>(List.of("prlimit", "--rtprio=0"));
+    if (System.getProperty("user.name").equals("root")) {
+      command.addAll(List.of("setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"));
+    }
+    command.addAll(
+        List.of(
+            java,
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            ManagerCommandPrinter.class.getName()));
 
-    List<String> command =
-        NodeJvm.createCommand(
-            new ClusterDirectory(Path.of("cluster")), manager, List.of(manager), List.of());
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
-    assertThat(command.getFirst()).endsWith("/java");
+    assertThat(process.waitFor()).as(output).isZero();
+    assertThat(output.lines()).endsWith("isRealTimePermitted=false", java);
+  }
+
+  /** Prints the program with which this process would start a manager. */
+  static final class ManagerCommandPrinter {
+    private ManagerCommandPrinter() {}
+
+    static void main() {
+      Member manager = new Member("manager", NodeRole.MANAGER, "zone", 0, "host", 7000, 7001, 7002);
+      List<String> command =
+          NodeJvm.createCommand(
+              new ClusterDirectory(Path.of("cluster")), manager, List.of(manager), List.of());
+      System.out.println("isRealTimePermitted=" + ThreadPriority.isRealTimePermitted());
+      System.out.println(command.getFirst());
+    }
   }
 
   private static long parseFlag(String flags, String name) {
