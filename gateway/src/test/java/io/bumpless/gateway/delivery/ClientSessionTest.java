@@ -71,6 +71,7 @@ class ClientSessionTest {
   void locatesASubstationAfterTheClusterHasRestartedWithLowerVersions() {
     DeliveryFixture restarted = new DeliveryFixture(1);
     restarted.version = 50;
+    restarted.addRevision(DeliveryFixture.TIMING, Map.of("a", 0, "b", 1));
     restarted.fedSubstations.add("c");
     restarted.runForSeconds(2);
 
