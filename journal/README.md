@@ -320,3 +320,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
 - [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
+- [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)

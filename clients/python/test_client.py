@@ -88,6 +88,17 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0.5 / RATE_HZ)
             self.assertEqual(self.listener.enter_fail_safe.call_count, expected_count)
 
+    async def test_client_that_only_receives_waits_for_the_ticks_before_a_shorter_deadline(self) -> None:
+        self.addCleanup(asyncio.create_task(self.client.serve_forever()).cancel)
+        output = wire.Output(wire.PRESENT, epoch=1, provenance=0, payload=b"open")
+        self.client._handle_entry(wire.ResultEntry(GROUP_ID, CURRENT_TICK, 20 * DEADLINE_US, None, output))
+        self.client._handle_entry(wire.ResultEntry(GROUP_ID, CURRENT_TICK + 10, DEADLINE_US, None, None))
+        for elapsed_tick_count, expected_count in ((43, 0), (44, 1)):
+            self.set_clock(CURRENT_TICK + elapsed_tick_count)
+            for _ in range(3):
+                await asyncio.sleep(0.5 / RATE_HZ)
+            self.assertEqual(self.listener.enter_fail_safe.call_count, expected_count)
+
     async def test_client_that_only_receives_counts_a_gap_that_ends_before_its_deadline(self) -> None:
         for tick, expected_count in ((CURRENT_TICK, 0), (CURRENT_TICK + 3, 0), (CURRENT_TICK + 7, 1)):
             with mock.patch("time.time_ns", return_value=tick * 10**9 // RATE_HZ):

@@ -145,7 +145,8 @@ class SubstationClient:
         }
         self._listener = _GuardedListener(listener)
         self._rate_hz = rate_hz
-        self._deadline_us = int(deadline_ms * 1000)
+        self._deadline_us = self._previous_deadline_us = int(deadline_ms * 1000)
+        self._deadline_change_tick = 0
         self._fail_safe_miss_count = fail_safe_miss_count
         self._instance_id = secrets.randbits(63)
         self._session_id = wire.HASH_SESSION_PREFIX << 32 | secrets.randbits(32)
@@ -246,10 +247,14 @@ class SubstationClient:
     async def _watch_commands(self) -> None:
         """Enter fail-safe when the commands of a client that only receives stop."""
         while not self._has_sent_input:
-            is_silent = self.get_elapsed_us(self._executed_tick + self._fail_safe_miss_count) > self._deadline_us
-            if is_silent and self._executed_tick >= 0:
+            ticks = range(self._executed_tick + 1, self._executed_tick + 1 + self._fail_safe_miss_count)
+            if self._executed_tick >= 0 and all(map(self._is_overdue, reversed(ticks))):
                 self._fail_safe.set_miss_count(self._fail_safe_miss_count)
             await asyncio.sleep(0.5 / self._rate_hz)
+
+    def _is_overdue(self, tick: int) -> bool:
+        deadline_us = self._previous_deadline_us if tick < self._deadline_change_tick else self._deadline_us
+        return self.get_elapsed_us(tick) > deadline_us
 
     def _get_connections(self, group_id: int | None, traffic_class: int) -> list[Connection]:
         return [self._connections[gateway, traffic_class] for gateway in self._gateways_by_group_id.get(group_id, [])]
@@ -315,6 +320,7 @@ class SubstationClient:
         elapsed_us = self.get_elapsed_us(entry.tick)
         if entry.deadline_us and entry.tick > self._answered_tick:
             if entry.deadline_us != self._deadline_us:
+                self._previous_deadline_us, self._deadline_change_tick = self._deadline_us, entry.tick
                 for tick in self._changed_ticks:
                     if tick >= entry.tick:
                         self._cycles[tick].deadline_us = entry.deadline_us

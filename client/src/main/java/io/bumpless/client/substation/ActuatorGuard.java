@@ -3,6 +3,7 @@ package io.bumpless.client.substation;
 import io.bumpless.client.substation.SubstationListener.WithholdReason;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** Keeps unsafe commands from one substation's actuators, and decides when it is in fail-safe. */
 final class ActuatorGuard {
@@ -39,7 +40,7 @@ final class ActuatorGuard {
       reportDuplicate(command);
     } else {
       // No command of an earlier tick can be executed after this one.
-      checkSilence(command.tick() - 1);
+      checkSilence(_ -> command.tick() - 1);
       executedTick = command.tick();
       listener.executeCommand(command);
       if (!hasSentInput) {
@@ -90,14 +91,14 @@ final class ActuatorGuard {
   }
 
   /**
-   * For a substation that only receives: counts the ticks after its last command, up to {@code
-   * overdueTick}, as missed.
+   * For a substation that only receives: counts the ticks after its last command, as missed, up to
+   * the tick that {@code getOverdueTick} returns for the first of them.
    */
-  void checkSilence(long overdueTick) {
+  void checkSilence(LongUnaryOperator getOverdueTick) {
     if (!hasSentInput
         && executedTick >= 0
         && missCount < failSafeMissCount
-        && overdueTick - executedTick >= failSafeMissCount) {
+        && getOverdueTick.applyAsLong(executedTick + 1) - executedTick >= failSafeMissCount) {
       missCount = failSafeMissCount;
       listener.enterFailSafe(substation);
     }

@@ -57,6 +57,11 @@ final class CycleTracker {
   private final InputHasher hasher = new InputHasher();
   private long newestAnsweredTick;
   private long newestDeadlineUs;
+
+  /** The deadline of the ticks before {@link #deadlineChangeTick}. */
+  private long previousDeadlineUs;
+
+  private long deadlineChangeTick;
   private int cycleCount;
   private int outstandingCount;
 
@@ -82,9 +87,14 @@ final class CycleTracker {
     return newestDeadlineUs + options.comparisonWindowUs();
   }
 
-  /** Returns the newest tick whose deadline has passed. */
-  long getOverdueTick() {
-    return options.timing().getTickAt(environment.clock().getUnixUs() - newestDeadlineUs - 1);
+  /** Returns the newest tick up to which the deadlines from {@code firstTick} on have passed. */
+  long getOverdueTick(long firstTick) {
+    long unixUs = environment.clock().getUnixUs();
+    long overdueTick = options.timing().getTickAt(unixUs - newestDeadlineUs - 1);
+    long previousOverdueTick = options.timing().getTickAt(unixUs - previousDeadlineUs - 1);
+    return Math.max(firstTick, previousOverdueTick + 1) < deadlineChangeTick
+        ? Math.min(overdueTick, previousOverdueTick)
+        : overdueTick;
   }
 
   /** Sends an input. Returns false if its cycle already has a different one. */
@@ -124,6 +134,8 @@ final class CycleTracker {
     if (entry.tick() > newestAnsweredTick && entry.deadlineUs() != 0) {
       newestAnsweredTick = entry.tick();
       if (newestDeadlineUs != entry.deadlineUs()) {
+        previousDeadlineUs = newestDeadlineUs;
+        deadlineChangeTick = entry.tick();
         newestDeadlineUs = entry.deadlineUs();
         ticks.tailMap(entry.tick()).values().forEach(later -> setDeadline(later, newestDeadlineUs));
       }

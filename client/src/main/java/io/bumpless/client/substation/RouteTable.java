@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The client's substations, the groups that serve them, and its sessions with their gateways. */
@@ -111,8 +112,8 @@ final class RouteTable {
   }
 
   /** See {@link ActuatorGuard#checkSilence}. */
-  void checkSilence(long overdueTick) {
-    substations.values().forEach(substation -> substation.guard.checkSilence(overdueTick));
+  void checkSilence(LongUnaryOperator getOverdueTick) {
+    substations.values().forEach(substation -> substation.guard.checkSilence(getOverdueTick));
   }
 
   void sendDeferredReports(GatewaySession attached) {

@@ -163,7 +163,7 @@ public final class SubstationRole implements Role {
   }
 
   private void reportResults() {
-    routes.checkSilence(tracker.getOverdueTick());
+    routes.checkSilence(tracker::getOverdueTick);
     tracker.reportResults();
   }
 

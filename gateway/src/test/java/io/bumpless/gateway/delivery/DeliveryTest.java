@@ -129,6 +129,23 @@ class DeliveryTest {
   }
 
   @Test
+  void substationThatOnlyReceivesWaitsForTheTicksBeforeAShorterDeadline() {
+    Map<String, Integer> commandStreamIds = Map.of("a", 0, "b", 1);
+    fixture.fedSubstations.remove("b");
+    fixture.executeOnClient(client -> client.addSubstation("b"));
+    fixture.addRevision(new Timing(20, 2_000_000, 40_000), commandStreamIds);
+    fixture.runForSeconds(2);
+
+    fixture.addRevision(TIMING, commandStreamIds);
+    getNode("worker").crash();
+    fixture.runForSeconds(1);
+    assertThat(fixture.events).doesNotContain("enter b");
+
+    fixture.runForSeconds(2);
+    assertThat(fixture.events).containsOnlyOnce("enter b");
+  }
+
+  @Test
   void countsEachCycleOnceThroughRestartsAndEmptyDisks() {
     long failureTick =
         fixture.addRevision(TIMING, Map.of("a", 0, "b", ScriptedWorker.FAILING_STREAM_ID));
