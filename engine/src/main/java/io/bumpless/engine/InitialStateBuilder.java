@@ -1,6 +1,10 @@
 package io.bumpless.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.binding.TablePlan;
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
@@ -8,11 +12,12 @@ import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.StoredTable;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Fills a new state from the component's initializers. */
 final class InitialStateBuilder extends StateBuilder {
   private final Instance instance;
-  private List<TableOrigin> origins = List.of();
+  private @Nullable TablePlan plan;
   private int tableIndex;
   private long recordIndex;
 
@@ -28,7 +33,10 @@ final class InitialStateBuilder extends StateBuilder {
     }
     try {
       if (!isAllocated()) {
-        origins = instance.createComponent(ClassScope.THREAD).planInitialState();
+        plan =
+            new TablePlan(
+                instance.createComponent(ClassScope.THREAD), BoundComponent::planInitialState);
+        List<TableOrigin> origins = plan.getOrigins();
         long[] recordCounts = new long[origins.size()];
         Arrays.setAll(recordCounts, i -> origins.get(i).getRecordCount(0));
         allocateTables(new ImageHeader(instance.getLayout(), recordCounts, Backoff.NONE));
@@ -46,7 +54,7 @@ final class InitialStateBuilder extends StateBuilder {
   private void fillTable(long maxBytes) {
     StoredTable table = getTable(tableIndex);
     int recordBytes = table.getLayout().recordBytes();
-    RecordSource records = origins.get(tableIndex).openRecords(null);
+    RecordSource records = requireNonNull(plan).openRecords(tableIndex, null);
     byte[] batch = RecordSource.allocateBatch(table.getLayout());
     long remainingCount = table.getRecordCount() - recordIndex;
     long endIndex = recordIndex + Math.min(remainingCount, Math.ceilDiv(maxBytes, recordBytes));

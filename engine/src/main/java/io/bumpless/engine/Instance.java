@@ -57,7 +57,7 @@ public final class Instance {
 
   /**
    * Like the other overload, but shares static scratch space within {@code scope}. Unless that is
-   * PRIVATE, only one thread may advance a builder of {@link #createState}.
+   * PRIVATE or BACKGROUND, only one thread may advance a builder of {@link #createState}.
    */
   public Instance(
       ComponentCode code, ComponentDefinition definition, Timing timing, ClassScope scope) {
@@ -101,6 +101,7 @@ public final class Instance {
     this.definition = definition;
     component = BoundComponent.create(typeFactory, scope, definition, timing);
     component.enableLog();
+    component.prepareSpareObjects();
     checkGrowableTables(component.getLayout());
     profile = component.createProfile();
     definitionHash = computeHash(definition);
@@ -254,8 +255,9 @@ public final class Instance {
 
   /** Returns another component object of this definition, for another thread or a fork. */
   BoundComponent createComponent(ClassScope componentScope) {
+    boolean keepsScope = scope == ClassScope.PRIVATE || scope == ClassScope.BACKGROUND;
     return BoundComponent.create(
-        typeFactory, scope == ClassScope.PRIVATE ? scope : componentScope, definition, timing);
+        typeFactory, keepsScope ? scope : componentScope, definition, timing);
   }
 
   StateLayout getLayout() {

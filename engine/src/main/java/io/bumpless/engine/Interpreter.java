@@ -2,6 +2,7 @@ package io.bumpless.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.ComponentDefinition;
@@ -203,7 +204,8 @@ public final class Interpreter implements AutoCloseable {
 
   private Instance loadInstance(ComponentDefinition definition, Timing timing) {
     try {
-      return new Instance(codeProvider.apply(definition), definition, timing);
+      return new Instance(
+          codeProvider.apply(definition), definition, timing, ClassScope.BACKGROUND);
     } catch (ComponentException e) {
       throw new ComponentException("component " + definition.name() + ": " + e.getMessage(), e);
     }

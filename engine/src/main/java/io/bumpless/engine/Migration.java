@@ -3,7 +3,7 @@ package io.bumpless.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.binding.RecordException;
-import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.binding.TablePlan;
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.memory.ReferenceCounted;
 import io.bumpless.engine.migration.Pass;
@@ -192,17 +192,20 @@ public final class Migration extends ReferenceCounted implements TableSet.WriteO
 
   private void plan() {
     try {
-      List<TableOrigin> background =
-          successor.createComponent(ClassScope.PRIVATE).planMigration(source.getLayout());
-      List<TableOrigin> foreground =
-          successor.createComponent(ClassScope.PRIVATE).planMigration(source.getLayout());
-      for (int i = 0; i < background.size(); i++) {
-        converters.add(
-            new TableConverter(background.get(i), foreground.get(i), source, initialRecordCounts));
+      TablePlan background = createPlan();
+      TablePlan foreground = background.isThreadSafe() ? background : createPlan();
+      for (int i = 0; i < background.getOrigins().size(); i++) {
+        converters.add(new TableConverter(background, foreground, i, source, initialRecordCounts));
       }
       pass = new Pass(source, converters, initialRecordCounts);
     } catch (ComponentException e) {
       refusal = e.getMessage();
     }
+  }
+
+  private TablePlan createPlan() {
+    return new TablePlan(
+        successor.createComponent(ClassScope.MIGRATION),
+        component -> component.planMigration(source.getLayout()));
   }
 }

@@ -53,6 +53,7 @@ public final class BoundComponent {
   private Component component;
   private volatile Declarations declarations;
   private LeakDetector leakDetector = new LeakDetector();
+  private @Nullable SpareObjects spareObjects;
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
   private long stepTick;
@@ -94,6 +95,35 @@ public final class BoundComponent {
     pooledClasses = PooledClasses.findClasses(ownType);
     component = callWithSetupBudget("", () -> ownType.create(declarations));
     layout = callWithSetupBudget("", declarations::finish);
+  }
+
+  /** Returns another object of this definition, in {@code copy} of its classes. */
+  BoundComponent createInCopy(PooledClasses copy) {
+    return create(_ -> copy.copyType(type), scope, definition, timing);
+  }
+
+  /** Creates the objects that steps switch to while another step holds this one's classes. */
+  public void prepareSpareObjects() {
+    if (pooledClasses == null) {
+      return;
+    }
+    try {
+      for (PooledClasses copy : pooledClasses.listPreparedCopies(scope)) {
+        if (!copy.equals(pooledClasses)) {
+          getSpareObjects().addObject(copy, createObject(copy.copyType(type)));
+        }
+      }
+    } catch (OutOfMemoryError _) {
+      // The component runs without them.
+    }
+  }
+
+  ClassScope getScope() {
+    return scope;
+  }
+
+  @Nullable PooledClasses getPooledClasses() {
+    return pooledClasses;
   }
 
   public ComponentDefinition getDefinition() {
@@ -207,16 +237,33 @@ public final class BoundComponent {
     if (pooledClasses == null) {
       return null;
     }
+    if (spareObjects != null) {
+      spareObjects.refreshObjects();
+    }
     PooledClasses acquired = pooledClasses.acquireCopy(scope);
     if (!acquired.equals(pooledClasses)) {
       try {
-        recreateComponent(acquired.copyType(type));
+        switchCopy(pooledClasses, acquired);
       } catch (RuntimeException | Error e) {
         acquired.release();
         throw e;
       }
     }
     return acquired;
+  }
+
+  private void switchCopy(PooledClasses source, PooledClasses target) {
+    ComponentObject spare = getSpareObjects().removeObject(target);
+    ComponentObject previous = new ComponentObject(type, component, declarations, leakDetector);
+    setObject(spare != null ? spare : createObject(target.copyType(type)));
+    getSpareObjects().addObject(source, previous);
+  }
+
+  private SpareObjects getSpareObjects() {
+    if (spareObjects == null) {
+      spareObjects = new SpareObjects();
+    }
+    return spareObjects;
   }
 
   private static void releaseClasses(@Nullable PooledClasses acquired) {
@@ -266,6 +313,7 @@ public final class BoundComponent {
     if (pooledClasses != null) {
       pooledClasses.removeFromPool();
     }
+    spareObjects = null;
     ComponentType previousType = type;
     recreateComponent(ComponentCode.reloadType(type));
     RetainedMemory.releaseStaticFields(previousType);
@@ -273,20 +321,26 @@ public final class BoundComponent {
 
   /** Fields are scratch space by contract, so a new object computes the same outputs. */
   private void recreateComponent(ComponentType newType) {
-    SortedMap<String, Double> metrics = readMetrics();
-    component =
-        LargeStack.callOrRepeat(
-            () -> {
-              Declarations repeated = new Declarations(this, definition);
-              Component created = callWithSetupBudget("", () -> newType.create(repeated));
-              repeated.finish();
-              repeated.restoreMetrics(metrics);
-              declarations = repeated;
-              return created;
-            });
-    type = newType;
-    pooledClasses = PooledClasses.findClasses(newType);
-    leakDetector = new LeakDetector();
+    setObject(createObject(newType));
+  }
+
+  private ComponentObject createObject(ComponentType newType) {
+    return LargeStack.callOrRepeat(
+        () -> {
+          Declarations repeated = new Declarations(this, definition);
+          Component created = callWithSetupBudget("", () -> newType.create(repeated));
+          repeated.finish();
+          return new ComponentObject(newType, created, repeated, new LeakDetector());
+        });
+  }
+
+  private void setObject(ComponentObject object) {
+    object.declarations().restoreMetrics(readMetrics());
+    type = object.type();
+    component = object.component();
+    declarations = object.declarations();
+    leakDetector = object.leakDetector();
+    pooledClasses = PooledClasses.findClasses(type);
   }
 
   long getStepTick() {

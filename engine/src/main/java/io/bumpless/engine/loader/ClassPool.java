@@ -1,6 +1,7 @@
 package io.bumpless.engine.loader;
 
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 
@@ -39,6 +40,10 @@ final class ClassPool {
     var _ = created.tryAcquire();
     copies.addLast(created);
     return created;
+  }
+
+  List<PooledClasses> listCopies(int maxCount) {
+    return copies.stream().limit(maxCount).toList();
   }
 
   void removeCopy(PooledClasses copy) {

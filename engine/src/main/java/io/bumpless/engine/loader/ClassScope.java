@@ -11,6 +11,17 @@ public enum ClassScope {
   /** The objects that rehearsals step. Each step acquires its {@link PooledClasses}. */
   REHEARSAL,
 
+  /** The objects that convert a live state. Each batch acquires its {@link PooledClasses}. */
+  MIGRATION,
+
+  /** The objects of shadow runs and offline replays. Each call waits for their one copy. */
+  BACKGROUND,
+
   /** The objects that the calling thread creates. No other thread may use them. */
-  THREAD
+  THREAD;
+
+  /** The event loop needs a second copy while an overrunning step or a lane holds the first. */
+  int getPreparedCopyCount() {
+    return this == LIVE || this == MIGRATION ? 2 : 1;
+  }
 }

@@ -1,5 +1,11 @@
 package io.bumpless.engine.loader;
 
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -14,7 +20,24 @@ public final class HeapGuard {
 
   private static final ScopedValue<Boolean> IS_GUARDED = ScopedValue.newInstance();
 
+  private static final Set<Reference<SoftReference<?>>> SOFT_REFERENCES =
+      ConcurrentHashMap.newKeySet();
+  private static final ReferenceQueue<SoftReference<?>> COLLECTED_REFERENCES =
+      new ReferenceQueue<>();
+
   private HeapGuard() {}
+
+  /** Returns a reference that is cleared before this guard, or the JVM, refuses an allocation. */
+  public static <T> SoftReference<T> createSoftReference(T referent) {
+    for (Reference<?> collected = COLLECTED_REFERENCES.poll();
+        collected != null;
+        collected = COLLECTED_REFERENCES.poll()) {
+      SOFT_REFERENCES.remove(collected);
+    }
+    SoftReference<T> reference = new SoftReference<>(referent);
+    SOFT_REFERENCES.add(new WeakReference<>(reference, COLLECTED_REFERENCES));
+    return reference;
+  }
 
   /**
    * Runs {@code call}. Its component code gets an {@link OutOfMemoryError} before an allocation for
@@ -29,12 +52,29 @@ public final class HeapGuard {
       return;
     }
     System.gc();
+    if (sizeBytes > getAvailableBytes() && clearSoftReferences()) {
+      System.gc();
+    }
     long availableBytes = getAvailableBytes();
     if (sizeBytes > availableBytes) {
       throw new OutOfMemoryError(
           "cannot allocate sizeBytes=%d: the worker's heap has availableBytes=%d"
               .formatted(sizeBytes, Math.max(availableBytes, 0)));
     }
+  }
+
+  /** Returns true if there was one to clear. */
+  private static boolean clearSoftReferences() {
+    boolean hasCleared = false;
+    for (Reference<SoftReference<?>> entry : SOFT_REFERENCES) {
+      SOFT_REFERENCES.remove(entry);
+      SoftReference<?> reference = entry.get();
+      if (reference != null) {
+        reference.clear();
+        hasCleared = true;
+      }
+    }
+    return hasCleared;
   }
 
   private static long getAvailableBytes() {

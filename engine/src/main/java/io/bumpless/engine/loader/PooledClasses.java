@@ -1,14 +1,16 @@
 package io.bumpless.engine.loader;
 
 import io.bumpless.sdk.ComponentType;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of a type's classes, whose static scratch space one step at a time may use. */
 public final class PooledClasses {
   private final ClassPool pool;
   private final ClassLoader loader;
-  private final AtomicBoolean isAcquired = new AtomicBoolean();
+  private final Semaphore permit = new Semaphore(1, true);
+  private volatile boolean isRemoved;
 
   PooledClasses(ClassPool pool, ClassLoader loader) {
     this.pool = pool;
@@ -22,16 +24,33 @@ public final class PooledClasses {
         : null;
   }
 
-  /** Acquires and returns this copy, or another one if a concurrent step has acquired this one. */
+  /**
+   * Acquires and returns this copy, or another one if a concurrent step has acquired this one. Only
+   * the BACKGROUND scope waits instead.
+   */
   public PooledClasses acquireCopy(ClassScope scope) {
+    if (scope == ClassScope.BACKGROUND) {
+      acquire();
+      return this;
+    }
     if (scope == ClassScope.LIVE) {
       pool.recordLiveStep();
     }
     return tryAcquire() ? this : pool.acquireCopy();
   }
 
+  /** Waits for this copy, so the event loop must not call it. */
+  public void acquire() {
+    permit.acquireUninterruptibly();
+  }
+
   public void release() {
-    isAcquired.set(false);
+    permit.release();
+  }
+
+  /** Returns the copies in which a user of {@code scope} needs objects before its first call. */
+  public List<PooledClasses> listPreparedCopies(ClassScope scope) {
+    return pool.listCopies(scope.getPreparedCopyCount());
   }
 
   /** Returns a new object of the class of {@code type} in this copy. */
@@ -41,11 +60,16 @@ public final class PooledClasses {
 
   /** Gives this copy to no further component. */
   public void removeFromPool() {
+    isRemoved = true;
     pool.removeCopy(this);
   }
 
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
   boolean tryAcquire() {
-    return isAcquired.compareAndSet(false, true);
+    return permit.tryAcquire();
   }
 
   ClassLoader getLoader() {

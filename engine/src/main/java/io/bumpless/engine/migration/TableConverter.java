@@ -2,6 +2,7 @@ package io.bumpless.engine.migration;
 
 import io.bumpless.engine.binding.RecordException;
 import io.bumpless.engine.binding.TableOrigin;
+import io.bumpless.engine.binding.TablePlan;
 import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableLayout;
@@ -20,15 +21,19 @@ public final class TableConverter {
   private final byte[] backgroundBatch;
   private final byte[] foregroundBatch;
 
-  /** Takes the same origin from two component objects, one for each thread. */
+  /** Takes the plans that the two threads use. */
   public TableConverter(
-      TableOrigin background, TableOrigin foreground, TableSet source, long[] sourceRecordCounts) {
-    origin = foreground;
+      TablePlan background,
+      TablePlan foreground,
+      int tableIndex,
+      TableSet source,
+      long[] sourceRecordCounts) {
+    origin = foreground.getOrigins().get(tableIndex);
     TableLayout layout = origin.getLayout();
     int sourceIndex = origin.getSourceIndex();
     StoredTable sourceTable = sourceIndex < 0 ? null : source.getTable(sourceIndex);
-    backgroundRecords = background.openRecords(sourceTable);
-    foregroundRecords = foreground.openRecords(sourceTable);
+    backgroundRecords = background.openRecords(tableIndex, sourceTable);
+    foregroundRecords = foreground.openRecords(tableIndex, sourceTable);
     batchRecordCount = RecordSource.getBatchRecordCount(layout);
     backgroundBatch = RecordSource.allocateBatch(layout);
     foregroundBatch = RecordSource.allocateBatch(layout);

@@ -2,17 +2,21 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.bumpless.engine.Instance;
+import io.bumpless.engine.Migration;
 import io.bumpless.engine.State;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Metric;
 import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,10 +26,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rehearsal or shadow run creates and steps components while the live one is in a step. */
 class ScratchIsolationTest {
+  private static final int CREATED_BYTES = 4 << 20;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
   /** Outputs its version, by way of a scratch array. */
   public abstract static class ScratchType implements ComponentType {
     abstract byte[] getScratch();
@@ -189,10 +195,15 @@ class ScratchIsolationTest {
 
   @Test
   void concurrentLiveStepsShareNoScratchSpace() throws IOException {
-    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepScratch.class));
+    stepConcurrently(ComponentCode.loadJar(TestJars.createJar(StepScratch.class)), ClassScope.LIVE);
+  }
+
+  private static void stepConcurrently(ComponentCode code, ClassScope scope) {
     List<CompletableFuture<Void>> runs = new ArrayList<>();
     for (String version : List.of("1", "2", "3", "4")) {
-      Instance instance = createLiveInstance(code, version);
+      Instance instance =
+          new Instance(
+              code, TestJars.defineComponent("scratch", version), new Timing(20, 0, 0), scope);
       runs.add(
           CompletableFuture.runAsync(
               () -> {
@@ -255,7 +266,6 @@ class ScratchIsolationTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: each migration has two copies of the classes, with all their constants")
   void migrationsShareAFewCopies() throws IOException {
     ComponentCode code =
         ComponentCode.loadJar(TestJars.createJar(PlanCounter.class, CountingComponent.class));
@@ -284,26 +294,74 @@ class ScratchIsolationTest {
 
     @Override
     public Component create(Setup setup) {
-      byte[] count = {'0'};
+      // Allocates more than the tests allow for a step.
+      byte[] count = new byte[CREATED_BYTES];
+      Metric steps = setup.declareMetric("steps");
       return step -> {
-        SCRATCH[0] = ++count[0];
+        steps.add(1);
+        SCRATCH[0] = (byte) ('0' + ++count[0]);
         step.getOutput().allocate(1).setBytes(0, SCRATCH, 0, 1);
       };
     }
   }
 
   @Test
-  @ExpectedToFail("Bug 213: an overrunning step makes the other components be created again")
   void overrunningStepRecreatesNoOtherComponent() throws IOException {
     ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepCounter.class));
     Instance other = createLiveInstance(code, "1");
-    TestJars.runTextStep(other, 0);
+    List<PooledClasses> copies = listCopies(code, ClassScope.LIVE);
+    StringBuilder stepCounts = new StringBuilder();
+    Value output = new Value();
+    try (State state = other.createState().runToCompletion()) {
+      other.step(state, 0, new Value[0], output);
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+      for (int tick = 1; tick <= 4; tick++) {
+        PooledClasses overrunning = copies.get((tick - 1) % 2);
+        overrunning.acquire();
+        other.step(state, tick, new Value[0], output);
+        overrunning.release();
+        stepCounts.append((char) output.copyPayload()[0]);
+      }
 
-    var _ =
-        Objects.requireNonNull(
-                PooledClasses.findClasses(code.createType("scratch", ClassScope.LIVE)))
-            .acquireCopy(ClassScope.LIVE);
+      assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(CREATED_BYTES);
+    }
+    assertThat(stepCounts).as("steps of the two objects").hasToString("1223");
+    assertThat(other.getMetrics()).containsEntry("steps", 5.0);
+  }
 
-    assertThat(TestJars.runTextStep(other, 1)).isEqualTo("2");
+  @Test
+  void conversionPlansNothingWhileAnotherThreadConverts() throws IOException {
+    ComponentCode code =
+        ComponentCode.loadJar(TestJars.createJar(PlanCounter.class, CountingComponent.class));
+    Instance successor = createLiveInstance(code, "2");
+    List<PooledClasses> copies = listCopies(code, ClassScope.MIGRATION);
+    try (State state = createLiveInstance(code, "1").createState().runToCompletion();
+        Migration first = successor.startMigration(state);
+        Migration second = successor.startMigration(state)) {
+      first.advance(0);
+      second.advance(0);
+      copies.getFirst().acquire();
+      Value output = new Value();
+      try (State migrated = first.runToCompletion()) {
+        successor.step(migrated, 0, new Value[0], output);
+      }
+
+      assertThat(output.copyPayload()).as("plans in the second copy").containsExactly(2);
+    }
+  }
+
+  @Test
+  void concurrentShadowStepsShareOneCopyButNoScratchSpace() throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepScratch.class));
+    List<PooledClasses> copies = listCopies(code, ClassScope.BACKGROUND);
+
+    stepConcurrently(code, ClassScope.BACKGROUND);
+
+    assertThat(copies.getFirst().listPreparedCopies(ClassScope.LIVE)).hasSize(1);
+  }
+
+  private static List<PooledClasses> listCopies(ComponentCode code, ClassScope scope) {
+    return Objects.requireNonNull(PooledClasses.findClasses(code.createType("scratch", scope)))
+        .listPreparedCopies(scope);
   }
 }

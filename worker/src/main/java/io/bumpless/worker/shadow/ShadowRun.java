@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.shadow.ShadowComponent;
 import io.bumpless.engine.shadow.ShadowNetwork;
 import io.bumpless.model.ShadowReport;
@@ -98,7 +99,7 @@ final class ShadowRun {
         .codeCache()
         .submit(
             member.definition(),
-            code -> new Instance(code, member.definition(), plan.timing()),
+            code -> new Instance(code, member.definition(), plan.timing(), ClassScope.BACKGROUND),
             outcome -> {
               switch (outcome) {
                 case Outcome.Success<Instance>(Instance instance) ->
