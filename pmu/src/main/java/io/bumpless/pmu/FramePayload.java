@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * Encodes a frame as a sensor payload of little-endian doubles. Each PMU contributes its quality,
  * frequency, rate of change of frequency, the angle and magnitude of each phasor, its analog values
- * and its digital words.
+ * and its digital words. A {@link QualityMarker} follows them all for each range of flagged PMUs.
  *
  * <p>Components address these values by index, so the layout is fixed. If the device's
  * configuration changes, each channel is found by its identity, and one that is gone or ambiguous
@@ -87,20 +87,22 @@ public final class FramePayload {
   public byte[] encodeFrame(DataFrame frame) {
     List<Number> values = new ArrayList<>();
     int[] stationIndexes = findStations(frame);
-    boolean followsGoodStation = false;
+    List<QualityMarker> markers = new ArrayList<>();
     for (int index = 0; index < layout.size(); index++) {
       DataFrame.Station station =
           stationIndexes[index] < 0 ? ABSENT_STATION : frame.stations().get(stationIndexes[index]);
       int quality = getQuality(frame.timeQuality(), station.status());
+      int startIndex = values.size();
       values.add(quality);
-      // An aggregator reads one quality per row, so it would take these values for good.
-      boolean isHidden = quality != 0 && followsGoodStation;
-      followsGoodStation |= quality == 0;
-      addValues(layout.get(index), isHidden ? ABSENT_STATION : station, values);
+      addValues(layout.get(index), station, values);
+      if (quality != 0) {
+        new QualityMarker(quality, startIndex, values.size()).appendTo(markers);
+      }
     }
-    byte[] payload = new byte[values.size() * Double.BYTES];
+    byte[] payload = new byte[(values.size() + markers.size()) * Double.BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
     values.forEach(value -> buffer.putDouble(value.doubleValue()));
+    markers.forEach(marker -> buffer.putLong(marker.encodeBits()));
     return payload;
   }
 
@@ -116,10 +118,6 @@ public final class FramePayload {
       switch (expected.channels().get(channel).kind()) {
         case VOLTAGE, CURRENT -> {
           DataFrame.Phasor phasor = index < 0 ? ABSENT_PHASOR : station.phasors().get(index);
-          // Concentrators fill in zeros for an offline PMU, which would look like a fault.
-          if (phasor.magnitude() == 0 && (station.status() & STATUS_DATA_ERROR_MASK) != 0) {
-            phasor = ABSENT_PHASOR;
-          }
           values.add(phasor.angleDegrees());
           values.add(phasor.magnitude());
         }

@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,7 +69,7 @@ class FramePayloadTest {
         new FramePayload(FramePayload.getLayout(decodeFrame("North", "Vbus", 0, 50, 1)));
 
     assertThat(decodeValues(payload.encodeFrame(decodeFrame("South", "Vbus", 0, 50, 1))))
-        .isEqualTo(parseNumbers("1 NaN NaN NaN NaN"));
+        .isEqualTo(parseNumbers("1 NaN NaN NaN NaN NaN"));
   }
 
   @ParameterizedTest
@@ -79,30 +81,42 @@ class FramePayloadTest {
         .isEqualTo(expectedHz);
   }
 
-  @Test
-  void flaggedValuesOfASecondPmuAreAbsent() {
-    DataFrame.Station good = decodeFrame("North", "Vbus", 0, 50, 1).stations().getFirst();
-    var offline =
-        new DataFrame.Station(good.identity(), 0x8000, good.phasors(), 50, 0, List.of(), List.of());
-    DataFrame frame = new DataFrame(1, 0, 0, 0, List.of(good, offline));
-
-    assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
-        .isEqualTo(parseNumbers("0 50 0 0 1 1 NaN NaN NaN NaN"));
-    frame = new DataFrame(1, 0, 0, 0, List.of(offline, good, offline));
-    assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
-        .isEqualTo(parseNumbers("1 50 0 0 1 0 50 0 0 1 1 NaN NaN NaN NaN"));
-  }
-
   @ParameterizedTest
-  @CsvSource({"0x8000, 1 50 0 NaN NaN", "0, 0 50 0 0 0"})
-  void zerosWithADataErrorAreAbsent(int status, String expectedValues) {
+  @CsvSource({
+    "0, 0 50 0 0 0, ''",
+    "0x8000, 1 50 0 0 0, 7ffb510000000005",
+    "0 0x8000, 0 50 0 0 0 1 50 0 0 0, 7ffb51000050000a",
+    "0x2000 0x2000 0x8000, 2 50 0 0 0 2 50 0 0 0 1 50 0 0 0, 7ffb52000000000a 7ffb510000a0000f",
+    "0x8000 0 0x8000, 1 50 0 0 0 0 50 0 0 0 1 50 0 0 0, 7ffb510000000005 7ffb510000a0000f"
+  })
+  void flaggedValuesAreKeptAndMarked(
+      String statuses, String expectedValues, String expectedMarkers) {
     DataFrame.Station dead = decodeFrame("North", "Vbus", 0, 50, 0).stations().getFirst();
-    var station =
-        new DataFrame.Station(dead.identity(), status, dead.phasors(), 50, 0, List.of(), List.of());
-    DataFrame frame = new DataFrame(1, 0, 0, 0, List.of(station));
+    List<DataFrame.Station> stations =
+        Stream.of(statuses.split(" ", -1))
+            .map(
+                status ->
+                    new DataFrame.Station(
+                        dead.identity(),
+                        Integer.decode(status),
+                        dead.phasors(),
+                        50,
+                        0,
+                        List.of(),
+                        List.of()))
+            .toList();
+    DataFrame frame = new DataFrame(1, 0, 0, 0, stations);
 
-    assertThat(decodeValues(new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame)))
-        .isEqualTo(parseNumbers(expectedValues));
+    byte[] payload = new FramePayload(FramePayload.getLayout(frame)).encodeFrame(frame);
+
+    double[] values = decodeValues(payload);
+    assertThat(values).startsWith(parseNumbers(expectedValues));
+    assertThat(
+            Arrays.stream(values, parseNumbers(expectedValues).length, values.length)
+                .filter(Double::isNaN)
+                .mapToObj(marker -> Long.toHexString(Double.doubleToRawLongBits(marker)))
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(expectedMarkers);
   }
 
   private static DataFrame decodeFrame(

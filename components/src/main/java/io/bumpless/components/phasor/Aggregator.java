@@ -67,7 +67,7 @@ final class Aggregator implements Component {
             index,
             magnitudePu * Math.cos(angle),
             magnitudePu * Math.sin(angle),
-            readQuality(row));
+            readQuality(row, angleColumns[index]));
       } else {
         PhasorFrame.setPhasor(
             frame, index, 0, 0, row.isPresent() ? Quality.DATA_ERROR : Quality.MISSING);
@@ -79,14 +79,18 @@ final class Aggregator implements Component {
     median.clear();
     for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
       Input row = step.getInput(inputIndex);
-      if (readQuality(row) == Quality.GOOD) {
+      if (readQuality(row, column) == Quality.GOOD) {
         median.add(readColumn(row, column));
       }
     }
     return median.computeValue();
   }
 
-  private int readQuality(Input row) {
+  private int readQuality(Input row, int column) {
+    return readQualityColumn(row) | QualityMarkers.readQuality(row, column);
+  }
+
+  private int readQualityColumn(Input row) {
     if (qualityColumn == NO_COLUMN) {
       return Quality.GOOD;
     }

@@ -9,11 +9,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.bumpless.testkit.ComponentHarness;
 import io.bumpless.testkit.TestDefinition;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtectionTest {
   private static final byte[] NORMAL = encodeLongs(0);
@@ -157,14 +158,24 @@ class ProtectionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 192: without quality_column, a PMU's flagged values count as good")
   void aggregatorWithoutAQualityColumnFlagsAPmuInTestMode() {
     TestDefinition definition =
         TestDefinition.ofBuiltIn("phasor-aggregator")
-            .setParameter("columns", List.of(3))
-            .setParameter("bases", List.of(120));
+            .setParameter("columns", List.of(3, 8, 13))
+            .setParameter("bases", List.of(120, 120, 120))
+            .setParameter("frequency_column", 1)
+            .setParameter("rocof_column", 7);
+    // The adapter's payload for a PMU in test mode, a good one and an unsynchronized one.
+    byte[] payload =
+        ByteBuffer.allocate(17 * Double.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(encodeDoubles(1, 45, 0, 0, 60, 0, 50, 0.25, 0, 120, 2, 50, 0, 0, 30))
+            .putLong(0x7ffb510000000005L)
+            .putLong(0x7ffb520000a0000fL)
+            .array();
     try (ComponentHarness harness = new ComponentHarness(definition)) {
-      assertThat(decodeDoubles(harness.step(encodeDoubles(1, 50, 0, 0, 60)))[4]).isNotZero();
+      assertThat(decodeDoubles(harness.step(payload)))
+          .isEqualTo(new double[] {Double.NaN, 0.25, 0.5, 0, 1, 1, 0, 0, 0.25, 0, 2});
     }
   }
 

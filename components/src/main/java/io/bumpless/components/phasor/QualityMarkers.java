@@ -1,0 +1,30 @@
+package io.bumpless.components.phasor;
+
+import io.bumpless.sdk.ReadableBytes;
+
+/**
+ * Reads the NaNs at the end of a sensor row that give a range of its columns a quality. The PMU
+ * adapter appends them, so its flags count without a parameter. See docs/pmu.md for the format.
+ */
+final class QualityMarkers {
+  private static final long PREFIX = 0x7FFB5;
+  private static final int INDEX_BITS = 20;
+  private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
+  private static final int QUALITY_SHIFT = 2 * INDEX_BITS;
+  private static final int PREFIX_SHIFT = QUALITY_SHIFT + 4;
+
+  private QualityMarkers() {}
+
+  static int readQuality(ReadableBytes row, int column) {
+    for (int index = row.getSizeBytes() / Long.BYTES - 1; index >= 0; index--) {
+      long word = row.getLong(index * Long.BYTES);
+      if (word >>> PREFIX_SHIFT != PREFIX) {
+        break;
+      }
+      if (column >= ((word >>> INDEX_BITS) & INDEX_MASK) && column < (word & INDEX_MASK)) {
+        return (int) (word >>> QUALITY_SHIFT) & Quality.SENSOR_MASK;
+      }
+    }
+    return Quality.GOOD;
+  }
+}

@@ -1,0 +1,26 @@
+package io.bumpless.pmu;
+
+import java.util.List;
+
+/**
+ * A NaN whose bits give a range of a payload's values their quality. An aggregator takes any row of
+ * doubles, and could otherwise not know that it is a PMU's, or where each PMU's values start.
+ */
+record QualityMarker(int quality, int startIndex, int endIndex) {
+  private static final long PREFIX = 0x7FFB5L << 44;
+  private static final int INDEX_BITS = 20;
+
+  /** Extends the last of {@code markers} instead, if it is adjacent and has the same quality. */
+  void appendTo(List<QualityMarker> markers) {
+    boolean isExtension =
+        !markers.isEmpty()
+            && markers.getLast().endIndex == startIndex
+            && markers.getLast().quality == quality;
+    markers.add(
+        isExtension ? new QualityMarker(quality, markers.removeLast().startIndex, endIndex) : this);
+  }
+
+  long encodeBits() {
+    return PREFIX | (long) quality << (2 * INDEX_BITS) | (long) startIndex << INDEX_BITS | endIndex;
+  }
+}
