@@ -1,5 +1,8 @@
 package org.example.library;
 
+import io.bumpless.sdk.ReadableBytes;
+import java.nio.DoubleBuffer;
+
 /** A library, by its package, that has static scratch space. */
 public final class Buffers {
   private static final double[] SCRATCH = new double[1];
@@ -8,6 +11,16 @@ public final class Buffers {
 
   public static double[] getScratch() {
     return SCRATCH;
+  }
+
+  public static double readValue(ReadableBytes source) {
+    source.getDoubles(0, SCRATCH, 0, 1);
+    return SCRATCH[0];
+  }
+
+  public static double readValue(DoubleBuffer source) {
+    source.get(SCRATCH);
+    return SCRATCH[0];
   }
 
   public static double addValue(double value) {

@@ -10,6 +10,7 @@ import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
@@ -63,6 +64,7 @@ final class CallTransform implements CodeTransform {
     switch (element) {
       case InvokeInstruction call -> emitCall(code, call);
       case InvokeDynamicInstruction call -> emitDynamicCall(code, call);
+      case FieldInstruction field -> JdkSubstitutions.emitFieldConversion(code.with(field), field);
       default -> {
         if (!isCompact || !(followsConstant || element instanceof NewObjectInstruction)) {
           emitAllocationCharge(code, element);

@@ -5,6 +5,8 @@ import java.nio.FloatBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.text.DateFormat;
+import java.text.Format;
+import java.text.MessageFormat;
 import java.text.SimpleDateFormat;
 import java.time.Clock;
 import java.time.Duration;
@@ -32,6 +34,8 @@ import java.util.stream.Gatherer;
  * JdkSubstitutions} inserts.
  */
 public final class DeterministicCalls {
+  private static final int CENTURY_START_YEAR = 1950;
+
   private DeterministicCalls() {}
 
   public static long currentTimeMillis() {
@@ -78,7 +82,7 @@ public final class DeterministicCalls {
   @SuppressWarnings("JavaUtilDate")
   public static DateFormat fixCentury(DateFormat format) {
     if (format instanceof SimpleDateFormat simple) {
-      simple.set2DigitYearStart(Date.from(Instant.parse("1950-01-01T00:00:00Z")));
+      simple.set2DigitYearStart(Date.from(Instant.parse(CENTURY_START_YEAR + "-01-01T00:00:00Z")));
     }
     return format;
   }
@@ -86,6 +90,15 @@ public final class DeterministicCalls {
   public static <T, R> Gatherer<T, ?, R> mapSequentially(
       int unusedConcurrency, Function<? super T, ? extends R> mapper) {
     return Gatherer.ofSequential((_, element, output) -> output.push(mapper.apply(element)));
+  }
+
+  public static MessageFormat fixNestedCenturies(MessageFormat message) {
+    for (Format format : message.getFormats()) {
+      if (format instanceof DateFormat dateFormat) {
+        fixCentury(dateFormat);
+      }
+    }
+    return message;
   }
 
   public static long drawSeed() {
@@ -98,6 +111,16 @@ public final class DeterministicCalls {
 
   public static RandomGenerator createGenerator(String algorithm) {
     return RandomGeneratorFactory.of(algorithm).create(drawSeed());
+  }
+
+  /** SecureRandom only adds {@code seed} to the entropy of its machine. */
+  public static RandomGenerator createSeededGenerator(
+      RandomGeneratorFactory<?> factory, byte[] seed) {
+    if (factory.isStochastic()) {
+      throw new UnsupportedOperationException(
+          "random algorithm " + factory.name() + " is not deterministic");
+    }
+    return factory.create(seed);
   }
 
   public static double drawDouble() {
@@ -163,12 +186,14 @@ public final class DeterministicCalls {
   }
 
   /**
-   * Sets the locale and time zone of the process. The JDK reads them in too many places, several of
-   * them internal, to replace each call.
+   * Sets the locale, time zone and century of the process. The JDK reads them in too many places,
+   * several of them internal, to replace each call.
    */
   static void setProcessDefaults() {
     Locale.setDefault(Locale.US);
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    JdkFields.setStaticInt(
+        JdkFields.findField(Date.class, "defaultCenturyStart"), CENTURY_START_YEAR);
   }
 
   private static CallEnvironment getEnvironment() {

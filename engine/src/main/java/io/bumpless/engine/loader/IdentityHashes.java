@@ -19,7 +19,7 @@ public final class IdentityHashes {
   }
 
   /** {@code Enum.hashCode} is final, but returns this field once it is not 0. */
-  private static final Field ENUM_HASH = findEnumHashField();
+  private static final Field ENUM_HASH = JdkFields.findField(Enum.class, "hash");
 
   private IdentityHashes() {}
 
@@ -55,13 +55,5 @@ public final class IdentityHashes {
 
   private static int computeEnumHash(Enum<?> constant) {
     return constant.name().hashCode() | Integer.MIN_VALUE;
-  }
-
-  private static Field findEnumHashField() {
-    try {
-      return Enum.class.getDeclaredField("hash");
-    } catch (NoSuchFieldException e) {
-      throw new InternalError("java.lang.Enum of this JDK has no field named hash", e);
-    }
   }
 }

@@ -24,8 +24,29 @@ final class JdkFields {
       bindMethod("staticFieldBase", Object.class, Field.class);
   private static final MethodHandle PUT_OBJECT =
       bindMethod("putObject", void.class, Object.class, long.class, Object.class);
+  private static final MethodHandle PUT_INT =
+      bindMethod("putInt", void.class, Object.class, long.class, int.class);
 
   private JdkFields() {}
+
+  static Field findField(Class<?> type, String name) {
+    try {
+      return type.getDeclaredField(name);
+    } catch (NoSuchFieldException e) {
+      throw new InternalError(type.getName() + " of this JDK has no field named " + name, e);
+    }
+  }
+
+  static void setStaticInt(Field field, int value) {
+    try {
+      PUT_INT.invokeExact(
+          (Object) GET_STATIC_BASE.invokeExact(field),
+          (long) GET_STATIC_OFFSET.invokeExact(field),
+          value);
+    } catch (Throwable e) {
+      throw toError(field, e);
+    }
+  }
 
   /** Sets the static reference field {@code field} to null, even if it is final. */
   static void clearStaticField(Field field) {

@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -33,6 +34,10 @@ final class JdkSubstitutions {
 
   private static final Class<?> CALLS = DeterministicCalls.class;
   private static final Class<?> COLLECTIONS = OrderedCollections.class;
+
+  /** The lists of what the JDK supports, up to their result type. */
+  private static final String CATALOGS =
+      "[\\w/]+\\.((getA|a)vailable(Locales|IDs|Currencies|CalendarTypes)|all)\\(I?\\)";
 
   private static final List<Rule> RULES =
       List.of(
@@ -69,6 +74,14 @@ final class JdkSubstitutions {
           new Rule(
               "(nio.charset.Charset.aliases|util.Locale.getISOCountries\\(L)",
               convertResult(COLLECTIONS, "sortSet")),
+          new Rule(
+              CATALOGS + "\\[",
+              (code, call) -> {
+                MethodReference.emitStaticCall(code.with(call), COLLECTIONS, "sortCatalogArray");
+                code.checkcast(call.typeSymbol().returnType());
+              }),
+          new Rule(CATALOGS + "Ljava/util/Set", convertResult(COLLECTIONS, "sortCatalogSet")),
+          new Rule(CATALOGS + "Ljava/util/stream", convertResult(COLLECTIONS, "sortCatalogStream")),
           // Identity hashes
           new Rule("lang.System.identityHashCode", replaceWith(IdentityHashes.class, "getHash")),
           new Rule("lang.Object.hashCode", JdkSubstitutions::emitHashCode),
@@ -85,6 +98,7 @@ final class JdkSubstitutions {
               "util.(Gregorian)?Calendar.getInstance", convertResult(CALLS, "setCalendarTime")),
           new Rule("util.GregorianCalendar.<init>\\([L)]", passNewObject("setCalendarTime")),
           new Rule("text.SimpleDateFormat.<init>", passNewObject("fixCentury")),
+          new Rule("text.MessageFormat.(<init>|applyPattern)", passNewObject("fixNestedCenturies")),
           new Rule("text.(Simple)?DateFormat.get\\w*Instance", convertResult(CALLS, "fixCentury")),
           new Rule(
               "time.Clock.tick(Millis|Seconds|Minutes)",
@@ -99,6 +113,9 @@ final class JdkSubstitutions {
           new Rule(
               "util.((Splittable)?Random.<init>|random.RandomGeneratorFactory.create)\\(\\)",
               supplyArgument("drawSeed")),
+          new Rule(
+              "util.random.RandomGeneratorFactory.create\\(\\[B",
+              replaceWith(CALLS, "createSeededGenerator")),
           new Rule("util.random.RandomGenerator.getDefault", replaceWith(CALLS, "createRandom")),
           new Rule(
               "util.random.RandomGenerator(\\$\\w+)?\\.of\\(",
@@ -157,6 +174,14 @@ final class JdkSubstitutions {
         : Optional.empty();
   }
 
+  /** Emits what follows a read of {@code field}, whose value is on the stack. */
+  static void emitFieldConversion(CodeBuilder code, FieldInstruction field) {
+    if (field.name().equalsString("SHORT_IDS")
+        && field.owner().asInternalName().startsWith("java/time/")) {
+      MethodReference.emitStaticCall(code, COLLECTIONS, "sortMap");
+    }
+  }
+
   private static Optional<Substitution> matchRules(MethodReference method) {
     String text = method + method.descriptor();
     return RULES.stream()
@@ -181,7 +206,10 @@ final class JdkSubstitutions {
     return (code, call) -> MethodReference.emitStaticCall(code.with(call), owner, name);
   }
 
-  /** Calls a constructor, and then {@code name} with the object. Its result is dropped. */
+  /**
+   * Calls a constructor or a void method, and then {@code name} with the object. Its result is
+   * dropped.
+   */
   private static Substitution passNewObject(String name) {
     return (code, call) -> {
       int[] slots = storeArguments(code, call);

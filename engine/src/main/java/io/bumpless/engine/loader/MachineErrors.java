@@ -22,7 +22,9 @@ public final class MachineErrors {
 
   /** Returns true if {@code thrown} says that the JVM, and not component code, has failed. */
   public static boolean isMachineError(Throwable thrown) {
-    if (!(thrown instanceof VirtualMachineError)) {
+    // The constructor of a subclass can throw its object before that is marked.
+    if (!(thrown instanceof VirtualMachineError)
+        || thrown.getClass().getClassLoader() instanceof InstrumentingClassLoader) {
       return false;
     }
     if (thrown.getClass() == OutOfMemoryError.class

@@ -2,8 +2,10 @@ package io.bumpless.engine.loader;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.random.RandomGeneratorFactory;
 import java.util.stream.Collector;
+import java.util.stream.Stream;
 
 /**
  * Replaces {@code Set.of}, {@code Map.of} and their relatives, whose iteration order the JDK
@@ -19,6 +23,13 @@ import java.util.stream.Collector;
  * that {@link JdkSubstitutions} inserts.
  */
 public final class OrderedCollections {
+  private static final Comparator<Object> CATALOG_ORDER =
+      Comparator.comparing(
+          entry ->
+              entry instanceof RandomGeneratorFactory<?> factory
+                  ? factory.name()
+                  : entry.toString());
+
   private OrderedCollections() {}
 
   public static Set<Object> createSet(Object[] elements) {
@@ -61,6 +72,19 @@ public final class OrderedCollections {
 
   public static Map<Object, Object> sortMap(Map<String, ?> valuesByName) {
     return copyMap(new TreeMap<>(valuesByName));
+  }
+
+  public static Object[] sortCatalogArray(Object[] entries) {
+    Arrays.sort(entries, CATALOG_ORDER);
+    return entries;
+  }
+
+  public static Set<Object> sortCatalogSet(Set<?> entries) {
+    return new LinkedHashSet<>(Arrays.asList(sortCatalogArray(entries.toArray())));
+  }
+
+  public static Stream<?> sortCatalogStream(Stream<?> entries) {
+    return entries.sorted(CATALOG_ORDER);
   }
 
   /** Replaces the finisher of {@code toUnmodifiableSet} or {@code toUnmodifiableMap}. */

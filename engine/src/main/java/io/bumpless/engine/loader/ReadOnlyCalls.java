@@ -1,5 +1,6 @@
 package io.bumpless.engine.loader;
 
+import java.lang.constant.MethodTypeDesc;
 import java.util.regex.Pattern;
 
 /** Lists the methods of the JDK and the SDK that are known not to modify an operand. */
@@ -42,7 +43,19 @@ final class ReadOnlyCalls {
           """);
 
   private static final Pattern FIRST_ARGUMENT_WRITERS =
-      compile("java/util/(Arrays|Collections)\\.(fill|sort|setAll) | .*\\.toArray");
+      compile(
+          """
+          java/util/(Arrays|Collections)\\.(fill|sort|setAll|shuffle|reverse|swap|rotate|copy|addAll|replaceAll)
+          | .*\\.toArray
+          """);
+
+  /** These fill their array argument. */
+  private static final Pattern ARRAY_FILLERS =
+      compile(
+          """
+          io/bumpless/sdk/\\w+\\.(get|read)\\w* | java/nio/\\w+Buffer\\.get | java/io/\\w+\\.read\\w*
+          | java/lang/\\w+\\.(getChars|getBytes|toChars) | java/util/(random/)?[\\w$]+\\.nextBytes
+          """);
 
   private static final Pattern COPY_FACTORIES = compile(".*\\.(clone|copyOf\\w*|toArray|stream)");
 
@@ -65,6 +78,9 @@ final class ReadOnlyCalls {
 
   /** Returns true if {@code callee} is known to modify its argument at {@code index}. */
   static boolean writesArgument(MethodReference callee, int index) {
+    if (matches(ARRAY_FILLERS, callee)) {
+      return MethodTypeDesc.ofDescriptor(callee.descriptor()).parameterType(index).isArray();
+    }
     return callee.name().equals("arraycopy")
         ? index == 2
         : index == 0 && matches(FIRST_ARGUMENT_WRITERS, callee);

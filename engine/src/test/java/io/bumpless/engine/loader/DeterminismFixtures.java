@@ -10,15 +10,19 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.text.DateFormat;
+import java.text.MessageFormat;
+import java.text.ParsePosition;
 import java.text.SimpleDateFormat;
 import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collections;
+import java.util.Currency;
 import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.HexFormat;
@@ -32,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGeneratorFactory;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,6 +75,20 @@ final class DeterminismFixtures {
 
   private static final class SlackBus extends Bus {}
 
+  private static final class BufferFullError extends OutOfMemoryError {
+    private static final long serialVersionUID = 1;
+
+    BufferFullError() {
+      super("buffer is full");
+    }
+
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+    public Throwable fillInStackTrace() {
+      throw this;
+    }
+  }
+
   /** Outputs the value of the expression that its version names, as text. */
   public static final class ExpressionType implements ComponentType {
     @Override
@@ -94,6 +113,7 @@ final class DeterminismFixtures {
     "DefaultCharset",
     "JavaTimeDefaultTimeZone",
     "JavaUtilDate",
+    "deprecation",
     "StringCaseLocaleUsage"
   })
   private static Object evaluateExpression(String name, int tick) {
@@ -143,6 +163,32 @@ final class DeterminismFixtures {
           Stream.of(new SimpleDateFormat("yy"), DateFormat.getInstance())
               .map(format -> ((SimpleDateFormat) format).get2DigitYearStart().toInstant())
               .toList();
+      case "parsedCentury" -> {
+        MessageFormat applied = new MessageFormat("");
+        applied.applyPattern("{0,date,yy}");
+        yield Stream.of(
+                new Date(Date.parse("6/1/49")),
+                new MessageFormat("{0,date,yy}").parse("49", new ParsePosition(0))[0],
+                applied.parse("49", new ParsePosition(0))[0])
+            .map(date -> ((Date) date).toInstant().atZone(ZoneOffset.UTC).getYear())
+            .toList();
+      }
+      case "catalogs" ->
+          Stream.of(
+                  ZoneId.SHORT_IDS.keySet().stream(),
+                  Currency.getAvailableCurrencies().stream(),
+                  Stream.of(Locale.getAvailableLocales()),
+                  Locale.availableLocales(),
+                  Stream.of(DateFormat.getAvailableLocales()),
+                  Stream.of(TimeZone.getAvailableIDs()),
+                  Calendar.getAvailableCalendarTypes().stream(),
+                  RandomGeneratorFactory.all().map(RandomGeneratorFactory::name))
+              .map(entries -> entries.map(Object::toString).toList())
+              .map(names -> names.equals(names.stream().sorted().toList()))
+              .toList();
+      case "secureRandom" ->
+          RandomGeneratorFactory.of("SecureRandom").create(new byte[8]).nextLong();
+      case "errorSubclass" -> throw new BufferFullError();
       case "storedClock" ->
           List.of(STORED_CLOCK.millis(), Clock.tickSeconds(ZoneOffset.UTC).millis());
       case "calendar" ->

@@ -37,6 +37,8 @@ class DeterminismTest {
         "storedClock | [2050, 2000]",
         "calendar | [2050, 2050, 2050]",
         "century | [1950-01-01T00:00:00Z, 1950-01-01T00:00:00Z]",
+        "parsedCentury | [2049, 2049, 2049]",
+        "catalogs | [true, true, true, true, true, true, true, true]",
         "staleView | 1",
         "nestedContent | 0",
         "locale | [1.5, I, Thu Jan 01 00:00:02 UTC 1970, 2]",
@@ -58,7 +60,12 @@ class DeterminismTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"internalError, invalid input", "outOfMemoryError, queue is full"})
+  @CsvSource({
+    "internalError, invalid input",
+    "outOfMemoryError, queue is full",
+    "errorSubclass, buffer is full",
+    "secureRandom, SecureRandom is not deterministic"
+  })
   void errorThatComponentCodeConstructsFailsOnlyTheStep(String expression, String expectedMessage) {
     assertThat(evaluateExpression(expression, 41)).contains(expectedMessage);
   }

@@ -6,6 +6,7 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import java.nio.ByteBuffer;
+import java.nio.DoubleBuffer;
 import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -295,6 +296,23 @@ class StaticScratchTest {
     @Override
     void run() {
       sum += Buffers.getScratch()[0]++;
+    }
+  }
+
+  public static final class WritesInLibraryBySdkCall extends Base {
+    @Override
+    public Component create(Setup setup) {
+      return step -> sum += Buffers.readValue(step.getInput(0));
+    }
+
+    @Override
+    void run() {}
+  }
+
+  public static final class WritesInLibraryByJdkCall extends Base {
+    @Override
+    void run() {
+      sum += Buffers.readValue(DoubleBuffer.allocate(1));
     }
   }
 
