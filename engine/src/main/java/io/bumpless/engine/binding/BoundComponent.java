@@ -1,10 +1,12 @@
 package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.IdentityHashes;
 import io.bumpless.engine.loader.PooledClasses;
 import io.bumpless.engine.loader.RetainedMemory;
 import io.bumpless.engine.state.StateLayout;
@@ -53,6 +55,8 @@ public final class BoundComponent {
   private Component component;
   private volatile Declarations declarations;
   private LeakDetector leakDetector = new LeakDetector();
+  private @Nullable AllocationHistory allocationHistory;
+  private boolean isRepeatingStep;
   private @Nullable SpareObjects spareObjects;
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
@@ -254,7 +258,8 @@ public final class BoundComponent {
 
   private void switchCopy(PooledClasses source, PooledClasses target) {
     ComponentObject spare = getSpareObjects().removeObject(target);
-    ComponentObject previous = new ComponentObject(type, component, declarations, leakDetector);
+    ComponentObject previous =
+        new ComponentObject(type, component, declarations, leakDetector, allocationHistory);
     setObject(spare != null ? spare : createObject(target.copyType(type)));
     getSpareObjects().addObject(source, previous);
   }
@@ -277,7 +282,29 @@ public final class BoundComponent {
     if (leakDetector.isCheckDue()) {
       releaseLeak();
     }
-    context.reset(tick, inputs, inputCount, log);
+    Throwable failure = callStepOnce(context, tables, tick, inputs, output);
+    long digest = IdentityHashes.computeAllocationDigest();
+    if (digest == IdentityHashes.NO_DIGEST || Failures.isExhaustion(failure)) {
+      return failure;
+    }
+    AllocationHistory history = requireNonNullElseGet(allocationHistory, AllocationHistory::new);
+    allocationHistory = history;
+    if (history.isRepetitionDue(digest)) {
+      tables.restartStep();
+      isRepeatingStep = true;
+      try {
+        failure = callStepOnce(context, tables, tick, inputs, output);
+      } finally {
+        isRepeatingStep = false;
+      }
+      history.recordRepetition(digest, IdentityHashes.computeAllocationDigest());
+    }
+    return failure;
+  }
+
+  private @Nullable Throwable callStepOnce(
+      StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+    context.reset(tick, inputs, inputCount, isRepeatingStep ? null : log);
     boundTables = tables;
     stepTick = tick;
     ExecutionBudget.armStep(wcetUs, seed, timing, context);
@@ -330,7 +357,7 @@ public final class BoundComponent {
           Declarations repeated = new Declarations(this, definition);
           Component created = callWithSetupBudget("", () -> newType.create(repeated));
           repeated.finish();
-          return new ComponentObject(newType, created, repeated, new LeakDetector());
+          return new ComponentObject(newType, created, repeated, new LeakDetector(), null);
         });
   }
 
@@ -340,7 +367,13 @@ public final class BoundComponent {
     component = object.component();
     declarations = object.declarations();
     leakDetector = object.leakDetector();
+    allocationHistory = object.allocationHistory();
     pooledClasses = PooledClasses.findClasses(type);
+  }
+
+  /** Returns true if the running step has already written its log lines and metrics. */
+  boolean isRepeatingStep() {
+    return isRepeatingStep;
   }
 
   long getStepTick() {

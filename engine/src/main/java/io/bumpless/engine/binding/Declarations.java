@@ -46,12 +46,14 @@ final class Declarations implements Setup {
   private boolean isFinished;
 
   /** Only the stepping thread writes the value. */
-  private static final class Gauge implements Metric {
+  private final class Gauge implements Metric {
     private volatile double value;
 
     @Override
     public void set(double value) {
-      this.value = value;
+      if (!owner.isRepeatingStep()) {
+        this.value = value;
+      }
     }
 
     @Override
