@@ -31,7 +31,7 @@ public sealed interface SubstationRequest extends Message {
    *
    * @param sessionId random, and different after each restart of the client
    * @param generation grows with each change of {@code bindings}. For a list that exceeds a frame,
-   *     -g adds {@code bindings} to a session of generation g - 1, which then has generation g
+   *     it is an encoded {@link io.bumpless.protocol.substation.AttachPart}
    */
   record Attach(long sessionId, long generation, List<Binding> bindings)
       implements SubstationRequest {}

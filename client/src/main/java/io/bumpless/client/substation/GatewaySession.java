@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.AttachPart;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
@@ -17,6 +18,9 @@ final class GatewaySession {
   /** A gateway without the session says so once per batch, but one attach repairs it. */
   private static final long ATTACH_INTERVAL_NS = 200_000_000;
 
+  /** Without inputs, an attach is repeated once a second. A gateway confirms one much sooner. */
+  private static final int MAX_UNCONFIRMED_ATTACH_COUNT = 5;
+
   private final Environment environment;
   private final String gateway;
   private final long sessionId;
@@ -24,11 +28,13 @@ final class GatewaySession {
   private final BatchBuffer inputs = new BatchBuffer();
   private final IntArrayList lateHandles = new IntArrayList();
 
-  /** The numbers just below it are left for the first parts of an attach. */
-  private long generation = RequestParts.MAX_COUNT;
-
+  private long generation = 1;
   private boolean isAttachDue = true;
   private long nextAttachNs;
+  private boolean hasAttachParts;
+
+  /** How often the attach was repeated since the gateway last confirmed one. */
+  private int unconfirmedAttachCount;
 
   GatewaySession(Environment environment, String gateway, long sessionId) {
     this.environment = environment;
@@ -38,23 +44,31 @@ final class GatewaySession {
 
   void addBinding(SubstationRequest.Binding binding) {
     bindingsByHandle.put(binding.handle(), binding);
-    generation += RequestParts.MAX_COUNT;
+    generation++;
     isAttachDue = true;
   }
 
   void removeBinding(SubstationRequest.Binding binding) {
     bindingsByHandle.remove(binding.handle());
-    generation += RequestParts.MAX_COUNT;
+    generation++;
     isAttachDue = true;
   }
 
   /** Takes the generation that the gateway has. Returns true if the session is attached again. */
   boolean checkGeneration(long gatewayGeneration) {
+    unconfirmedAttachCount = gatewayGeneration == generation ? 0 : unconfirmedAttachCount;
     if (gatewayGeneration == generation || environment.clock().getMonotonicNs() < nextAttachNs) {
       return false;
     }
+    unconfirmedAttachCount++;
     sendAttach();
     return true;
+  }
+
+  /** A gateway of an earlier release echoes a part's generation, or ignores the parts. */
+  boolean refusesAttachParts(long gatewayGeneration) {
+    return hasAttachParts
+        && (gatewayGeneration < 0 || unconfirmedAttachCount > MAX_UNCONFIRMED_ATTACH_COUNT);
   }
 
   boolean isAttached(long gatewayGeneration) {
@@ -115,11 +129,14 @@ final class GatewaySession {
     nextAttachNs = environment.clock().getMonotonicNs() + ATTACH_INTERVAL_NS;
     var parts =
         RequestParts.splitList(bindingsByHandle.values(), SubstationRequest.Binding::substation);
+    hasAttachParts = parts.size() > 1;
+    if (!hasAttachParts) {
+      sendRequest(new SubstationRequest.Attach(sessionId, generation, parts.getFirst()));
+      return;
+    }
     for (int index = 0; index < parts.size(); index++) {
-      long partGeneration = generation - parts.size() + 1 + index;
-      sendRequest(
-          new SubstationRequest.Attach(
-              sessionId, index == 0 ? partGeneration : -partGeneration, parts.get(index)));
+      long encoded = new AttachPart(generation, index, parts.size()).encodeGeneration();
+      sendRequest(new SubstationRequest.Attach(sessionId, encoded, parts.get(index)));
     }
   }
 }

@@ -8,9 +8,6 @@ import java.util.function.Function;
 
 /** Splits the lists of requests that name substations, so that each part fits into a frame. */
 final class RequestParts {
-  /** Exceeds the parts of the most substations with the longest names. */
-  static final int MAX_COUNT = 16;
-
   private static final int MAX_PART_BYTES = 2_000_000;
 
   /** A binding's handle and group, and the length of its name. */

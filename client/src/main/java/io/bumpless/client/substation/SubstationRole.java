@@ -155,6 +155,12 @@ public final class SubstationRole implements Role {
     GatewaySession session = routes.getSession(gateway);
     if (session.checkGeneration(status.generation())) {
       tracker.retransmitInputs();
+      if (session.refusesAttachParts(status.generation())) {
+        reportRejection(
+            gateway,
+            "the gateway does not confirm an Attach in several parts, which the names of this"
+                + " client's substations need; upgrade the gateway, or use several clients");
+      }
     }
     if (session.isAttached(status.generation())) {
       routes.sendDeferredReports(session);

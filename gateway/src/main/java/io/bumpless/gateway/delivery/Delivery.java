@@ -50,7 +50,7 @@ public final class Delivery {
       EpochBarriers barriers,
       Sealer sealer,
       ResultRetention retention) {
-    SessionTable sessions = new SessionTable(environment.transport(), environment.scheduler());
+    SessionTable sessions = new SessionTable(environment.transport(), environment);
     ResultLog log = new ResultLog(environment, retention, sealer.getInputHistory()::runWhenDurable);
     this.context =
         new DeliveryContext(

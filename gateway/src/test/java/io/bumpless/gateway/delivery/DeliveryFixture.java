@@ -52,6 +52,7 @@ final class DeliveryFixture implements SubstationListener {
   final List<String> fedSubstations = new ArrayList<>(List.of("a", "b"));
   final List<Command> executedCommands = new ArrayList<>();
   final List<String> events = new ArrayList<>();
+  final List<String> rejections = new ArrayList<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
   private final List<SubstationRole> clients = new ArrayList<>();
   private final List<CycleResult> results = new ArrayList<>();
@@ -139,6 +140,11 @@ final class DeliveryFixture implements SubstationListener {
   @Override
   public void leaveFailSafe(String substation) {
     events.add("leave " + substation);
+  }
+
+  @Override
+  public void handleRejection(String gateway, String reason) {
+    rejections.add(reason);
   }
 
   private void sendAssignments() {

@@ -82,13 +82,7 @@ class DeliveryTest {
         .addFilter(
             (sender, _, message) ->
                 !sender.equals("client") || codec.encode(message).length < 2 << 20);
-    List<String> names =
-        IntStream.range(2, SubstationRequest.MAX_SUBSTATION_COUNT)
-            .mapToObj("%0200d"::formatted)
-            .toList();
-    fixture.fedSubstations.clear();
-    fixture.addRevision(TIMING, names.stream().collect(Collectors.toMap(name -> name, _ -> 0)));
-    fixture.executeOnClient(client -> names.forEach(client::addSubstation));
+    List<String> names = addMostSubstations();
 
     assertThat(
             fixture.simulation.runUntil(
@@ -97,6 +91,35 @@ class DeliveryTest {
                         && fixture.executedCommands.getLast().substation().equals(names.getLast()),
                 Duration.ofSeconds(5)))
         .isTrue();
+  }
+
+  @Test
+  void clientReportsAGatewayThatIgnoresThePartsOfAnAttach() {
+    fixture.runForSeconds(1);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof SubstationRequest.Attach attach && attach.generation() < 0));
+    addMostSubstations();
+
+    assertThat(
+            fixture.simulation.runUntil(
+                () -> !fixture.rejections.isEmpty(), Duration.ofSeconds(10)))
+        .isTrue();
+    assertThat(fixture.rejections).allMatch(reason -> reason.contains("upgrade the gateway"));
+  }
+
+  private List<String> addMostSubstations() {
+    List<String> names =
+        IntStream.range(2, SubstationRequest.MAX_SUBSTATION_COUNT)
+            .mapToObj("%0200d"::formatted)
+            .toList();
+    fixture.fedSubstations.clear();
+    fixture.addRevision(TIMING, names.stream().collect(Collectors.toMap(name -> name, _ -> 0)));
+    fixture.executeOnClient(client -> names.forEach(client::addSubstation));
+    return names;
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.bumpless.gateway.delivery.session;
 
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.substation.CycleRecord;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 public final class Recipients {
   private final SessionTable table;
   private final int groupId;
+  private final Timing timing;
   private final List<GatewayAssignment.SubstationPlan> substations;
 
   /** For each substation, its first index in the arrays below; then their length. */
@@ -24,6 +26,7 @@ public final class Recipients {
   public Recipients(SessionTable table, int groupId, GatewayAssignment.GroupRevision revision) {
     this.table = table;
     this.groupId = groupId;
+    timing = revision.timing();
     substations = revision.substations();
     startIndexes = new int[substations.size() + 1];
   }
@@ -36,10 +39,8 @@ public final class Recipients {
     for (int index = startIndexes[substationIndex];
         index < startIndexes[substationIndex + 1];
         index++) {
-      if (!sessions[index].hasResults()) {
-        table.addUnflushedSession(sessions[index]);
-      }
-      sessions[index].addResult(handles[index], tick, deadlineUs, record);
+      table.heldResults.addResult(
+          sessions[index], handles[index], tick, deadlineUs, timing, record);
     }
   }
 

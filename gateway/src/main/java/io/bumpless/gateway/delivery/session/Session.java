@@ -6,6 +6,7 @@ import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Transport;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** One client's bindings at this gateway, and the results that wait for the end of the turn. */
@@ -23,12 +24,16 @@ final class Session {
   final Int2ObjectHashMap<SubstationRequest.Binding> deferredBindingsByHandle =
       new Int2ObjectHashMap<>();
 
+  /** Empty if the session requests hashes. */
+  final Int2ObjectHashMap<HeldResults.Sender> sendersByHandle = new Int2ObjectHashMap<>();
+
   long generation;
   int idleSeconds;
 
   private final Transport transport;
   private final UnhashedAnswers unhashedAnswers;
   private final DeferredResults deferredResults;
+  private final List<Session> unflushedSessions;
   private final BatchBuffer results = new BatchBuffer();
   private long newestTick = -1;
   private long burstBytes;
@@ -43,20 +48,21 @@ final class Session {
       Transport transport,
       UnhashedAnswers unhashedAnswers,
       DeferredResults deferredResults,
+      List<Session> unflushedSessions,
       String client,
       long sessionId) {
     this.deferredResults = deferredResults;
+    this.unflushedSessions = unflushedSessions;
     this.unhashedAnswers = unhashedAnswers;
     this.transport = transport;
     this.client = client;
     this.sessionId = sessionId;
   }
 
-  boolean hasResults() {
-    return results.getSizeBytes() > 0;
-  }
-
   void addResult(int handle, long tick, long deadlineUs, CycleRecord record) {
+    if (results.getSizeBytes() == 0) {
+      unflushedSessions.add(this);
+    }
     if (tick > newestTick) {
       newestTick = tick;
       hadShortQueue = isWritable();

@@ -2,7 +2,7 @@ package io.bumpless.gateway.delivery.session;
 
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
-import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,16 +23,19 @@ public final class SessionTable {
   record Receiver(Session session, int groupId, int handle) {}
 
   final UnhashedAnswers unhashedAnswers = new UnhashedAnswers();
+  final HeldResults heldResults;
 
   private final Transport transport;
   private final DeferredResults deferredResults;
+  private final PartialAttaches partialAttaches = new PartialAttaches();
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
   private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
   private final List<Session> unflushedSessions = new ArrayList<>();
   private long version;
 
-  public SessionTable(Transport transport, Scheduler scheduler) {
-    deferredResults = new DeferredResults(transport, scheduler);
+  public SessionTable(Transport transport, Environment environment) {
+    deferredResults = new DeferredResults(transport, environment.scheduler());
+    heldResults = new HeldResults(environment);
     this.transport = transport;
   }
 
@@ -63,13 +66,11 @@ public final class SessionTable {
     return receiversBySubstation.getOrDefault(substation, List.of());
   }
 
-  void addUnflushedSession(Session session) {
-    unflushedSessions.add(session);
-  }
-
   int getBindingCount(String client) {
     Session session = sessionsByClient.get(client);
-    return session == null ? 0 : session.bindingsByHandle.size();
+    return Math.max(
+        session == null ? 0 : session.bindingsByHandle.size(),
+        partialAttaches.countBindings(client));
   }
 
   Collection<Session> getSessions() {
@@ -84,9 +85,9 @@ public final class SessionTable {
       throws RequestRejectedException {
     Session previous = touchSession(client, request.sessionId());
     if (request.generation() < 0) {
-      if (previous != null && previous.generation == -request.generation() - 1) {
-        previous.generation++;
-        addBindings(previous, request.bindings());
+      SubstationRequest.Attach whole = partialAttaches.addPart(client, request).orElse(null);
+      if (whole != null) {
+        attachSession(client, whole);
       }
       return;
     }
@@ -99,7 +100,13 @@ public final class SessionTable {
           "the gateway has reached its limit of " + MAX_SESSION_COUNT + " sessions");
     }
     Session session =
-        new Session(transport, unhashedAnswers, deferredResults, client, request.sessionId());
+        new Session(
+            transport,
+            unhashedAnswers,
+            deferredResults,
+            unflushedSessions,
+            client,
+            request.sessionId());
     session.generation = request.generation();
     sessionsByClient.put(client, session);
     addBindings(session, request.bindings());
@@ -133,6 +140,7 @@ public final class SessionTable {
   }
 
   void closeIdleSessions() {
+    partialAttaches.dropIdleParts(MAX_IDLE_SECONDS);
     for (Session session : List.copyOf(sessionsByClient.values())) {
       if (++session.idleSeconds > MAX_IDLE_SECONDS) {
         closeSession(session.client);

@@ -9,6 +9,7 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
+import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.runtime.Transport;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -138,8 +139,13 @@ public final class SubstationServer {
     while (session != null && batch.hasRemaining() && units < maxUnits) {
       readInput(batch);
       units += 1 + input.payload().length() / RateLimiter.BYTES_PER_UNIT;
-      sessions.unhashedAnswers.recordInput(client, inputs.sessionId(), input);
       Binding binding = session.bindingsByHandle.get(input.handle());
+      if (!InputHasher.requestsHashes(session.sessionId)) {
+        long digest = sessions.unhashedAnswers.recordInput(client, session.sessionId, input);
+        if (binding != null) {
+          sessions.heldResults.recordInput(session, input.handle(), input.tick(), digest);
+        }
+      }
       if (binding == null) {
         hasUnboundHandle = true;
       } else {

@@ -24,17 +24,15 @@ final class UnhashedAnswers {
   private Long2LongHashMap currentHashes = new Long2LongHashMap(InputHasher.NO_HASH);
   private Long2LongHashMap previousHashes = new Long2LongHashMap(InputHasher.NO_HASH);
 
-  void recordInput(String client, long sessionId, InputEntry input) {
-    if (InputHasher.requestsHashes(sessionId)) {
-      return;
-    }
+  /** Takes an input of a session without hashes, and returns its digest. */
+  long recordInput(String client, long sessionId, InputEntry input) {
     Value payload = input.payload();
     long digest =
         CycleRecord.computeInputDigest(crc, payload.array(), payload.offset(), payload.length());
     long key = computeKey(client, sessionId, input.handle(), input.tick(), digest);
     long hash = hasher.computeHash(payload.array(), payload.offset(), payload.length());
     if (hash == InputHasher.NO_HASH || findHash(key) != InputHasher.NO_HASH) {
-      return;
+      return digest;
     }
     if (currentHashes.size() == MAX_INPUT_COUNT_PER_MAP) {
       Long2LongHashMap oldestHashes = previousHashes;
@@ -43,6 +41,7 @@ final class UnhashedAnswers {
       currentHashes = oldestHashes;
     }
     currentHashes.put(key, hash);
+    return digest;
   }
 
   /**

@@ -24,7 +24,9 @@ import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.simulation.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -39,12 +41,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubstationServerTest {
   private static final long SESSION_ID = 7;
+  private static final Timing TIMING = new Timing(20, 200_000, 60_000);
 
   private final List<Message> replies = new ArrayList<>();
   private final List<String> submittedSubstations = new ArrayList<>();
   private final Transport transport = new RecordingTransport();
   private final Simulation simulation = new Simulation(1);
   private final CycleRecord sealedRecord = new CycleRecord();
+  private Environment environment;
   private SessionTable sessions;
   private SubstationServer server;
   private int maxQueuedCount = Integer.MAX_VALUE;
@@ -55,13 +59,14 @@ class SubstationServerTest {
     simulation
         .addNode(
             "gateway",
-            environment -> {
-              environments.add(environment);
-              return new Gateway(environment, GatewaySettings.DEFAULT);
+            created -> {
+              environments.add(created);
+              return new Gateway(created, GatewaySettings.DEFAULT);
             })
         .start();
     simulation.runFor(Duration.ofMillis(1));
-    sessions = new SessionTable(transport, environments.getFirst().scheduler());
+    environment = environments.getFirst();
+    sessions = new SessionTable(transport, environment);
     var log =
         new ResultLog(
             environments.getFirst(),
@@ -278,6 +283,81 @@ class SubstationServerTest {
   }
 
   @Test
+  void resultThatCouldCollideWaitsForTheInputUntilTheInputWaitEnds() {
+    byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
+    byte[] colliding = HexFormat.of().parseHex("02a18e0c3c");
+    long digest = CycleRecord.computeInputDigest(new CRC32(), sealed, 0, sealed.length);
+    sealedRecord.setAnswer(digest, new InputHasher().computeHash(sealed, 0, sealed.length));
+    long tick = TIMING.getTickAt(environment.clock().getUnixUs()) + 1;
+    server.handleRequest("b", createInputs(0, tick - 1, colliding));
+
+    sendResult("b", tick);
+    sendResult("b", tick + 1);
+    assertThat(readEntries()).isEmpty();
+    server.handleRequest("b", createInputs(0, tick, colliding));
+    assertThat(readEntries())
+        .singleElement()
+        .matches(entry -> entry.record().inputDigest() != digest);
+
+    long waitEndUs = TIMING.getStartUs(tick + 1) + TIMING.inputWaitUs();
+    simulation.runFor(
+        Duration.of(waitEndUs - environment.clock().getUnixUs(), ChronoUnit.MICROS).plusMillis(1));
+    assertThat(readEntries()).singleElement().matches(entry -> entry.tick() == tick + 1);
+
+    server.handleRequest("b", createInputs(0, tick + 2, new byte[5]));
+    sendResult("b", tick + 3);
+    sendResult("a", tick + 3);
+    assertThat(readEntries()).as("results with another CRC, and for a listener").hasSize(2);
+  }
+
+  @Test
+  void sessionKeepsItsBindingsUntilTheLastPartOfAnAttach() {
+    List<Binding> bindings = List.of(new Binding(0, 1, "c"), new Binding(1, 1, "d"));
+    server.handleRequest("concentrator", new SubstationRequest.Attach(SESSION_ID, 1, bindings));
+    sealedRecord.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
+
+    for (int index : new int[] {0, 0, 2, 1}) {
+      sendResult("d", 1);
+      sendResult("e", 1);
+      assertThat(readEntries()).extracting(ResultEntry::handle).containsExactly(1);
+      Binding binding = index < 2 ? bindings.get(index) : new Binding(2, 1, "e");
+      // Generation 2, in three parts.
+      long generation = -(256 * 2 + 16 * index + 2);
+      server.handleRequest(
+          "concentrator", new SubstationRequest.Attach(SESSION_ID, generation, List.of(binding)));
+    }
+
+    List.of("c", "d", "e").forEach(substation -> sendResult(substation, 2));
+    assertThat(readEntries()).extracting(ResultEntry::handle).containsExactly(0, 1, 2);
+    server.handleRequest("concentrator", new SubstationRequest.Heartbeat(SESSION_ID));
+    assertThat(replies).containsExactly(new SubstationReply.SessionStatus(SESSION_ID, 2, 0, 0));
+  }
+
+  private void sendResult(String substation, long tick) {
+    var revision =
+        new GatewayAssignment.GroupRevision(
+            new Epoch(1, 1),
+            TIMING,
+            List.of(new GatewayAssignment.SubstationPlan(substation, 1, 2)),
+            List.of());
+    new Recipients(sessions, 1, revision).sendResult(0, tick, TIMING.deadlineUs(), sealedRecord);
+  }
+
+  private List<ResultEntry> readEntries() {
+    sessions.flush();
+    List<ResultEntry> entries = new ArrayList<>();
+    for (Message reply : replies) {
+      ByteBuffer batch = BatchBuffer.wrap(((SubstationReply.Results) reply).batch());
+      while (batch.hasRemaining()) {
+        entries.add(new ResultEntry());
+        entries.getLast().readFrom(batch);
+      }
+    }
+    replies.clear();
+    return entries;
+  }
+
+  @Test
   @ExpectedToFail("Bug 136: an answer without a hash cannot exclude an input that is sent later")
   void sessionWithoutHashesLearnsOfACollisionAfterItsAnswer() {
     byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
@@ -322,8 +402,12 @@ class SubstationServerTest {
   }
 
   private static SubstationRequest.Inputs createInputs(int handle, byte[] payload) {
+    return createInputs(handle, 1, payload);
+  }
+
+  private static SubstationRequest.Inputs createInputs(int handle, long tick, byte[] payload) {
     BatchBuffer batch = new BatchBuffer();
-    InputEntry.writeEntry(batch, handle, 1, payload);
+    InputEntry.writeEntry(batch, handle, tick, payload);
     return new SubstationRequest.Inputs(SESSION_ID, batch.takeBytes());
   }
 
