@@ -1,15 +1,15 @@
 package io.bumpless.components.protection;
 
 import io.bumpless.sdk.ReadableBytes;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.ToDoubleFunction;
 
 /** What a protection stage watches in a frame. Its measurements have ids above {@link #ANY}. */
 interface Condition {
   int ANY = 1;
 
-  /** Returns the measurements that are beyond the threshold. */
-  List<Integer> findPickups(ReadableBytes frame);
+  /** Returns a new set of the measurements that are beyond the threshold. */
+  BitSet findPickups(ReadableBytes frame);
 
   /** Returns true if that measurement is missing or not good. */
   boolean isUnknown(ReadableBytes frame, int measurementId);
@@ -17,8 +17,10 @@ interface Condition {
   /** A single measurement. Its margin is negative beyond the threshold, and NaN if unknown. */
   record Margin(ToDoubleFunction<ReadableBytes> function) implements Condition {
     @Override
-    public List<Integer> findPickups(ReadableBytes frame) {
-      return function.applyAsDouble(frame) < 0 ? List.of(ANY) : List.of();
+    public BitSet findPickups(ReadableBytes frame) {
+      BitSet pickupIds = new BitSet();
+      pickupIds.set(ANY, function.applyAsDouble(frame) < 0);
+      return pickupIds;
     }
 
     @Override

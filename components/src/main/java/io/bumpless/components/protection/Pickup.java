@@ -1,37 +1,82 @@
 package io.bumpless.components.protection;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * A measurement that keeps a stage's timer running. It was beyond the threshold {@code ageTicks}
  * before the stage's last pickup, and has not been normal since.
+ *
+ * <p>A list is stored in the order of its ids: the difference to the previous id, a bit that is set
+ * if an age follows, and that age. Numbers have the Elias gamma code, so neighbours take two bits.
  */
-record Pickup(int id, int ageTicks) {
-  /** One word of the state holds this many. */
-  static final int MAX_COUNT = 3;
-
-  static final int MAX_AGE_TICKS = 31;
-
-  private static final int ID_BITS = 16;
-  private static final int SLOT_BITS = 21;
-
-  /** Packs the first {@link #MAX_COUNT} of {@code pickups}. */
-  static long encodeList(List<Pickup> pickups) {
-    long word = 0;
-    for (int slot = 0; slot < Math.min(MAX_COUNT, pickups.size()); slot++) {
-      Pickup pickup = pickups.get(slot);
-      word |= ((long) pickup.ageTicks << ID_BITS | pickup.id) << (slot * SLOT_BITS);
+record Pickup(int id, long ageTicks) {
+  /** Packs as many of the first {@code pickups} as fit into {@code maxBitCount} bits. */
+  static BitSet encodeList(List<Pickup> pickups, int maxBitCount) {
+    for (int count = Math.min(pickups.size(), maxBitCount / 2); ; count -= 1 + count / 8) {
+      List<Pickup> sorted = new ArrayList<>(pickups.subList(0, count));
+      sorted.sort(Comparator.comparingInt(Pickup::id));
+      Cursor cursor = new Cursor(new BitSet());
+      int previousId = 0;
+      for (Pickup pickup : sorted) {
+        cursor.writeNumber(pickup.id - previousId);
+        cursor.writeBit(pickup.ageTicks > 0);
+        if (pickup.ageTicks > 0) {
+          cursor.writeNumber(pickup.ageTicks);
+        }
+        previousId = pickup.id;
+      }
+      if (cursor.bits.length() <= maxBitCount) {
+        return cursor.bits;
+      }
     }
-    return word;
   }
 
-  static List<Pickup> decodeList(long word) {
+  static List<Pickup> decodeList(BitSet bits) {
     List<Pickup> pickups = new ArrayList<>();
-    for (long rest = word; rest != 0; rest >>>= SLOT_BITS) {
-      pickups.add(
-          new Pickup((int) rest & ((1 << ID_BITS) - 1), (int) (rest >>> ID_BITS) & MAX_AGE_TICKS));
+    Cursor cursor = new Cursor(bits);
+    for (int id = 0; cursor.index < bits.length(); ) {
+      id += (int) cursor.readNumber();
+      pickups.add(new Pickup(id, cursor.readBit() ? cursor.readNumber() : 0));
     }
     return pickups;
+  }
+
+  private static final class Cursor {
+    final BitSet bits;
+    int index;
+
+    Cursor(BitSet bits) {
+      this.bits = bits;
+    }
+
+    void writeBit(boolean isSet) {
+      bits.set(index++, isSet);
+    }
+
+    boolean readBit() {
+      return bits.get(index++);
+    }
+
+    /** Writes a zero for each bit after the highest, and then the bits of a positive number. */
+    void writeNumber(long number) {
+      int highestIndex = Long.SIZE - 1 - Long.numberOfLeadingZeros(number);
+      index += highestIndex;
+      for (int shift = highestIndex; shift >= 0; shift--) {
+        writeBit(((number >>> shift) & 1) != 0);
+      }
+    }
+
+    long readNumber() {
+      int zeroCount = Math.max(0, bits.nextSetBit(index) - index);
+      index += zeroCount;
+      long number = 0;
+      for (int count = 0; count <= zeroCount; count++) {
+        number = 2 * number + (readBit() ? 1 : 0);
+      }
+      return number;
+    }
   }
 }

@@ -7,8 +7,8 @@ import io.bumpless.sdk.Output;
 import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
-import io.bumpless.sdk.Table;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -17,16 +17,11 @@ import java.util.function.ToDoubleFunction;
  * The timer is state, so it keeps running through a change of version, setting or machine.
  */
 final class Relay implements Component {
-  private static final int PICKUPS_OFFSET = 0;
-  private static final int PICKUP_TICK_OFFSET = 8;
-  private static final int LAST_TICK_OFFSET = 16;
-  private static final int TIMER_BYTES = 24;
-
   private final Condition condition;
   private final int samplePhasorCount;
   private final long delayTicks;
   private final long maxGapTicks;
-  private final Table timer;
+  private final RelayTimer timer;
 
   Relay(Setup setup, ToDoubleFunction<ReadableBytes> marginFunction) {
     this(setup, 0, new Condition.Margin(marginFunction));
@@ -41,7 +36,7 @@ final class Relay implements Component {
     this.samplePhasorCount = samplePhasorCount;
     delayTicks = setup.getParameters().getLong("delay_ticks", 0, Integer.MAX_VALUE);
     maxGapTicks = setup.getParameters().getLong("max_gap_ticks", 0, Integer.MAX_VALUE, 2);
-    timer = setup.declareTable("timer", TIMER_BYTES, 1);
+    timer = new RelayTimer(setup);
     setup.setStateFormat("relay/1");
     setup.setInputType(0, PhasorFrame.TYPE);
     setup.setOutputType(RelayState.TYPE);
@@ -60,27 +55,20 @@ final class Relay implements Component {
   }
 
   private RelayState advanceTimer(long tick, ReadableBytes frame) {
-    List<Pickup> previous = Pickup.decodeList(timer.getLong(0, PICKUPS_OFFSET));
-    List<Integer> pickupIds = condition.findPickups(frame);
+    List<Pickup> previous = timer.readPickups();
+    BitSet pickupIds = condition.findPickups(frame);
     if (pickupIds.isEmpty()) {
       // Only normal values of the measurements that picked up reset the timer.
-      previous.removeIf(pickup -> !condition.isUnknown(frame, pickup.id()));
-      timer.setLong(0, PICKUPS_OFFSET, Pickup.encodeList(previous));
+      if (previous.removeIf(pickup -> !condition.isUnknown(frame, pickup.id()))) {
+        timer.writeState(previous, timer.getPickupTick(), timer.getLastTick());
+      }
       return condition.isUnknown(frame, Condition.ANY) ? RelayState.UNKNOWN : RelayState.NORMAL;
     }
-    long gapTicks = tick - timer.getLong(0, LAST_TICK_OFFSET) - 1;
+    long gapTicks = tick - timer.getLastTick() - 1;
     previous.removeIf(pickup -> countMissingTicks(pickup, gapTicks, frame) > maxGapTicks);
-    if (previous.isEmpty()) {
-      timer.setLong(0, PICKUP_TICK_OFFSET, tick);
-    }
-    timer.setLong(
-        0,
-        PICKUPS_OFFSET,
-        Pickup.encodeList(mergePickups(previous, pickupIds, gapTicks + 1, frame)));
-    timer.setLong(0, LAST_TICK_OFFSET, tick);
-    return tick - timer.getLong(0, PICKUP_TICK_OFFSET) >= delayTicks
-        ? RelayState.TRIPPED
-        : RelayState.PICKED_UP;
+    long pickupTick = previous.isEmpty() ? tick : timer.getPickupTick();
+    timer.writeState(mergePickups(previous, pickupIds, gapTicks + 1, frame), pickupTick, tick);
+    return tick - pickupTick >= delayTicks ? RelayState.TRIPPED : RelayState.PICKED_UP;
   }
 
   /** The gap of an older pickup ends only if its own measurement returns. */
@@ -91,24 +79,20 @@ final class Relay implements Component {
 
   /** Orders the pickups for storage: one that is current, then the earlier ones, then the rest. */
   private List<Pickup> mergePickups(
-      List<Pickup> previous, List<Integer> pickupIds, long elapsedTicks, ReadableBytes frame) {
+      List<Pickup> previous, BitSet pickupIds, long elapsedTicks, ReadableBytes frame) {
     List<Pickup> merged = new ArrayList<>();
     for (Pickup pickup : previous) {
       long ageTicks = pickup.ageTicks() + elapsedTicks;
-      if (pickupIds.contains(pickup.id())) {
+      if (pickupIds.get(pickup.id())) {
+        pickupIds.clear(pickup.id());
         merged.addFirst(new Pickup(pickup.id(), 0));
-      } else if (ageTicks <= Math.min(maxGapTicks, Pickup.MAX_AGE_TICKS)
-          && condition.isUnknown(frame, pickup.id())) {
-        merged.add(new Pickup(pickup.id(), (int) ageTicks));
+      } else if (ageTicks <= maxGapTicks && condition.isUnknown(frame, pickup.id())) {
+        merged.add(new Pickup(pickup.id(), ageTicks));
       }
     }
-    for (int id : pickupIds.subList(0, Math.min(Pickup.MAX_COUNT, pickupIds.size()))) {
-      Pickup pickup = new Pickup(id, 0);
-      if (merged.isEmpty() || merged.getFirst().ageTicks() > 0) {
-        merged.addFirst(pickup);
-      } else if (!merged.contains(pickup)) {
-        merged.add(pickup);
-      }
+    for (int id = pickupIds.nextSetBit(0); id >= 0; id = pickupIds.nextSetBit(id + 1)) {
+      boolean hasCurrent = !merged.isEmpty() && merged.getFirst().ageTicks() == 0;
+      merged.add(hasCurrent ? merged.size() : 0, new Pickup(id, 0));
     }
     return merged;
   }

@@ -7,9 +7,8 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 
 /** The {@code under-voltage} type: picks up when the lowest of some voltages is below a limit. */
 public final class UnderVoltageType implements ComponentType {
@@ -23,19 +22,21 @@ public final class UnderVoltageType implements ComponentType {
     double thresholdPu = setup.getParameters().getDouble("threshold_pu", 0, 2, 0.9);
     int[] phasorIndexes =
         Indexes.readList(setup.getParameters(), "phasors", PhasorFrame.MAX_PHASORS);
+    Arrays.sort(phasorIndexes);
     int phasorCount = Arrays.stream(phasorIndexes).max().orElseThrow() + 1;
     return new Relay(setup, phasorCount, new LowVoltage(phasorIndexes, thresholdPu));
   }
 
+  /** {@code phasorIndexes} is sorted. */
   private record LowVoltage(int[] phasorIndexes, double thresholdPu) implements Condition {
     private static final int FIRST_PHASOR_ID = ANY + 1;
 
     @Override
-    public List<Integer> findPickups(ReadableBytes frame) {
-      List<Integer> pickupIds = new ArrayList<>();
+    public BitSet findPickups(ReadableBytes frame) {
+      BitSet pickupIds = new BitSet();
       for (int index : phasorIndexes) {
         if (readMagnitude(frame, index) < thresholdPu) {
-          pickupIds.add(FIRST_PHASOR_ID + index);
+          pickupIds.set(FIRST_PHASOR_ID + index);
         }
       }
       return pickupIds;
@@ -43,9 +44,13 @@ public final class UnderVoltageType implements ComponentType {
 
     @Override
     public boolean isUnknown(ReadableBytes frame, int measurementId) {
+      if (measurementId != ANY) {
+        int index = measurementId - FIRST_PHASOR_ID;
+        return Arrays.binarySearch(phasorIndexes, index) >= 0
+            && !Double.isFinite(readMagnitude(frame, index));
+      }
       for (int index : phasorIndexes) {
-        if ((measurementId == ANY || measurementId == FIRST_PHASOR_ID + index)
-            && !Double.isFinite(readMagnitude(frame, index))) {
+        if (!Double.isFinite(readMagnitude(frame, index))) {
           return true;
         }
       }

@@ -12,9 +12,11 @@ import io.bumpless.testkit.TestDefinition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtectionTest {
   private static final byte[] NORMAL = encodeLongs(0);
@@ -91,6 +93,64 @@ class ProtectionTest {
       }
     }
     assertThat(states).hasToString(expectedStates);
+  }
+
+  /** All phasors are low. The last is then missing, while the others hover at the threshold. */
+  @ParameterizedTest
+  @CsvSource({"4, 1, 2", "24, 1, 2", "6, 100, 2", "2, 1, 40", "6, 1, 200", "50, 1, 1"})
+  void missingPhasorKeepsTheTimerRunningBesideMarginalOnes(
+      int phasorCount, int indexStep, int gapTicks) {
+    assertThat(runGap(phasorCount, indexStep, gapTicks, gapTicks)).isEqualTo(TRIPPED);
+    assertThat(runGap(phasorCount, indexStep, gapTicks, gapTicks + 1)).isEqualTo(PICKED_UP);
+  }
+
+  @Test
+  void tripsWhenThousandsOfPhasorsAreLow() {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("under-voltage")
+            .setParameter("phasors", IntStream.range(0, 9000).boxed().toList())
+            .setParameter("delay_ticks", 2)
+            .setWcetUs(1);
+    byte[] frame = createFrame(9000, 1, 0.5, 0.5);
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      assertThat(List.of(harness.step(frame), harness.step(frame), harness.step(frame)))
+          .containsExactly(PICKED_UP, PICKED_UP, TRIPPED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 177: the state of a stage holds only about 50 pickups")
+  void remembersEachOfHundredsOfLowPhasors() {
+    assertThat(runGap(200, 1, 2, 2)).isEqualTo(TRIPPED);
+  }
+
+  /** Returns the stage's state when the last phasor is back. Its delay has elapsed by then. */
+  private static byte[] runGap(int phasorCount, int indexStep, int maxGapTicks, int gapTicks) {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("under-voltage")
+            .setParameter(
+                "phasors",
+                IntStream.range(0, phasorCount).mapToObj(index -> index * indexStep).toList())
+            .setParameter("max_gap_ticks", maxGapTicks)
+            .setParameter("delay_ticks", gapTicks + 1);
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      harness.step(createFrame(phasorCount, indexStep, 0.89, 0.5));
+      for (int remainingTicks = gapTicks; remainingTicks > 0; remainingTicks--) {
+        harness.step(
+            createFrame(phasorCount, indexStep, remainingTicks % 2 == 0 ? 0.89 : 0.91, Double.NaN));
+      }
+      return harness.step(createFrame(phasorCount, indexStep, 0.91, 0.5));
+    }
+  }
+
+  private static byte[] createFrame(int phasorCount, int indexStep, double otherPu, double lastPu) {
+    double[] values = new double[2 + 3 * phasorCount * indexStep];
+    for (int index = 0; index < phasorCount; index++) {
+      double magnitudePu = index == phasorCount - 1 ? lastPu : otherPu;
+      values[2 + 3 * index * indexStep] = magnitudePu;
+      values[4 + 3 * index * indexStep] = Double.isNaN(magnitudePu) ? 8 : 0;
+    }
+    return encodeDoubles(values);
   }
 
   @Test
