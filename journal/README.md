@@ -313,6 +313,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 213: one overrun makes the other components of its type late](bug-213-overrun-recreates-components.md)
 - [Bug 214: an election reopens an expired automatic revert period](bug-214-election-reopens-a-revert-period.md)
 - [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
+- [Bug 216: further JDK calls differed between replicas](bug-216-jdk-sources-of-nondeterminism.md)
+- [Bug 217: results were dropped between the parts of an attach](bug-217-results-dropped-between-attach-parts.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
 - [Bug 223: a revert releases a latched breaker](bug-223-revert-releases-breaker.md)
 - [Bug 224: clients keep their locations after a return to older data](bug-224-clients-keep-locations.md)

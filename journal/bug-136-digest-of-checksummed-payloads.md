@@ -9,13 +9,14 @@ were told "accepted" for 20 of 20 ticks.
 identifier, as the Java and Python clients do. So the protocol keeps version 1, and clients and gateways can be upgraded in either order.
 
 For any other session, the gateway remembers the hashes of the recent inputs, and inverts the CRC in the answer to one that collides.
+That alone left 32 wrong answers in 97 ticks, because the colliding input came a few milliseconds after the answer. So a result with the CRC and length of the session's previous input
+now waits for its input of that tick, at most until the input wait ends. Every deadline allows for that.
 
-**Still open:** a client that requests no hashes is still told "accepted" if its colliding input reaches a gateway after that gateway's answer, or
-if it asks a gateway that has restarted since. The answer has no other field that such a client compares.
-A few milliseconds suffice: a model that tested it got 32 such answers in 97 ticks. Inverting the CRC for every input that the gateway has not yet read would instead
-report accepted inputs as refused, and withholding the answer would delay the commands of a sender that skips a tick.
+**Still open:** such a client is still told "accepted" if its colliding input arrives after the input wait, is its first with that CRC since it attached, or if it asks a gateway that has restarted since.
+The answer has no other field that it compares. Inverting the CRC for every input that the gateway has not read would report accepted inputs as refused, since another gateway may have read them.
 
-**Cost.** One hash per input at the client and at each gateway, 8 bytes per logged input, and up to 8 MiB per gateway for sessions without hashes.
+**Cost.** One hash per input at the client and at each gateway, 8 bytes per logged input, and up to 24 MiB per gateway for sessions without hashes. If such a session skips a tick, its command can
+take until the end of the input wait.
 
-**Test.** `CycleTest.refusesInputIfAnotherChecksummedPayloadWasSealed`, `SubstationServerTest.sessionWithoutHashesGetsAnotherCrcOnlyIfItsPayloadCollides`, and
+**Test.** `CycleTest.refusesInputIfAnotherChecksummedPayloadWasSealed`, `SubstationServerTest.sessionWithoutHashesGetsAnotherCrcOnlyIfItsPayloadCollides`, `resultThatCouldCollideWaitsForTheInputUntilTheInputWaitEnds`, and
 `test_client.py`. `SubstationServerTest.sessionWithoutHashesLearnsOfACollisionAfterItsAnswer` is expected to fail.

@@ -4,10 +4,9 @@
 
 **Cause.** A payload has a quality per PMU, but an aggregator reads one per row.
 
-**Fix.** The values of a PMU with a quality flag are NaN if an earlier PMU of the stream is good, and the aggregator marks them as a data error. At first only the first PMU
-counted, which left out an aggregator that reads the quality of a later one.
+**Fix.** The payload marks the range of each flagged PMU, and the aggregator gives those values that quality ([bug 192](bug-192-flagged-values-without-quality-column.md)).
 
-**Cost.** A component cannot read those flagged values. Passing them on would bring the bug back for every running network: an aggregator does not know where a PMU's block
-starts, a new parameter would help only those who set it, and the adapter does not know the network.
+**Failed attempts.** The values of a flagged PMU were at first NaN if the first PMU was good, and then if any earlier one was. That took them from components that read them
+with their quality, as the payload promises.
 
-**Test.** `FramePayloadTest.flaggedValuesOfASecondPmuAreAbsent`.
+**Test.** Those of bug 192.

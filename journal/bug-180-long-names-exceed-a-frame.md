@@ -4,7 +4,7 @@
 
 **Cause.** The client put all names into one frame of at most 2 MiB, also in `Attach` and `ReadCycles`.
 
-**Fix.** It splits all three. Further parts of an `Attach` have a negative generation, which no client used, so the protocol keeps its version. A
+**Fix.** It splits all three. The parts of an `Attach` have a negative generation, which no client used, so the protocol keeps its version. A
 larger frame was rejected, because its limit is a promise.
 
 **Test.** `DeliveryTest.servesTheMostSubstationsWithTheLongestNames`.

@@ -4,8 +4,12 @@
 
 **Cause.** An aggregator takes any row of doubles, and cannot know that its first one is a PMU's quality.
 
-**Fix.** The adapter sends NaN for a zero phasor with a data error. **Still open** for other values, as in test mode. NaN for all of them was not
-tried: it contradicts the documented payload, which components that record flagged data read. A required `quality_column` would refuse running
-networks.
+**Fix.** After the values of a frame with a flag, the adapter appends a NaN whose bits name the flagged range and its quality. An aggregator reads these markers without
+any parameter. Good frames are unchanged, and so are the results for any input that an earlier release logged.
 
-**Test.** `FramePayloadTest.zerosWithADataErrorAreAbsent`; `ProtectionTest.aggregatorWithoutAQualityColumnFlagsAPmuInTestMode` is expected to fail.
+**Failed attempts.** NaN for a zero phasor with a data error left out test mode. NaN for all flagged values would take them from the components that record them. A required
+`quality_column` would refuse running networks. Guessing from a row's shape would disable the protection of another sensor whose first value is 1 to 7.
+
+**Cost.** A flagged frame is 8 bytes longer per range. The adapter must be upgraded too. A component that copies a row as doubles erases the markers; an aggregator behind it needs `quality_column`.
+
+**Test.** `FramePayloadTest.flaggedValuesAreKeptAndMarked` and `ProtectionTest.aggregatorWithoutAQualityColumnFlagsAPmuInTestMode`.

@@ -6,7 +6,7 @@
 
 **Fix.** Each component object has its own type object. Unless `StaticScratch` shows that the author's static fields are only read, the author's classes are copied:
 for live steps, for rehearsals, and for each thread that initializes records. A step acquires its copy, and moves its component to another one if an overrunning step holds it.
-Migrations and shadow runs have their own copies, and so has each component of a type whose setup writes a static field.
+Migrations share two further copies, and shadow runs one. Each component of a type whose setup writes a static field has its own.
 
 That analysis follows each field's value through the operand stack, fields, calls and lambdas, also those that static initializers create. A JDK method counts as a writer
 unless `ReadOnlyCalls` lists it, and so does storing the value in an array or collection. A library is copied if it is known to write a static field, except for the caches of Commons Math and EJML.
@@ -22,7 +22,7 @@ It also corrupted commands through a static comparator, and through a library cl
 counted as a later writer, which copied constants for each component again, and that a lambda created inside a `forEach` was missed.
 Applying the strict rule to libraries would copy EJML and Commons Math for every component. There, only a known write counts.
 
-**Cost.** Fields of the type take memory once per component, and constants of copied classes about five times per worker. Each copy starts uncompiled. The analysis
+**Cost.** Fields of the type take memory once per component, and constants of copied classes about five times per worker, and three more times during a held change that migrates. Each copy starts uncompiled. The analysis
 of a type that uses EJML took about 1 s on a busy machine, once per JAR and worker.
 
 **Test.** `ScratchIsolationTest` and `StaticScratchTest`.

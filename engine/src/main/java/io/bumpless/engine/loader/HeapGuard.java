@@ -4,6 +4,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -66,7 +67,7 @@ public final class HeapGuard {
   /** Returns true if there was one to clear. */
   private static boolean clearSoftReferences() {
     boolean hasCleared = false;
-    for (Reference<SoftReference<?>> entry : SOFT_REFERENCES) {
+    for (Reference<SoftReference<?>> entry : List.copyOf(SOFT_REFERENCES)) {
       SOFT_REFERENCES.remove(entry);
       SoftReference<?> reference = entry.get();
       if (reference != null) {

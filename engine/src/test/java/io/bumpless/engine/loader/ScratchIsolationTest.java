@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rehearsal or shadow run creates and steps components while the live one is in a step. */
 class ScratchIsolationTest {
@@ -327,6 +328,22 @@ class ScratchIsolationTest {
     }
     assertThat(stepCounts).as("steps of the two objects").hasToString("1223");
     assertThat(other.getMetrics()).containsEntry("steps", 5.0);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 213: a component has objects in only two copies of its classes")
+  void twoOverrunningStepsRecreateNoOtherComponent() throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepCounter.class));
+    Instance other = createLiveInstance(code, "1");
+    try (State state = other.createState().runToCompletion()) {
+      other.step(state, 0, new Value[0], new Value());
+      listCopies(code, ClassScope.LIVE).forEach(PooledClasses::acquire);
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+
+      other.step(state, 1, new Value[0], new Value());
+
+      assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(CREATED_BYTES);
+    }
   }
 
   @Test
