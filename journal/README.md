@@ -323,3 +323,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
 - [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
+- [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
+- [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)

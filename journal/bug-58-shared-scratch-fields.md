@@ -9,7 +9,7 @@ for live steps, for rehearsals, and for each thread that initializes records. A 
 Migrations share two further copies, and shadow runs one. Each component of a type whose setup writes a static field has its own.
 
 That analysis follows each field's value through the operand stack, fields, calls and lambdas, also those that static initializers create. A JDK method counts as a writer
-unless `ReadOnlyCalls` lists it, and so does storing the value in an array or collection. A library is copied if it is known to write a static field, except for the caches of Commons Math and EJML.
+unless `ReadOnlyCalls` lists it, and so does storing the value in an array or collection. Commons Math and EJML are copied only for a known write outside their caches.
 
 **Failed attempts.** The first version looked only at how a field is initialized, so an overwritten array literal stayed shared, as did a library's scratch space,
 which a model that audited the promises found. A model that tested it found two regressions. An empty constant array counted as scratch space, and each copy then ran its static

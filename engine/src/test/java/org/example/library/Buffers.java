@@ -23,6 +23,10 @@ public final class Buffers {
     return SCRATCH[0];
   }
 
+  public static double[][] getRows() {
+    return new double[][] {SCRATCH};
+  }
+
   public static double addValue(double value) {
     return SCRATCH[0] += value;
   }

@@ -10,6 +10,7 @@ import io.bumpless.pmu.frame.StationChannels.Kind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -73,7 +74,10 @@ class TickSamplerTest {
     double[] values = new double[payload.length / Double.BYTES];
     ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().get(values);
 
-    assertThat(values).containsExactly(expectedQuality, 50, 0.5, 30, 230, 4, 9);
+    assertThat(values).startsWith(expectedQuality, 50, 0.5, 30, 230, 4, 9);
+    assertThat(Arrays.copyOfRange(values, 7, values.length))
+        .as("quality markers")
+        .isEqualTo(expectedQuality == 0 ? new double[0] : new double[] {Double.NaN});
   }
 
   @ParameterizedTest

@@ -283,6 +283,10 @@ public final class BoundComponent {
       releaseLeak();
     }
     Throwable failure = callStepOnce(context, tables, tick, inputs, output);
+    if (scope == ClassScope.REHEARSAL && pooledClasses != null && Failures.isExhaustion(failure)) {
+      // The abort may have left a static cache half filled, which no later change must inherit.
+      pooledClasses.removeFromPool();
+    }
     long digest = IdentityHashes.computeAllocationDigest();
     if (digest == IdentityHashes.NO_DIGEST || Failures.isExhaustion(failure)) {
       return failure;

@@ -25,6 +25,7 @@ final class CallPolicy {
               OrderedCollections.class,
               IdentityHashes.class,
               IdentityHashes.Hashed.class,
+              LibraryCaches.class,
               RetainedMemory.class,
               ComponentLoggers.class)
           .map(type -> type.getName().replace('.', '/'))

@@ -78,6 +78,9 @@ final class CallTransform implements CodeTransform {
   }
 
   private void emitCall(CodeBuilder code, InvokeInstruction call) {
+    if (LibraryCaches.tryEmitCall(code, caller, call)) {
+      return;
+    }
     MethodReference callee = hierarchy.findJdkMethod(MethodReference.of(call)).orElse(null);
     if (!isCompact && callee != null && JdkCallEmitter.isRewritten(callee)) {
       // The block releases the local variables that hold the operands.

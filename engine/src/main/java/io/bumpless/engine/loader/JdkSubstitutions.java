@@ -37,7 +37,7 @@ final class JdkSubstitutions {
 
   /** The lists of what the JDK supports, up to their result type. */
   private static final String CATALOGS =
-      "[\\w/]+\\.((getA|a)vailable(Locales|IDs|Currencies|CalendarTypes)|all)\\(I?\\)";
+      "[\\w.]+\\.((getA|a)vailable(Locales|IDs|Currencies|CalendarTypes)|all)\\(I?\\)";
 
   private static final List<Rule> RULES =
       List.of(

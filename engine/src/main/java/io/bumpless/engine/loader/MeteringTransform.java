@@ -39,6 +39,7 @@ final class MeteringTransform implements CodeTransform {
 
   private final CallTransform callTransform;
   private final boolean isInitializer;
+  private final boolean hasOwnBudget;
   private final boolean hasHandlers;
   private final boolean hasLocalCounter;
   private final ControlFlow controlFlow = new ControlFlow();
@@ -56,6 +57,7 @@ final class MeteringTransform implements CodeTransform {
   MeteringTransform(MethodReference method, CodeModel code, CallTransform callTransform) {
     this.callTransform = callTransform;
     isInitializer = method.name().equals(ConstantDescs.CLASS_INIT_NAME);
+    hasOwnBudget = isInitializer || LibraryCaches.isFiller(method);
     hasHandlers = !code.exceptionHandlers().isEmpty();
     // A local counter needs a handler around the body, which the verifier forbids in a constructor.
     hasLocalCounter = ControlFlow.hasLoop(code) && !method.isConstructor();
@@ -66,7 +68,7 @@ final class MeteringTransform implements CodeTransform {
   public void atStart(CodeBuilder code) {
     meterSlot = code.allocateLocal(TypeKind.REFERENCE);
     code.invokestatic(
-            METER, isInitializer ? "enterInitializer" : "enterMethod", MethodTypeDesc.of(METER))
+            METER, hasOwnBudget ? "enterInitializer" : "enterMethod", MethodTypeDesc.of(METER))
         .astore(meterSlot);
     if (hasHandlers) {
       depthSlot = code.allocateLocal(TypeKind.INT);
@@ -127,7 +129,7 @@ final class MeteringTransform implements CodeTransform {
                 .invokevirtual(
                     METER, "enterHandler", MethodTypeDesc.of(CD_void, CD_Throwable, CD_int))
                 .goto_(handler));
-    if (hasLocalCounter || isInitializer) {
+    if (hasLocalCounter || hasOwnBudget) {
       Label bodyEnd = code.newBoundLabel();
       code.exceptionCatchAll(requireNonNull(bodyStart), bodyEnd, bodyEnd);
       emitExit(code, "unwindMethod");
@@ -166,7 +168,7 @@ final class MeteringTransform implements CodeTransform {
 
   private void emitExit(CodeBuilder code, String meterMethodName) {
     code.aload(meterSlot);
-    if (isInitializer) {
+    if (hasOwnBudget) {
       code.invokevirtual(METER, "exitInitializer", ConstantDescs.MTD_void);
       return;
     }

@@ -97,36 +97,44 @@ final class ReachableCode {
   }
 
   /**
-   * Returns true if a static field of the author's own code is not provably constant, or if a
-   * library writes one.
+   * Returns true if a static field is not provably constant. In a supported library, only a known
+   * write counts.
    */
   boolean hasStaticScratch() {
-    return hasStaticScratch(_ -> true);
+    return analyzeSteps(this::isOwnClass, _ -> true) != StaticScratch.Use.READ
+        || hasLibraryScratch();
   }
 
-  /** Like {@link #hasStaticScratch()}, for the code that creates a type or a component. */
+  /**
+   * Like {@link #hasStaticScratch()}, for the code that creates a type or a component. That costs a
+   * copy for each component, so only a known write counts in any library.
+   */
   boolean hasStaticScratchInSetup() {
-    return hasStaticScratch(
-        method -> !PARAMETERS_AFTER_SETUP.matcher(method.methodType().stringValue()).find());
+    Predicate<MethodModel> isSetup =
+        method -> !PARAMETERS_AFTER_SETUP.matcher(method.methodType().stringValue()).find();
+    return analyzeSteps(this::isOwnClass, isSetup) != StaticScratch.Use.READ
+        || analyzeLibraries(_ -> true, isSetup) == StaticScratch.Use.WRITE;
   }
 
-  private boolean hasStaticScratch(Predicate<MethodModel> isFollowed) {
-    return analyzeSteps(this::isOwnClass, isFollowed) != StaticScratch.Use.READ
-        || hasLibraryScratch(isFollowed);
+  private boolean hasLibraryScratch() {
+    StaticScratch.Use use = analyzeLibraries(_ -> true, _ -> true);
+    return use == StaticScratch.Use.ESCAPE
+        ? analyzeLibraries(model -> !isSupportedLibrary(model), _ -> true) != StaticScratch.Use.READ
+        : use == StaticScratch.Use.WRITE;
   }
 
-  private boolean hasLibraryScratch(Predicate<MethodModel> isFollowed) {
-    if (classes.values().stream().allMatch(this::isOwnClass)) {
-      return false;
+  private StaticScratch.Use analyzeLibraries(
+      Predicate<ClassModel> isTracked, Predicate<MethodModel> isFollowed) {
+    if (classes.values().stream().filter(isTracked).allMatch(this::isOwnClass)) {
+      return StaticScratch.Use.READ;
     }
     Set<ClassModel> cacheClasses =
         classes.values().stream()
             .filter(model -> isSupportedLibrary(model) && isThreadSafe(model))
             .collect(Collectors.toSet());
     return analyzeSteps(
-            model -> !isOwnClass(model) && !cacheClasses.contains(model),
-            isFollowed.and(method -> !cacheClasses.contains(method.parent().orElseThrow())))
-        == StaticScratch.Use.WRITE;
+        isTracked.and(model -> !isOwnClass(model) && !cacheClasses.contains(model)),
+        isFollowed.and(method -> !cacheClasses.contains(method.parent().orElseThrow())));
   }
 
   /** Returns true for a library whose thread-safe classes keep only caches in static fields. */
@@ -190,7 +198,7 @@ final class ReachableCode {
    * libraries, unless they have scratch space, its initializers write to them, or they refer to it.
    */
   Predicate<String> createSharingPredicate() {
-    if (hasLibraryScratch(_ -> true) || initializesLibraryState()) {
+    if (hasLibraryScratch() || initializesLibraryState()) {
       return _ -> false;
     }
     String domain = authorDomain;

@@ -63,7 +63,7 @@ class DeterminismTest {
   @CsvSource({
     "internalError, invalid input",
     "outOfMemoryError, queue is full",
-    "errorSubclass, buffer is full",
+    "errorSubclass, BufferFullError",
     "secureRandom, SecureRandom is not deterministic"
   })
   void errorThatComponentCodeConstructsFailsOnlyTheStep(String expression, String expectedMessage) {

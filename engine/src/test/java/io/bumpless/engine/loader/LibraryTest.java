@@ -2,14 +2,17 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.engine.Instance;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.math3.analysis.polynomials.PolynomialsUtils;
 import org.apache.commons.math3.linear.SingularMatrixException;
 import org.apache.commons.math3.util.FastMath;
 import org.ejml.simple.SimpleMatrix;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.Logger;
@@ -74,6 +77,36 @@ class LibraryTest {
     assertThat(
             TestJars.runTextStep(TestJars.loadInstance(LibraryType.class, "library", library), 1))
         .isEqualTo(expected);
+  }
+
+  /** Evaluates the Chebyshev polynomial whose degree is the tick. */
+  public static final class PolynomialType implements ComponentType {
+    @Override
+    public String getName() {
+      return "polynomial";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      return step -> {
+        // This leaves about 50 KiB of the allocation budget.
+        byte[] ballast = new byte[(8 << 20) + (16_000 << 10) - (50 << 10)];
+        double value =
+            PolynomialsUtils.createChebyshevPolynomial((int) step.getTick()).value(0.1)
+                + PolynomialsUtils.createJacobiPolynomial(2, 0, 0).value(1)
+                + ballast[0];
+        byte[] text = "%.4f".formatted(value).getBytes(StandardCharsets.UTF_8);
+        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+      };
+    }
+  }
+
+  @Test
+  void cacheOfALibraryIsNeitherChargedNorCorrupted() {
+    Instance instance = TestJars.loadInstance(PolynomialType.class, "polynomial", "1");
+
+    assertThat(TestJars.runTextStep(instance, 5000)).contains("execution budget exhausted");
+    assertThat(TestJars.runTextStep(instance, 100)).isEqualTo("0.1702");
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Migration;
+import io.bumpless.engine.Rehearsal;
 import io.bumpless.engine.State;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
@@ -375,6 +376,37 @@ class ScratchIsolationTest {
     stepConcurrently(code, ClassScope.BACKGROUND);
 
     assertThat(copies.getFirst().listPreparedCopies(ClassScope.LIVE)).hasSize(1);
+  }
+
+  /** Never ends a step. */
+  public static final class EndlessStep implements ComponentType {
+    private static final long[] SCRATCH = new long[1];
+
+    @Override
+    public String getName() {
+      return "scratch";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      return _ -> {
+        while (SCRATCH[0] >= 0) {
+          SCRATCH[0]++;
+        }
+      };
+    }
+  }
+
+  @Test
+  void noComponentInheritsTheClassesOfAnAbortedRehearsal() throws IOException {
+    ComponentCode code = ComponentCode.loadJar(TestJars.createJar(EndlessStep.class));
+    ComponentType rehearsed = code.createType("scratch", ClassScope.REHEARSAL);
+
+    Rehearsal.Result result =
+        new Rehearsal(() -> createLiveInstance(code, "1"), null, null).run(List.of(), () -> 0);
+
+    assertThat(result.failure()).contains("execution budget exhausted");
+    assertThat(code.createType("scratch", ClassScope.LIVE)).doesNotHaveSameClassAs(rehearsed);
   }
 
   private static List<PooledClasses> listCopies(ComponentCode code, ClassScope scope) {

@@ -316,6 +316,13 @@ class StaticScratchTest {
     }
   }
 
+  public static final class WritesInLibraryThroughAnArray extends Base {
+    @Override
+    void run() {
+      sum += Buffers.getRows()[0][0]++;
+    }
+  }
+
   public static final class WritesInLibraryWithLock extends Base {
     @Override
     void run() {
