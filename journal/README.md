@@ -325,3 +325,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
 - [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
 - [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)
+- [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
+- [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)

@@ -8,6 +8,8 @@ esac
 options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-UsePerfData)
 # Components must see the same exception messages as on a worker, also once they are compiled.
 options+=(-XX:-OmitStackTraceInFastThrow)
+# They must also see the same order of a HashMap's keys with equal hash codes.
+options+=(-XX:+UnlockExperimentalVMOptions -XX:hashCode=3)
 # A cache that is missing or from another JDK is ignored.
 options+=(-Dbumpless.aotCache="$library_directory/bumpless.aot" -Xlog:aot=off)
 source "$(dirname "${BASH_SOURCE[0]}")/library-options.sh"

@@ -99,6 +99,7 @@ public final class BoundComponent {
     pooledClasses = PooledClasses.findClasses(ownType);
     component = callWithSetupBudget("", () -> ownType.create(declarations));
     layout = callWithSetupBudget("", declarations::finish);
+    RetainedMemory.assignJvmHashes(ownType, listRoots(component, declarations));
   }
 
   /** Returns another object of this definition, in {@code copy} of its classes. */
@@ -326,10 +327,14 @@ public final class BoundComponent {
     return null;
   }
 
-  private void releaseLeak() {
+  private static List<Object> listRoots(Component component, Declarations declarations) {
     List<Object> roots = new ArrayList<>(List.of(component));
     declarations.collectCacheRoots(roots);
-    LeakDetector.Leak leak = leakDetector.findLeak(type, roots);
+    return roots;
+  }
+
+  private void releaseLeak() {
+    LeakDetector.Leak leak = leakDetector.findLeak(type, listRoots(component, declarations));
     if (leak == LeakDetector.Leak.NONE) {
       return;
     }
@@ -361,6 +366,7 @@ public final class BoundComponent {
           Declarations repeated = new Declarations(this, definition);
           Component created = callWithSetupBudget("", () -> newType.create(repeated));
           repeated.finish();
+          RetainedMemory.assignJvmHashes(newType, listRoots(created, repeated));
           return new ComponentObject(newType, created, repeated, new LeakDetector(), null);
         });
   }

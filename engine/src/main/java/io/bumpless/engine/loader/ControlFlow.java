@@ -5,6 +5,7 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
@@ -53,5 +54,26 @@ final class ControlFlow {
   private boolean isAnyBackward(Label defaultTarget, List<SwitchCase> cases) {
     return precedingLabels.contains(defaultTarget)
         || cases.stream().map(SwitchCase::target).anyMatch(precedingLabels::contains);
+  }
+
+  /** Returns the handlers that only release the lock of a synchronized block, and rethrow. */
+  static Set<Label> findMonitorHandlers(CodeModel code) {
+    Set<Label> handlers = new HashSet<>();
+    if (code.exceptionHandlers().isEmpty()) {
+      return handlers;
+    }
+    List<CodeElement> elements = code.elementList();
+    for (int index = 0; index < elements.size(); index++) {
+      if (elements.get(index) instanceof LabelTarget target) {
+        // The handler stores the exception, and loads the lock.
+        elements.subList(index, elements.size()).stream()
+            .filter(Instruction.class::isInstance)
+            .skip(2)
+            .findFirst()
+            .filter(third -> ((Instruction) third).opcode() == Opcode.MONITOREXIT)
+            .ifPresent(_ -> handlers.add(target.label()));
+      }
+    }
+    return handlers;
   }
 }

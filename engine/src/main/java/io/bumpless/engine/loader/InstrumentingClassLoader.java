@@ -30,6 +30,7 @@ final class InstrumentingClassLoader extends ClassLoader {
 
   private final Map<String, byte[]> instrumentedClasses;
   private final Queue<Class<?>> initializedClasses = new ConcurrentLinkedQueue<>();
+  private final Queue<Class<?>> unhashedClasses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable PooledClasses pooledClasses;
 
   InstrumentingClassLoader(CodeArchive archive) {
@@ -101,6 +102,11 @@ final class InstrumentingClassLoader extends ClassLoader {
   /** Returns the classes with static fields whose initializer has completed. */
   Queue<Class<?>> getInitializedClasses() {
     return initializedClasses;
+  }
+
+  /** Returns the initialized classes that {@link RetainedMemory#assignJvmHashes} has not seen. */
+  Queue<Class<?>> getUnhashedClasses() {
+    return unhashedClasses;
   }
 
   @Override

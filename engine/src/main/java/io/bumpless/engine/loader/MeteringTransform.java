@@ -21,6 +21,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class MeteringTransform implements CodeTransform {
   private final ControlFlow controlFlow = new ControlFlow();
   private final Map<Label, Label> trampolinesByHandler = new LinkedHashMap<>();
 
+  private final Set<Label> monitorHandlers;
   private final Map<Label, CountedLoop> countedLoops;
 
   private @Nullable Label bodyStart;
@@ -61,6 +63,7 @@ final class MeteringTransform implements CodeTransform {
     hasHandlers = !code.exceptionHandlers().isEmpty();
     // A local counter needs a handler around the body, which the verifier forbids in a constructor.
     hasLocalCounter = ControlFlow.hasLoop(code) && !method.isConstructor();
+    monitorHandlers = ControlFlow.findMonitorHandlers(code);
     countedLoops = hasLocalCounter ? CountedLoop.findAll(code) : Map.of();
   }
 
@@ -88,7 +91,8 @@ final class MeteringTransform implements CodeTransform {
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
-    if (element instanceof ExceptionCatch entry) {
+    // Without its handler, a held lock turns an abort into an IllegalMonitorStateException.
+    if (element instanceof ExceptionCatch entry && !monitorHandlers.contains(entry.handler())) {
       Label trampoline =
           trampolinesByHandler.computeIfAbsent(entry.handler(), _ -> code.newLabel());
       code.exceptionCatch(entry.tryStart(), entry.tryEnd(), trampoline, entry.catchType());

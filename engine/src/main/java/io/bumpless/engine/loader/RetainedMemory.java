@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetainedMemory {
   private static final int HEADER_BYTES = 16;
+  private static final int MAX_HASHED_OBJECT_COUNT = 1 << 16;
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -38,12 +39,18 @@ public final class RetainedMemory {
       };
 
   private final ClassLoader loader;
+  private final int maxObjectCount;
   private final @Nullable ClassLoader libraryLoader;
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<Object> pending = new ArrayDeque<>();
 
   /** Starts a measurement of the code that {@code loader} has loaded. Each object counts once. */
   public RetainedMemory(ClassLoader loader) {
+    this(loader, Integer.MAX_VALUE);
+  }
+
+  private RetainedMemory(ClassLoader loader, int maxObjectCount) {
+    this.maxObjectCount = maxObjectCount;
     this.loader = loader;
     libraryLoader =
         loader instanceof InstrumentingClassLoader copy ? copy.getLibraryLoader() : null;
@@ -54,6 +61,27 @@ public final class RetainedMemory {
     Class<?> caller = STACK_WALKER.getCallerClass();
     if (caller.getClassLoader() instanceof InstrumentingClassLoader owner) {
       owner.getInitializedClasses().add(caller);
+      owner.getUnhashedClasses().add(caller);
+    }
+  }
+
+  /**
+   * Makes the JVM number the objects of a new component, and new constants, in the order of their
+   * fields. A {@code HashMap} orders keys with equal hash codes by those numbers, which would
+   * otherwise depend on the earlier steps of this replica.
+   */
+  public static void assignJvmHashes(Object type, List<Object> roots) {
+    if (type.getClass().getClassLoader() instanceof InstrumentingClassLoader loader) {
+      RetainedMemory memory = new RetainedMemory(loader, MAX_HASHED_OBJECT_COUNT);
+      for (Class<?> owner = loader.getUnhashedClasses().poll();
+          owner != null;
+          owner = loader.getUnhashedClasses().poll()) {
+        for (Field field : listStaticReferences(owner)) {
+          memory.measureObject(readField(field, owner));
+        }
+      }
+      memory.measureObject(type);
+      memory.measureObject(roots);
     }
   }
 
@@ -97,7 +125,12 @@ public final class RetainedMemory {
 
   private static List<Field> listStaticReferences(InstrumentingClassLoader owner) {
     return owner.getInitializedClasses().stream()
-        .flatMap(type -> Arrays.stream(listFields(type)))
+        .flatMap(type -> listStaticReferences(type).stream())
+        .toList();
+  }
+
+  private static List<Field> listStaticReferences(Class<?> type) {
+    return Arrays.stream(listFields(type))
         .filter(
             field ->
                 Modifier.isStatic(field.getModifiers())
@@ -127,7 +160,10 @@ public final class RetainedMemory {
   }
 
   private void addReference(@Nullable Object object) {
-    if (object != null && isComponentData(object) && visited.add(object)) {
+    if (object != null
+        && visited.size() < maxObjectCount
+        && isComponentData(object)
+        && visited.add(object)) {
       pending.push(object);
     }
   }

@@ -2,6 +2,7 @@ package io.bumpless.engine.loader;
 
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.DerivedCache;
 import io.bumpless.sdk.Metric;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.Currency;
 import java.util.Date;
 import java.util.GregorianCalendar;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -382,6 +384,45 @@ final class DeterminismFixtures {
         output.setLong(Long.BYTES, List.of(new Bus(), new Bus()).getLast().hashCode());
         output.setLong(2 * Long.BYTES, ++callCount);
       };
+    }
+  }
+
+  /** Outputs the order of keys with equal hash codes. Odd ticks insert them in reverse. */
+  public static final class CollidingKeyType implements ComponentType {
+    private record Branch(int from, int to) {}
+
+    private static final List<Object> CONSTANT_KEYS = createKeys();
+
+    @Override
+    public String getName() {
+      return "colliding-keys";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      String origin = setup.getVersion();
+      List<Object> createdKeys = createKeys();
+      DerivedCache<List<Object>> cachedKeys = setup.declareCache(_ -> createKeys());
+      return step -> {
+        List<Object> keys =
+            switch (origin) {
+              case "constant" -> CONSTANT_KEYS;
+              case "create" -> createdKeys;
+              case "cache" -> cachedKeys.get(new long[0]);
+              default -> createKeys();
+            };
+        Set<Object> set = new HashSet<>(step.getTick() % 2 == 0 ? keys : keys.reversed());
+        byte[] text = set.toString().getBytes(StandardCharsets.UTF_8);
+        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+      };
+    }
+
+    private static List<Object> createKeys() {
+      return IntStream.range(0, 40)
+          .<Object>mapToObj(
+              index ->
+                  index % 2 == 0 ? new Branch(index, -31 * index) : List.of(index, -31 * index))
+          .toList();
     }
   }
 

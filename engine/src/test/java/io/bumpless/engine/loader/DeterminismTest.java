@@ -110,6 +110,25 @@ class DeterminismTest {
     assertThat(instance.getMetrics()).containsEntry("steps", 20.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"step", "create", "constant"})
+  void keysWithEqualHashCodesHaveOneOrderAfterARestart(String origin) {
+    Class<?> type = DeterminismFixtures.CollidingKeyType.class;
+    Instance running = TestJars.loadInstance(type, "colliding-keys", origin);
+    Instance restarted = TestJars.loadInstance(type, "colliding-keys", origin);
+    TestJars.runTextStep(running, 1);
+
+    assertThat(TestJars.runTextStep(running, 2))
+        .startsWith("[")
+        .isEqualTo(TestJars.runTextStep(restarted, 2));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 225: the JVM numbers a cached key at its first collision")
+  void cachedKeysWithEqualHashCodesHaveOneOrderAfterARestart() {
+    keysWithEqualHashCodesHaveOneOrderAfterARestart("cache");
+  }
+
   @Test
   void sizeLimitOfTheJdkFailsOnlyTheStep() {
     assertThat(evaluateExpression("oversizedText", 41)).contains("OutOfMemoryError");

@@ -32,6 +32,10 @@ public final class NodeJvm {
           // Compiled code would otherwise throw exceptions without a message, which a step can
           // read.
           "-XX:-OmitStackTraceInFastThrow",
+          // A HashMap orders keys with equal hash codes by the JVM's identity hashes. These options
+          // make those ascend instead of being random.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:hashCode=3",
           "-Dio.netty.leakDetection.level=disabled",
           // The performance counters are a mapped file, and writing one can wait for the disk.
           "-XX:-UsePerfData",

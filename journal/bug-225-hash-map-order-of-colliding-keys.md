@@ -1,0 +1,16 @@
+# Bug 225: keys with equal hash codes had another order on each replica
+
+**Found by** a model that tested the clients. A step iterated over a `HashMap` whose keys were records of two bus numbers. Once tie lines collided with other branches, the replicas differed, and the managers failed the component.
+
+**Cause.** In a bin that has become a tree, the JDK orders equal hash codes of keys that are not `Comparable` by the JVM's random identity hash. No instrumentation reaches that call.
+
+**Fix.** Workers and commands run with `-XX:hashCode=3`, which numbers objects in the order in which they are first asked. Only that order matters to the tree. The objects of a new component and its constants are numbered when it is
+created, up to 65,536 of them, so that earlier steps do not matter either.
+
+A constant identity hash was rejected, because it makes the JVM's own tables linear. A generated `compareTo` would cover only records. Patching the JDK would not reach a run from source.
+
+**Still open:** keys that outlive a step but were not there at `create`, as in a `DerivedCache`, are numbered by their first collision. The JVM's counter also wraps after 2^31 objects, and is not atomic.
+
+**Cost.** An experimental JVM option, and one traversal of a component's fields when it is created.
+
+**Test.** `HashOrderTest` and `DeterminismTest.keysWithEqualHashCodesHaveOneOrderAfterARestart`. `cachedKeysWithEqualHashCodesHaveOneOrderAfterARestart` is expected to fail.
