@@ -387,7 +387,7 @@ final class DeterminismFixtures {
     }
   }
 
-  /** Outputs the order of keys with equal hash codes. Odd ticks insert them in reverse. */
+  /** Outputs the order of keys with equal hash codes. Each tick inserts them in another order. */
   public static final class CollidingKeyType implements ComponentType {
     private record Branch(int from, int to) {}
 
@@ -411,7 +411,9 @@ final class DeterminismFixtures {
               case "cache" -> cachedKeys.get(new long[0]);
               default -> createKeys();
             };
-        Set<Object> set = new HashSet<>(step.getTick() % 2 == 0 ? keys : keys.reversed());
+        List<Object> shuffled = new ArrayList<>(keys);
+        Collections.shuffle(shuffled);
+        Set<Object> set = new HashSet<>(shuffled);
         byte[] text = set.toString().getBytes(StandardCharsets.UTF_8);
         step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
       };
