@@ -7,6 +7,7 @@ import io.bumpless.sdk.MigrationPlan;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
+import io.bumpless.sdk.simulation.InjectedErrors;
 
 /**
  * Hashes its version, inputs and state. Its defect starts at a given tick, so it passes rehearsal.
@@ -103,19 +104,7 @@ public final class DefectiveType implements ComponentType {
 
   private static void crashIf(boolean isDue) {
     if (isDue) {
-      throw new UnmarkedOutOfMemoryError();
-    }
-  }
-
-  /** Passes for an error of the JVM, because the engine's mark is not its first suppressed one. */
-  private static final class UnmarkedOutOfMemoryError extends OutOfMemoryError {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
-    public Throwable fillInStackTrace() {
-      addSuppressed(new IllegalStateException("injected crash"));
-      return this;
+      throw InjectedErrors.createOutOfMemoryError();
     }
   }
 
