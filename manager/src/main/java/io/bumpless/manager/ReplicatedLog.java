@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import io.bumpless.manager.state.LogLineage;
 import io.bumpless.protocol.LogMarkers;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,11 @@ public interface ReplicatedLog {
    * what it commits.
    */
   List<String> getActiveVoters();
+
+  /** Returns by follower the managers that it has last reported as unreachable. */
+  default Map<String, List<String>> getBrokenLinks() {
+    return Map.of();
+  }
 
   /** Returns true if a majority has answered this leader too recently to have elected another. */
   boolean hasLeaderLease();

@@ -1,5 +1,7 @@
 package io.bumpless.protocol;
 
+import java.util.List;
+
 /**
  * Between managers, outside the Raft protocol: how a restarted one catches up before it votes, and
  * which one can reach the other nodes.
@@ -35,6 +37,9 @@ public sealed interface ManagerPeerMessage extends Message {
   /** Part of the sender's snapshot and log, as captured once for {@code requestId}. */
   record ImageChunk(long requestId, int totalBytes, int offset, byte[] bytes)
       implements ManagerPeerMessage {}
+
+  /** Tells the leader which managers the sender cannot reach. */
+  record BrokenLinks(List<String> managers) implements ManagerPeerMessage {}
 
   /** Asks for the receiver's {@link Reachability}. */
   record QueryReachability(long round) implements ManagerPeerMessage {}

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  *
  * @param deployment the applied network; what a change only prepares has no health
  * @param activeManagers the leader and the followers that answer it
+ * @param brokenLinks by follower, the managers that it cannot reach
  * @param versionMismatches by node, why the leader refuses its protocol version
  */
 public record ClusterHealth(
@@ -37,6 +38,7 @@ public record ClusterHealth(
     Layout layout,
     Observation observation,
     List<String> activeManagers,
+    Map<String, List<String>> brokenLinks,
     Map<String, String> versionMismatches,
     List<String> repairRefusals,
     Optional<String> utilizationWarning) {
@@ -55,6 +57,7 @@ public record ClusterHealth(
                     layout,
                     context.monitor().observe(),
                     context.log().getActiveVoters(),
+                    context.log().getBrokenLinks(),
                     findVersionMismatches(context),
                     context.repairs().getRefusals(),
                     context.utilization().getWarning()));
@@ -105,12 +108,9 @@ public record ClusterHealth(
       throw new ApiException(ApiException.Code.NOT_FOUND, node + " is not a node of this cluster");
     }
     List<String> reasons = new ArrayList<>();
-    List<String> managers = topology.getNames(NodeRole.MANAGER);
-    if (managers.contains(node)
-        && activeManagers.stream().filter(manager -> !manager.equals(node)).count()
-            <= managers.size() / 2) {
-      reasons.add("the managers would lose their majority");
-    }
+    new ManagerMajority(topology.getNames(NodeRole.MANAGER), activeManagers, brokenLinks)
+        .findStopRefusal(node)
+        .ifPresent(reasons::add);
     for (RegionHealth region : listRegions()) {
       region.groups().forEach(group -> group.findStopRefusal(node).ifPresent(reasons::add));
       region

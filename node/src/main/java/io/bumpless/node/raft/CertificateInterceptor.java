@@ -16,7 +16,8 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Rechecks the sender's certificate at each Raft message, because connections outlast revocations.
+ * Rechecks both certificates at each Raft message, because connections outlast revocations and
+ * expiry. A follower that could not take part in an election thus does not count as a voter.
  */
 record CertificateInterceptor(Credential credential) implements ServerInterceptor {
 
@@ -29,6 +30,7 @@ record CertificateInterceptor(Credential credential) implements ServerIntercepto
       public void onMessage(Q message) {
         try {
           credential.recheckCertificate((X509Certificate) session.getPeerCertificates()[0]);
+          credential.recheckCertificate(credential.certificate());
         } catch (CertificateException | SSLPeerUnverifiedException e) {
           throw Status.UNAUTHENTICATED.withDescription(e.getMessage()).asRuntimeException();
         }

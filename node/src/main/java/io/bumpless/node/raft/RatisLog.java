@@ -8,6 +8,7 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.node.raft.RunningServer.Leadership;
 import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.ManagerPeerMessage;
+import io.bumpless.protocol.ManagerPeerMessage.BrokenLinks;
 import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
 import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
@@ -56,6 +57,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final RaftDirectory directory;
   private final ImageServer imageServer;
   private final LeadershipTransfer transfer;
+  private final ManagerLinks links;
   private @Nullable StateMachine stateMachine;
   private @Nullable RaftSource source;
   private @Nullable VoterRecovery recovery;
@@ -86,6 +88,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     imageServer = new ImageServer(environment);
     transfer =
         new LeadershipTransfer(environment.transport(), getPeerNames(), this::transferLeadership);
+    links = new ManagerLinks(environment.transport(), getPeerNames());
     peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
     prober =
         new PeerProber(
@@ -111,6 +114,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 transfer.startRound(
                     environment.nodeName().equals(reportedLeadership.leader()),
                     server != null && server.checkLogStall()));
+    environment
+        .scheduler()
+        .scheduleRepeating(
+            LeadershipTransfer.ROUND_INTERVAL_NS,
+            () -> links.sendReport(reportedLeadership.leader()));
     environment.scheduler().scheduleRepeating(VERIFICATION_INTERVAL_NS, this::verifyImage);
   }
 
@@ -124,6 +132,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   public List<String> getActiveVoters() {
     return server == null ? List.of() : server.getFollowers().getActiveVoters();
+  }
+
+  @Override
+  public Map<String, List<String>> getBrokenLinks() {
+    return links.getUnreachableByFollower();
   }
 
   @Override
@@ -152,6 +165,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       case Recover request ->
           handleRecover(sender, request, source.getPosition(request.requestId()));
       case FetchImage request -> imageServer.handleFetch(sender, request, source);
+      case BrokenLinks report -> links.handleReport(sender, report);
       case QueryReachability query -> transfer.handleQuery(sender, query);
       case Reachability reply -> transfer.handleReply(sender, reply);
       case Position position ->

@@ -326,6 +326,55 @@ class RatisLogTest {
     }
   }
 
+  @Test
+  void followerWhoseCertificateHasExpiredIsNoActiveVoter() throws Exception {
+    startCluster(3);
+    commitEntries(1, 1);
+    TestManager leader = awaitLeader();
+    String name = leader.name.equals("manager-0") ? "manager-1" : "manager-0";
+    TestManager follower = managers.get(name);
+    waitUntil(name + " is an active voter", () -> leader.getActiveVoters().contains(name));
+
+    // A certificate that has expired before the reload is not adopted.
+    Credential issued;
+    do {
+      issued =
+          directory.issueCredential(
+              directory.readCredential(name).identity(), Duration.ofSeconds(3));
+      follower.reloadCredential();
+    } while (!follower.getCertificate().equals(issued.certificate()));
+
+    waitUntil(name + " is no active voter", () -> !leader.getActiveVoters().contains(name));
+    directory.issueCredential(issued.identity());
+    follower.reloadCredential();
+    commitEntries(1, 1);
+  }
+
+  @Test
+  void leaderLearnsOfABrokenLinkBetweenItsFollowers() throws Exception {
+    startCluster(3);
+    commitEntries(1, 1);
+    TestManager leader = awaitLeader();
+    List<TestManager> followers =
+        managers.values().stream().filter(manager -> !manager.name.equals(leader.name)).toList();
+    TestManager first = followers.getFirst();
+    TestManager second = followers.getLast();
+    waitUntil(
+        "no link is broken",
+        () ->
+            leader.getBrokenLinks().equals(Map.of(first.name, List.of(), second.name, List.of())));
+
+    first.refuseCertificate(second.getCertificate());
+
+    waitUntil(
+        "both followers report their link",
+        () ->
+            leader
+                .getBrokenLinks()
+                .equals(
+                    Map.of(first.name, List.of(second.name), second.name, List.of(first.name))));
+  }
+
   /** Only the leader and the faulty manager ever store the second batch of entries. */
   @ParameterizedTest
   @CsvSource({"EMPTY, 300", "OLD, 3", "CORRUPT, 3"})

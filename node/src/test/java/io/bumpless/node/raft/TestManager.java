@@ -15,7 +15,9 @@ import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -50,6 +52,18 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
 
   List<String> getActiveVoters() {
     return log.getActiveVoters();
+  }
+
+  X509Certificate getCertificate() {
+    return credential.certificate();
+  }
+
+  Map<String, List<String>> getBrokenLinks() {
+    return log.getBrokenLinks();
+  }
+
+  void refuseCertificate(X509Certificate certificate) {
+    credential.addRevocations(List.of(certificate.getSerialNumber()));
   }
 
   void reloadCredential() {
