@@ -315,9 +315,11 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
 - [Bug 216: further JDK calls differed between replicas](bug-216-jdk-sources-of-nondeterminism.md)
 - [Bug 217: results were dropped between the parts of an attach](bug-217-results-dropped-between-attach-parts.md)
+- [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
 - [Bug 223: a revert releases a latched breaker](bug-223-revert-releases-breaker.md)
 - [Bug 224: clients keep their locations after a return to older data](bug-224-clients-keep-locations.md)
+- [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
 - [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
 - [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
@@ -328,3 +330,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
 - [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
 - [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
+- [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)

@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.binding.StepContext;
+import io.bumpless.engine.loader.Meter;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentProfile;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
@@ -314,6 +316,42 @@ class InstanceTest {
       assertThat(instance.getProfile())
           .isEqualTo(
               new ComponentProfile(8, true, "[values: 1 x 8 B]", "square", List.of("integer")));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void chargesRepeatedCacheMissesWhateverTheCachesHold(boolean isNested, boolean isThrowing) {
+    Instance instance =
+        createInstance(
+            setup -> {
+              DerivedCache<Long> inner =
+                  setup.declareCache(
+                      key -> {
+                        Meter.enterMethod().exitMethod(400_000);
+                        if (isThrowing) {
+                          throw new ArithmeticException("singular");
+                        }
+                        return key[0];
+                      });
+              DerivedCache<Long> cache = isNested ? setup.declareCache(inner::get) : inner;
+              return step -> {
+                for (long key = step.getInput(0).getLong(0); key > 0; key--) {
+                  try {
+                    cache.get(new long[] {key});
+                  } catch (ArithmeticException _) {
+                    // The next key is tried.
+                  }
+                }
+                step.getOutput().allocate(8);
+              };
+            });
+    try (State state = createState(instance)) {
+      assertThat(
+              LongStream.of(1, 3, 3, 1, 100)
+                  .mapToObj(
+                      count -> runStep(instance, state, 0, createValue(count)).kind() == FAILED))
+          .containsExactly(false, false, false, false, true);
     }
   }
 

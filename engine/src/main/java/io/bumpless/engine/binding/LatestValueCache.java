@@ -1,10 +1,12 @@
 package io.bumpless.engine.binding;
 
+import io.bumpless.engine.loader.CacheScope;
 import io.bumpless.engine.loader.Meter;
 import io.bumpless.sdk.DerivedCache;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,32 @@ final class LatestValueCache<T> implements DerivedCache<T> {
   @Override
   public T get(long[] key) {
     Meter.chargeCopy(key.length);
-    if (latest == null || !Arrays.equals(latest.key(), key)) {
-      latest = new Entry<>(key.clone(), owner.callIsolated(() -> derivation.apply(key.clone())));
+    CacheScope scope = CacheScope.getCurrent();
+    if (scope.findResult(this) instanceof Entry<?> previous && Arrays.equals(previous.key(), key)) {
+      return castValue(previous);
     }
-    return latest.value();
+    boolean isCharged = scope.isCharged(this);
+    // A derivation that throws counts as a read too.
+    scope.setResult(this, this);
+    Entry<T> entry = latest;
+    if (isCharged || entry == null || !Arrays.equals(entry.key(), key)) {
+      Supplier<T> call = () -> derivation.apply(key.clone());
+      entry =
+          new Entry<>(
+              key.clone(),
+              isCharged
+                  ? CacheScope.callCharged(owner::callIsolated, call)
+                  : owner.callIsolated(call));
+      latest = entry;
+    }
+    scope.setResult(this, entry);
+    return entry.value();
+  }
+
+  /** Takes an entry that this cache has created. */
+  @SuppressWarnings("unchecked")
+  private T castValue(Entry<?> entry) {
+    return (T) entry.value();
   }
 
   void collectRoots(List<Object> roots) {

@@ -42,6 +42,7 @@ public final class Meter {
   private long allocationLimitBytes = Long.MAX_VALUE;
   private long remainingBytes = Long.MAX_VALUE;
   private int callDepth;
+  private @Nullable CacheScope cacheScope;
   private long nestedBytes;
 
   /** The growth of the JDK's buffers, which the allocation limit does not count. */
@@ -96,6 +97,19 @@ public final class Meter {
     remainingBytes = allocationLimitBytes;
     checkThresholdBytes = Math.max(remainingBytes - HeapGuard.CHECK_INTERVAL_BYTES, 0);
     callDepth = 0;
+    cacheScope = null;
+  }
+
+  CacheScope getCacheScope() {
+    if (cacheScope == null) {
+      cacheScope = new CacheScope();
+    }
+    return cacheScope;
+  }
+
+  void chargeNestedCall(Meter nested) {
+    remainingIterations -= nested.iterationLimit - nested.remainingIterations;
+    chargeIterations(0);
   }
 
   CallEnvironment getEnvironment() {

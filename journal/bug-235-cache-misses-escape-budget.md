@@ -1,0 +1,13 @@
+# Bug 235: a loop over cache misses escapes the budget
+
+**Found by** a model that tested the clients. A step that called `DerivedCache.get` with alternating keys ran for minutes. Its region stalled, and a
+corrected version timed out in its preparation.
+
+**Cause.** Each miss had a whole budget of its own, so that replicas with a cold cache fail no step that others pass.
+
+**Fix.** Only a call's first read of a cache depends on the replica's history. Any further key is derived again, and its iterations are charged to the
+caller. Such a derivation uses no cached value of another cache either, so its cost is equal on all replicas.
+
+**Cost.** A step whose further keys together exceed its budget now fails. A step that reads a cache allocates a small map.
+
+**Test.** `InstanceTest.chargesRepeatedCacheMissesWhateverTheCachesHold`.
