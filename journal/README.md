@@ -322,6 +322,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
 - [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
 - [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
+- [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
 - [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
@@ -331,3 +332,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
 - [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
 - [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
+- [Bug 236: a static map that a lambda wrote through its entries stayed shared](bug-236-static-map-written-in-lambda.md)
+- [Bug 237: constant-time JDK calls were charged by the size of their receiver](bug-237-constant-time-calls-charged-by-size.md)
+- [Bug 238: parts of `java.time` were refused](bug-238-zone-rules-refused.md)

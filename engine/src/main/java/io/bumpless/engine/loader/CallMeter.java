@@ -110,6 +110,18 @@ public final class CallMeter {
     }
   }
 
+  /** Moves the elements of {@code value} from {@code index} on. */
+  public static void chargeTail(@Nullable Object value, int index) {
+    if (index >= 0) {
+      chargeRange(index, OperandSizes.countElements(value));
+    }
+  }
+
+  /** Makes {@code value} have {@code elementCount} elements. */
+  public static void chargeResize(@Nullable Object value, int elementCount) {
+    chargeCapacity(Math.max(0, Math.max(0, elementCount) - OperandSizes.countElements(value)));
+  }
+
   /** A range view of a sorted map counts its entries one by one. */
   public static void chargeViewSize(@Nullable Object sorted) {
     if (!(sorted instanceof TreeMap || sorted instanceof TreeSet)) {

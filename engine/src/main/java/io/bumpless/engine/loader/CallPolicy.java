@@ -55,6 +55,10 @@ final class CallPolicy {
           java/util/concurrent/ConcurrentMap java/util/concurrent/TimeUnit
           java/lang/foreign/ValueLayout java/util/zip/Adler32 java/util/zip/CRC32
           java/util/zip/CRC32C java/util/zip/Checksum java/util/logging/Level java/util/logging/Logger
+          java/time/chrono/ChronoLocalDate java/time/chrono/ChronoLocalDateTime
+          java/time/chrono/ChronoZonedDateTime java/time/chrono/Era java/time/chrono/IsoEra
+          java/time/zone/ZoneOffsetTransition java/time/zone/ZoneOffsetTransitionRule
+          java/time/zone/ZoneRules
           """);
 
   /** Forbidden classes of the allowed packages. */

@@ -152,9 +152,10 @@ final class JdkSubstitutions {
           new Rule(
               "util.logging.Logger.get(Logger|Global|AnonymousLogger)",
               dropOperands(ComponentLoggers.class, "createJdkLogger")),
-          // Regular expressions that take their input as a String
+          // Searches from an index, and regular expressions that take their input as a String
           new Rule(
               "lang.String.(matches|replaceAll|replaceFirst|split|splitWithDelimiters)\\("
+                  + "|lang.String.indexOf\\((I|Ljava/lang/String;)I\\)"
                   + "|util.regex.(Pattern.as(Match)?Predicate\\(|Matcher.replaceAll\\(Ljava/lang)",
               (code, call) ->
                   code.invokestatic(

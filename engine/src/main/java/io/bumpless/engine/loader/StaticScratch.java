@@ -13,6 +13,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc.Kind;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
@@ -66,6 +67,10 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private @Nullable MethodModel currentMethod;
   private Use use = Use.READ;
   private boolean hasChanged;
+
+  // An entry is a writable view of its map, even if its key and value are immutable and untainted.
+  private boolean readsTaintedEntries;
+  private boolean writesEntries;
 
   /**
    * Follows the static fields of those {@code classes} that {@code isTracked} accepts, through the
@@ -204,6 +209,9 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private Taint callTargets(MethodReference callee, boolean isVirtual, List<Taint> operands) {
     Taint result = Taint.NONE;
     boolean isTainted = operands.stream().anyMatch(taint -> taint != Taint.NONE);
+    readsTaintedEntries |= isTainted && callee.name().equals("entrySet");
+    writesEntries |= callee.name().equals("setValue") && callee.owner().endsWith("Entry");
+    reportUse(readsTaintedEntries && writesEntries ? Taint.DEEP : Taint.NONE, Use.WRITE);
     for (MethodReference target : targets.findTargets(callee, isVirtual)) {
       MethodModel method = targets.findMethod(target).orElse(null);
       if (method != null && method.code().isPresent()) {
@@ -275,7 +283,10 @@ final class StaticScratch implements TaintInterpreter.Effects {
       if (targets
           .listFunctionalMethods(MethodReference.getInternalName(types.get(index)))
           .isEmpty()) {
-        data = data.merge(argument);
+        // An argument of a generic type can become an element of the result, as in List.of.
+        boolean isElement =
+            argument != Taint.NONE && types.get(index).equals(ConstantDescs.CD_Object);
+        data = data.merge(isElement ? Taint.DEEP : argument);
         if (argument != Taint.NONE && !ReadOnlyCalls.readsArgument(callee, index, argument)) {
           reportUse(argument, ReadOnlyCalls.writesArgument(callee, index) ? Use.WRITE : Use.ESCAPE);
         }

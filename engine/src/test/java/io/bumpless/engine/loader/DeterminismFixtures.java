@@ -17,6 +17,7 @@ import java.text.SimpleDateFormat;
 import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -191,6 +192,10 @@ final class DeterminismFixtures {
       case "secureRandom" ->
           RandomGeneratorFactory.of("SecureRandom").create(new byte[8]).nextLong();
       case "errorSubclass" -> throw new BufferFullError();
+      case "zoneRules" ->
+          List.of(
+              ZoneId.of("Europe/Berlin").getRules().isDaylightSavings(Instant.now()),
+              LocalDate.now().getEra().getValue());
       case "storedClock" ->
           List.of(STORED_CLOCK.millis(), Clock.tickSeconds(ZoneOffset.UTC).millis());
       case "calendar" ->

@@ -39,6 +39,7 @@ class DeterminismTest {
         "century | [1950-01-01T00:00:00Z, 1950-01-01T00:00:00Z]",
         "parsedCentury | [2049, 2049, 2049]",
         "catalogs | [true, true, true, true, true, true, true, true]",
+        "zoneRules | [false, 1]",
         "staleView | 1",
         "nestedContent | 0",
         "locale | [1.5, I, Thu Jan 01 00:00:02 UTC 1970, 2]",

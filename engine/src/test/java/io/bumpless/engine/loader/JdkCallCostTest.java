@@ -45,7 +45,7 @@ class JdkCallCostTest {
             "sort", "fill", "clone",
         "checksum", "bitRange", "listSort", "contains", "linkedGet", "recordHash", "containsAll",
             "inherited",
-        "collisions", "insert", "window"
+        "collisions", "insert", "window", "searchFromIndex", "deleteFirst", "growLength", "bulkGet"
       })
   void keepsResultOfSmallCallAndAbortsLargeCall(String fixture) throws Exception {
     assertThat(callWithBudget(fixture, SMALL_SIZE))
@@ -53,6 +53,21 @@ class JdkCallCostTest {
     assertThatThrownBy(() -> callWithBudget(fixture, LARGE_SIZE))
         .isInstanceOf(ComponentAbortedError.class)
         .hasMessageContaining("execution budget exhausted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bufferFields",
+        "shrinkLength",
+        "deleteLast",
+        "reversed",
+        "nextCharacter",
+        "nextText"
+      })
+  void repeatsAConstantTimeCallOnALargeOperand(String fixture) throws Exception {
+    assertThat(callWithBudget(fixture, 8_000))
+        .isEqualTo(new JdkCallFixtures().apply(fixture, 8_000));
   }
 
   /** A rule that selects an operand of the wrong type would otherwise fail only in a user's JAR. */

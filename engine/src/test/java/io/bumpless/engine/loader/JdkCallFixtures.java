@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,6 +114,40 @@ public final class JdkCallFixtures implements BiFunction<String, Integer, Object
               .mapToObj(CollidingKey::new)
               .collect(Collectors.toSet())
               .size();
+      case "searchFromIndex" ->
+          sumRepeatedly(size, "a".repeat(50_000), value -> value.indexOf('b', 1));
+      case "deleteFirst" ->
+          callRepeatedly(
+              size, new StringBuilder("a".repeat(50_000)), value -> value.deleteCharAt(0));
+      case "growLength" ->
+          callRepeatedly(
+              size, new StringBuilder(), value -> value.setLength(value.length() + 10_000));
+      case "bulkGet" ->
+          callRepeatedly(size, new byte[50_000], value -> ByteBuffer.wrap(value).get(value));
+      case "bufferFields" ->
+          callRepeatedly(
+              size,
+              ByteBuffer.allocate(16 * size),
+              value -> value.put(new byte[8]).get(new byte[8]));
+      case "shrinkLength" ->
+          callRepeatedly(
+              size,
+              new StringBuilder("a".repeat(2 * size)),
+              value -> value.setLength(value.length() - 1));
+      case "deleteLast" ->
+          callRepeatedly(
+              size,
+              new StringBuilder("a".repeat(2 * size)),
+              value -> value.deleteCharAt(value.length() - 1));
+      case "reversed" -> sumRepeatedly(size, createList(), list -> list.reversed().get(0));
+      case "nextCharacter" -> {
+        String fields = "1.25,".repeat(size);
+        yield applyRepeatedly(size, 0, index -> fields.indexOf(',', index) + 1);
+      }
+      case "nextText" -> {
+        String fields = "1.25, ".repeat(size);
+        yield applyRepeatedly(size, 0, index -> fields.indexOf(", ", index) + 1);
+      }
       default -> throw new IllegalArgumentException("unknown fixture " + name);
     };
   }

@@ -346,6 +346,43 @@ class StaticScratchTest {
     }
   }
 
+  public static final class WritesEntryInLambda extends Base {
+    private static final Map<String, Double> VALUES = new HashMap<>(Map.of("north", 1.0));
+
+    @Override
+    void run() {
+      VALUES.entrySet().forEach(entry -> entry.setValue(sum));
+    }
+  }
+
+  public static final class WritesEntryOfStream extends Base {
+    private static final Map<String, Double> VALUES = new HashMap<>(Map.of("north", 1.0));
+
+    @Override
+    void run() {
+      VALUES.entrySet().stream().findFirst().orElseThrow().setValue(sum);
+    }
+  }
+
+  public static final class ReadsEntryInLambda extends Base {
+    private static final Map<String, Double> VALUES = new HashMap<>(Map.of("north", 1.0));
+
+    @Override
+    void run() {
+      VALUES.entrySet().forEach(entry -> sum += entry.getValue());
+    }
+  }
+
+  public static final class WritesListedArrayInLambda extends Base {
+    private static final double[] REAL = {1};
+    private static final double[] IMAGINARY = {1};
+
+    @Override
+    void run() {
+      List.of(REAL, IMAGINARY).forEach(part -> part[0] = sum);
+    }
+  }
+
   public static final class WritesInWrappedFunction extends Base {
     private static final double[] VALUES = {1, 2};
     private static final Comparator<Double> ORDER =

@@ -1,0 +1,11 @@
+# Bug 237: constant-time JDK calls were charged by the size of their receiver
+
+**Found by** a model that tested the clients. A step that decoded 64,000 bytes with `ByteBuffer.get(byte[8])`, or scanned 30 KB of text with `indexOf`, exhausted its budget in under 1 ms.
+
+**Cause.** Those calls, `reversed` and `deleteCharAt` had the default charge, a pass over all operands. `setLength` was charged its whole length, also when it shrank.
+
+**Fix.** Each is charged by the elements that it touches. `indexOf` from an index is charged afterwards, by the distance, unless its key has over 16 characters.
+
+**Cost.** A step that an earlier release failed for this reason succeeds in a `replay`, and when the ticks since the last checkpoint are recomputed after the upgrade.
+
+**Test.** `JdkCallCostTest.repeatsAConstantTimeCallOnALargeOperand`.
