@@ -2,12 +2,14 @@ package io.bumpless.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.worker.snapshot.CheckpointArchive;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
@@ -122,6 +124,50 @@ class ArchivedSnapshotTest {
     assertThat(listImages(workers.get(0))).containsExactly(images.get(2), images.get(1));
   }
 
+  @Test
+  void copiesOlderSnapshotsIfTheNewestExceedsTheNewDisksArchive() throws IOException {
+    List<TransferMessage.Image> images = createImages(3);
+    writeArchive(workers.get(1), images);
+    writeArchive(
+        workers.get(1), List.of(new TransferMessage.Image(REMOVED_STREAM_ID + 1, 4, 1001)));
+    waitUntilSafeToStop(workers.get(0));
+    MemoryStorage smallDisk = new MemoryStorage();
+    smallDisk.setSpace(new Storage.Space(10_000, 10_000));
+    fixture.simulation.getNode(workers.get(0)).crash();
+    fixture.simulation.getNode(workers.get(0)).setStorage(smallDisk);
+    fixture.simulation.getNode(workers.get(0)).start();
+
+    waitUntilSafeToStop(workers.get(1));
+
+    assertThat(listImages(workers.get(0))).containsExactlyInAnyOrderElementsOf(images);
+  }
+
+  @Test
+  void keepsTheSnapshotOfASingleReplicaWhileEachWorkerIsDrainedAndReimaged() throws IOException {
+    ComponentSpec relay = Probes.createProbe("a-relay", 1, "a");
+    fixture.applyNetwork(Probes.createNetwork(new ComponentSpec(relay.definition(), 1, List.of())));
+    fixture.runSeconds(10);
+    List<TransferMessage.Image> images = new ArrayList<>();
+    for (String worker : workers) {
+      archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
+      images.addAll(listImages(worker));
+    }
+    fixture.restartNodes(workers);
+
+    for (String worker : workers) {
+      testbed.callLeader(service -> service.setDrained("operator", worker, true));
+      waitUntilSafeToStop(worker);
+      fixture.replaceDisk(worker);
+      testbed.callLeader(service -> service.setDrained("operator", worker, false));
+    }
+    fixture.runSeconds(5);
+
+    assertThat(images).isNotEmpty();
+    for (TransferMessage.Image image : images) {
+      assertThat(countCopies(image)).as("copies of %s", image).isGreaterThanOrEqualTo(2);
+    }
+  }
+
   private void reimageWorkers() {
     for (String worker : workers) {
       waitUntilSafeToStop(worker);
@@ -163,7 +209,9 @@ class ArchivedSnapshotTest {
     for (TransferMessage.Image image : images) {
       file.startImage(image.streamId(), image.tick(), image.sizeBytes());
       file.writeBlocks(
-          ByteBuffer.allocate(Long.BYTES).putLong(image.tick()).array(), 0, Long.BYTES);
+          ByteBuffer.allocate((int) image.sizeBytes()).putLong(image.tick()).array(),
+          0,
+          (int) image.sizeBytes());
     }
     openArchive(worker).addCopiedFile(file);
     fixture.simulation.getNode(worker).start();

@@ -32,6 +32,7 @@ final class DiskReconciler {
 
   private final DeferredReplacements deferredReplacements = new DeferredReplacements();
   private @Nullable WorkerAssignment assignment;
+  private boolean isUpgrade;
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
     this.archiveRepair = archiveRepair;
@@ -44,6 +45,14 @@ final class DiskReconciler {
             store,
             services.imageClient(),
             () -> services.countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK));
+  }
+
+  /**
+   * Makes the first assignment revoke the earlier release's snapshots after the cut. The replicas
+   * step those ticks again, and this release may compute other states.
+   */
+  void markUpgrade() {
+    isUpgrade = true;
   }
 
   void applyAssignment(WorkerAssignment newAssignment) {
@@ -62,9 +71,13 @@ final class DiskReconciler {
           services.writer().discardPendingImages(plan.streamId());
           store.revokeRange(plan.streamId(), plan.cutTick() + 1, Long.MAX_VALUE);
           services.savedStates().revokeVotes(plan.streamId());
+        } else if (isUpgrade
+            && (plan.cutTick() == 0 || store.getTicks(plan.streamId()).contains(plan.cutTick()))) {
+          store.revokeRange(plan.streamId(), plan.cutTick() + 1, Long.MAX_VALUE);
         }
       }
     }
+    isUpgrade = false;
     store.raiseGeneration(newestGeneration);
     store.retainComponents(streamIds::contains);
     archiveRepair.setAssignedStreams(streamIds);

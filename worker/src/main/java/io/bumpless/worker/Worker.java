@@ -103,6 +103,9 @@ public final class Worker implements Role {
     scheduleCheck(DISK_CHECK_INTERVAL_NS, disk::reconcileSnapshots);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
+    if (AssignmentStore.readOutdated(services.environment().storage()).isPresent()) {
+      disk.markUpgrade();
+    }
     assignments.load();
     archiveRepair.start();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that tracks what a power loss would leave of it. */
 public final class MemoryStorage implements Storage {
@@ -35,6 +36,17 @@ public final class MemoryStorage implements Storage {
   private boolean isSyncFailing;
   private long syncCount;
   private long faultyReadIndex = -1;
+  private @Nullable Space space;
+
+  /** Fixes the result of {@link #getSpace}. It limits no write. */
+  public void setSpace(Space newSpace) {
+    space = newSpace;
+  }
+
+  @Override
+  public Space getSpace() throws IOException {
+    return space == null ? Storage.super.getSpace() : space;
+  }
 
   /**
    * Returns the disk that a power loss at this moment could leave. It also serves as an old disk.

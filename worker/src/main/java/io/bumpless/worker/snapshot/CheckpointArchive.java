@@ -82,7 +82,10 @@ public final class CheckpointArchive {
   void releaseFile(String name, boolean hasRevokedImage) throws IOException {
     deleteExpiredLeases();
     CheckpointFile.Index index = liveFiles.remove(name);
-    if (index == null || hasRevokedImage || index.extents().stream().noneMatch(this::isArchived)) {
+    if (index == null
+        || hasRevokedImage
+        || index.extents().stream().noneMatch(this::isArchived)
+        || exceedsShare(index)) {
       if (index != null && !hasRevokedImage && isLeased(index)) {
         environment.storage().rename(name, CheckpointFile.PARTIAL_PREFIX + name);
         leasedFiles.add(selectComponents(CheckpointFile.PARTIAL_PREFIX + name, index));
@@ -241,6 +244,11 @@ public final class CheckpointArchive {
         files.remove();
       }
     }
+  }
+
+  /** Such a file would evict every older one, and then itself. */
+  private boolean exceedsShare(CheckpointFile.Index index) throws IOException {
+    return getSizeBytes(index) > environment.storage().getSpace().totalBytes() / DISK_SHARE_DIVISOR;
   }
 
   private boolean isArchived(CheckpointFile.Extent extent) {

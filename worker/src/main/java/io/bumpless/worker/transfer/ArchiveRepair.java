@@ -118,18 +118,23 @@ public final class ArchiveRepair {
             .orElse(null);
     NavigableMap<TransferMessage.Image, List<String>> missing =
         findMissingImages(pagesByWorker, lastImage);
-    if (!missing.isEmpty()) {
-      if (assignedStreamIds == null) {
-        isPassRunning = false;
-      } else {
-        environment
-            .scheduler()
-            .submit(
-                Scheduler.Lane.DISK,
-                archive::getAvailableBytes,
-                availableBytes -> copyFile(missing, availableBytes));
-      }
-    } else if (lastImage == null) {
+    if (missing.isEmpty()) {
+      finishPage(lastImage);
+    } else if (assignedStreamIds == null) {
+      isPassRunning = false;
+    } else {
+      environment
+          .scheduler()
+          .submit(
+              Scheduler.Lane.DISK,
+              archive::getAvailableBytes,
+              availableBytes -> copyFile(missing, availableBytes, lastImage));
+    }
+  }
+
+  /** {@code lastImage} is null after the last page. */
+  private void finishPage(TransferMessage.@Nullable Image lastImage) {
+    if (lastImage == null) {
       completePass();
     } else {
       cursor = lastImage;
@@ -160,18 +165,22 @@ public final class ArchiveRepair {
             || assignedStreamIds.contains(image.streamId()));
   }
 
-  /** Copies the newest missing image, and further ones of the same holder, into one file. */
+  /** Copies the newest missing image that fits, and further ones of its holder, into one file. */
   private void copyFile(
-      NavigableMap<TransferMessage.Image, List<String>> missing, long availableBytes) {
-    TransferMessage.Image newest = missing.firstKey();
-    if (newest.sizeBytes() > availableBytes) {
+      NavigableMap<TransferMessage.Image, List<String>> missing,
+      long availableBytes,
+      TransferMessage.@Nullable Image lastImage) {
+    long missingTick = missing.firstKey().tick();
+    missing.keySet().removeIf(image -> image.sizeBytes() > availableBytes);
+    if (missing.isEmpty()) {
       LOGGER.warn(
           "The snapshot archive is full, so snapshots up to tick={} are not copied: availableBytes={}",
-          newest.tick(),
+          missingTick,
           availableBytes);
-      completePass();
+      finishPage(availableBytes > 0 ? lastImage : null);
       return;
     }
+    TransferMessage.Image newest = missing.firstKey();
     String source = missing.firstEntry().getValue().getFirst();
     long remainingBytes = Math.clamp(MAX_FILE_BYTES, newest.sizeBytes(), availableBytes);
     List<TransferMessage.Image> images = new ArrayList<>();

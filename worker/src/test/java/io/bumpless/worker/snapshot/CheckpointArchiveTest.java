@@ -7,6 +7,7 @@ import io.bumpless.protocol.StateResult;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -69,6 +70,26 @@ class CheckpointArchiveTest {
     nowNs += Duration.ofMinutes(6).toNanos();
     archive.releaseFile(writeSnapshot(archive, tick + 1), false);
     assertThat(storage.list("")).isEmpty();
+  }
+
+  @Test
+  void snapshotThatExceedsTheArchiveEvictsNoOther() throws IOException {
+    storage.setSpace(new Storage.Space(10_000, 10_000));
+    writeSnapshots(DAY_TICKS, false);
+    List<String> archivedNames = storage.list("");
+    CheckpointArchive archive = new CheckpointArchive(environment);
+    archive.setRateHz(RATE_HZ);
+    CheckpointFile.Writer writer = new CheckpointFile.Writer(environment);
+    long intervalTicks = 5_120L * RATE_HZ;
+    writer.startImage(
+        STREAM_ID + 1, Math.ceilDiv(FIRST_TICK + DAY_TICKS, intervalTicks) * intervalTicks, 1001);
+    writer.writeBlocks(new byte[1001], 0, 1001);
+    CheckpointFile.Index index = writer.finish();
+    archive.addLiveFile(index);
+
+    archive.releaseFile(index.name(), false);
+
+    assertThat(storage.list("")).isNotEmpty().isEqualTo(archivedNames);
   }
 
   /** Writes and releases a snapshot every 160 seconds, as a region with 2 GiB of state does. */
