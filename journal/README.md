@@ -335,3 +335,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 236: a static map that a lambda wrote through its entries stayed shared](bug-236-static-map-written-in-lambda.md)
 - [Bug 237: constant-time JDK calls were charged by the size of their receiver](bug-237-constant-time-calls-charged-by-size.md)
 - [Bug 238: parts of `java.time` were refused](bug-238-zone-rules-refused.md)
+- [Bug 220: a memory shortage during a replay fails steps that were delivered](bug-220-replay-crash-fails-delivered-steps.md)
+- [Bug 221: after an upgrade, a cut names an earlier release's snapshot that differs from the live state](bug-221-cut-names-an-earlier-releases-snapshot.md)
+- [Bug 222: one snapshot that exceeds the archive evicts or blocks all others](bug-222-large-snapshot-empties-the-archive.md)

@@ -5,7 +5,7 @@ Found by a model that tested workers. A migration from 8 to 488 MiB was admitted
 **Cause.** The new state was counted as the greater of its initial size and the old state's size.
 
 **Fix.** Workers report the record counts of tables that have grown, and the inspecting worker sizes the new state from the migration plan.
-Growth after admission is still not counted: counting each table at its maximum, or stopping it at `memory_mib`, would end networks that run today.
+Growth after admission is still not counted: counting each table at its maximum, or stopping it at `memory_mib`, would end networks that run today. The default is 1 GiB on any machine, and a refused growth loses inputs.
 But the kernel would kill the workers of a table that fills the machine. `GrowthGuard` reads the available memory after each 8 MiB that a table of 64 MiB or more grows.
 Below 192 MiB it treats the step as a failure of the machine, and a resolution fails that component alone.
 

@@ -4,11 +4,19 @@ A model that tested the core saw it once, under random changes. A version was no
 The first resolution failed the correct version, and the second the defective one. The first failure stayed.
 
 **Cause.** `RecomputationVote.chooseFailure` failed the last revision before the disputed tick if the histories differed, although they may differ only under an earlier one.
+A difference that stayed in the old version's state showed only under its successor.
 
 **Fix.** Replicas report a history checksum per revision, and the resolution fails the oldest revision whose outputs differ and are not all recorded.
-The end of the agreed recordings alone cannot name it, because a restart can end them too. The node protocol's halt checksums changed.
+The end of the agreed recordings alone cannot name it, because a restart can end them too.
 
-**Limit.** If an old version's difference stays in its state and shows only in its successor's outputs, the successor is still the one that is failed.
+Before a version is failed, `HandoverCheck` compares the state that it has taken over from a JAR, unless a cut or an agreed restore point already has.
+The region recomputes up to the old version's last tick. If only its states differ there, a cut names one, and the dispute continues from that cut.
 
-**Test.** `LateDisputeTest`. No command depends on its source, so only a consumer's snapshots differ. The run on real processes was not repeated.
-Three earlier tests did not show the bug. With a relay that throws or has a failed input, the dispute came at once, because a command's checksum covers its inputs. One with a relay that a resolution had failed passed too.
+**Failed attempts.** Giving the check up while the gateways' result logs were behind that tick failed the successor in some runs, because they are synced later.
+So did requiring it of every subscription that a gateway reports, because those include ended ones.
+
+**Cost.** Two more recomputations before such a version is failed, if its change has no restore point. The node protocol's halt checksums and the managers' log changed.
+
+**Limit.** If no cut is possible at that tick, for example because a gateway majority lacks its commands, the successor is failed as before.
+
+**Tests.** `LateDisputeTest` and `HandoverCheckTest`. No run on real processes has shown the difference in the state.

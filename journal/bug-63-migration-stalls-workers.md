@@ -8,6 +8,6 @@
 the event loop like any overrun. With 60 records of 1 MiB written in each step, another region missed 0 of 184 cycles, and the component's own 99.
 
 **Not covered.** The component's own region waits for it, and admission does not count it. Deferring the conversion would stall the switch instead, for as many
-records as were written meanwhile.
+records as were written meanwhile. It would also hide a converter that throws on those records until after the commit, where steps then fail (bug 8).
 
 **Test.** `MigrationTest`, in which `convertsARecordThatEveryStepWritesOnlyAtTheSwitch` is expected to fail.

@@ -11,7 +11,6 @@ import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A nondeterministic source is replaced before its dispute. No command shows the difference, so
@@ -23,41 +22,41 @@ class LateDisputeTest {
 
   @Test
   void resolutionDoesNotFailTheCorrectSuccessor() {
-    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE);
+    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE, Resolution.Kind.COMPONENT_FAILED);
 
     assertThat(listSourceFailures()).isEmpty();
   }
 
   @Test
   void resolutionFailsANondeterministicSuccessor() {
-    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT);
+    replaceSource(
+        Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT, Resolution.Kind.COMPONENT_FAILED);
 
     assertThat(listSourceFailures()).isNotEmpty();
   }
 
   @Test
-  @ExpectedToFail("Bug 210: a difference that stays in the state is blamed on the successor")
   void resolutionDoesNotFailTheSuccessorOfADifferingState() {
-    replaceSource(Defect.DIVERGE_IN_STATE, Defect.NONE);
+    replaceSource(Defect.DIVERGE_IN_STATE, Defect.NONE, Resolution.Kind.RECOMPUTATION_AGREED);
 
     assertThat(listSourceFailures()).isEmpty();
   }
 
-  private void replaceSource(Defect firstDefect, Defect successorDefect) {
+  private void replaceSource(
+      Defect firstDefect, Defect successorDefect, Resolution.Kind expectedKind) {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 360;
     ComponentSpec relay = createProbe("a-relay", 1, "a");
     fixture.applyNetwork(
         createRegion(createComponent("source", 1, "a", firstDefect, defectTick), relay));
     testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick, () -> "time has stopped");
-    long failureCount = fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED);
+    long resolutionCount = fixture.simulation.getPathCount(expectedKind);
 
     fixture.applyNetwork(
         createRegion(createComponent("source", 2, "a", successorDefect, defectTick + 10), relay));
     fixture.runSeconds(10);
 
-    assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED))
-        .isGreaterThan(failureCount);
+    assertThat(fixture.simulation.getPathCount(expectedKind)).isGreaterThan(resolutionCount);
     assertThat(fixture.fetchCutTick()).isGreaterThan(defectTick + 10);
   }
 

@@ -163,7 +163,7 @@ final class RegionLayout {
     delayedChecks.forEach(check -> streamIds.addAll(check.producerIdsByInput().values()));
     Region region = source.region();
     ComponentTrust.Dispute dispute = region.findDispute();
-    long haltTick = dispute == null ? Long.MAX_VALUE : dispute.tick();
+    long haltTick = dispute == null ? Long.MAX_VALUE : dispute.getHaltTick();
     return new Part(
         CODEC.encode(
             new WorkerAssignment.RegionPlan(

@@ -11,6 +11,7 @@ import io.bumpless.protocol.api.Problem;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The health of one running component, as a function of its hosts' reports. */
 public record ComponentHealth(DeployedComponent component, Observation observation) {
@@ -39,6 +40,13 @@ public record ComponentHealth(DeployedComponent component, Observation observati
     return !hasQuorum(this::isCaughtUp)
         || component.trust().failures().stream().anyMatch(this::isInForce)
         || isFailingEveryStep();
+  }
+
+  private boolean hasCrashedReplica() {
+    return component.hosting().hosts().stream()
+        .flatMap(host -> Stream.ofNullable(observation.workers().get(host)))
+        .flatMap(status -> status.replicas().crashes().stream())
+        .anyMatch(crash -> crash.streamId() == component.streamId());
   }
 
   private boolean isInForce(WorkerAssignment.ForcedFailure failure) {
@@ -123,7 +131,10 @@ public record ComponentHealth(DeployedComponent component, Observation observati
       problems.addProblem(
           Problem.Kind.DISPUTE,
           name,
-          name + " is recomputed, because replicas disagree at tick " + dispute.tick());
+          hasCrashedReplica()
+              ? "the step of %s at tick %d exhausts its workers; if that persists, free memory and restart them, or reset or remove the component"
+                  .formatted(name, dispute.tick())
+              : name + " is recomputed, because replicas disagree at tick " + dispute.tick());
     }
     List<String> voters = component.hosting().voters();
     if (!voters.isEmpty() && !component.hosting().hasUnconfirmedHosts()) {

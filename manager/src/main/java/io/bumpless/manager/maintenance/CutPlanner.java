@@ -1,5 +1,7 @@
 package io.bumpless.manager.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -11,13 +13,16 @@ import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.StreamReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -43,13 +48,8 @@ final class CutPlanner {
    * components}.
    */
   Optional<LogEntry.Cut> findCut(Region region, List<DeployedComponent> components) {
-    long resultTick =
-        region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
-    long firstActivationTick =
-        region.groups().stream()
-            .mapToLong(group -> group.revisions().getFirst().epoch().activationTick())
-            .min()
-            .orElse(0);
+    long resultTick = getResultTick(region);
+    long firstActivationTick = getFirstActivationTick(region);
     NavigableSet<Long> candidates = new TreeSet<>();
     components.forEach(
         component ->
@@ -62,6 +62,62 @@ final class CutPlanner {
         .takeWhile(tick -> tick > region.getCutTick() && tick >= firstActivationTick)
         .flatMap(tick -> createCut(region, components, tick).stream())
         .findFirst();
+  }
+
+  /** Returns true if a cut at {@code tick} lacks only what running nodes have yet to write. */
+  boolean isCutPossible(Region region, List<DeployedComponent> components, long tick) {
+    return tick > region.getCutTick()
+        && tick >= getFirstActivationTick(region)
+        && region.groups().stream().allMatch(group -> mayBeDelivered(group, tick))
+        && components.stream()
+            .allMatch(
+                component ->
+                    tick < findUnsavedActivationTick(component)
+                        && component.hosting().getHolders().stream()
+                                .filter(observation::isUp)
+                                .count()
+                            >= layout.getRequiredCopyCount());
+  }
+
+  /**
+   * Returns false if a majority of the fenced {@code group} lacks a command up to {@code tick}. A
+   * gateway that has yet to report its fence may have them all.
+   */
+  private boolean mayBeDelivered(GatewayAssignment.GroupPlan group, long tick) {
+    Set<Integer> commandIds =
+        group.revisions().reversed().stream()
+            .filter(revision -> revision.epoch().activationTick() <= tick)
+            .limit(1)
+            .flatMap(revision -> revision.substations().stream())
+            .map(GatewayAssignment.SubstationPlan::commandStreamId)
+            .filter(streamId -> deployment.components().containsKey(streamId))
+            .collect(Collectors.toSet());
+    return observation.getMembers(group).entrySet().stream()
+            .filter(
+                member ->
+                    member.getValue().resultTick() >= tick
+                        || !observation.currentNodes().contains(member.getKey())
+                        || findAcceptedStreamIds(member.getKey(), tick).containsAll(commandIds))
+            .count()
+        >= group.getMajorityCount();
+  }
+
+  private Set<Integer> findAcceptedStreamIds(String gateway, long tick) {
+    return requireNonNull(observation.gateways().get(gateway)).streams().fencedEnds().stream()
+        .filter(end -> end.tick() > tick)
+        .map(StreamReport.Position::streamId)
+        .collect(Collectors.toSet());
+  }
+
+  private long getResultTick(Region region) {
+    return region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
+  }
+
+  private static long getFirstActivationTick(Region region) {
+    return region.groups().stream()
+        .mapToLong(group -> group.revisions().getFirst().epoch().activationTick())
+        .min()
+        .orElse(0);
   }
 
   /**
@@ -99,8 +155,7 @@ final class CutPlanner {
     return Long.MAX_VALUE;
   }
 
-  private Optional<LogEntry.Cut> createCut(
-      Region region, List<DeployedComponent> components, long tick) {
+  Optional<LogEntry.Cut> createCut(Region region, List<DeployedComponent> components, long tick) {
     Map<Integer, Integer> digests = new TreeMap<>();
     for (DeployedComponent component : components) {
       if (deployment.findRevisionAt(component, tick) != null) {
@@ -133,7 +188,7 @@ final class CutPlanner {
       return agreed;
     }
     // Two replicas cannot outvote each other, nor can those of a component that was failed for
-    // diverging. The cut names one state, and the other replicas take it.
+    // diverging or is in a HandoverCheck. The cut names one state, and the other replicas take it.
     List<Integer> hostDigests =
         hosting.hosts().stream()
             .flatMap(host -> Stream.ofNullable(digests.get(host)))
@@ -142,6 +197,7 @@ final class CutPlanner {
     boolean cannotVote =
         (hosting.hosts().size() < Replication.MIN_VOTING_REPLICA_COUNT
                 && hosting.getHostQuorum() == 1)
+            || component.trust().dispute() != null
             || deployment.isFailedAt(component, tick)
             || component.trust().hasFailureBetween(component.cutTick(), tick);
     return cannotVote && hostDigests.size() > 1

@@ -4,6 +4,7 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.RecordedOutputs;
@@ -12,6 +13,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,6 +43,7 @@ final class DisputeResolver {
   private final Region region;
   private final List<DeployedComponent> components;
   private final Resolution resolution;
+  private Optional<LogEntry.Cut> handoverCut = Optional.empty();
 
   DisputeResolver(
       Evidence evidence, Region region, List<DeployedComponent> components, Resolution resolution) {
@@ -65,6 +70,11 @@ final class DisputeResolver {
     return current != null || reported != null;
   }
 
+  /** Returns the cut for which the dispute waits, if {@link #resolve} has found it complete. */
+  Optional<LogEntry.Cut> getHandoverCut() {
+    return handoverCut;
+  }
+
   private void judgeRecomputation(ComponentTrust.Dispute dispute) {
     if (!components.stream().allMatch(component -> dispute.equals(component.trust().dispute()))) {
       // A change has added components to the region, which may be past the disputed tick.
@@ -74,6 +84,15 @@ final class DisputeResolver {
     if (!dispute.isUnpipelined() && !region.isPipelined()) {
       // A worker has joined a second pipeline, and may have spoiled the votes of its first.
       recompute(dispute);
+      return;
+    }
+    if (dispute.handoverTick() != 0) {
+      HandoverCheck check = new HandoverCheck(evidence, region, components, dispute.handoverTick());
+      if (check.isCutNeeded()) {
+        handoverCut = check.findCut();
+      } else {
+        recompute(dispute.finishHandoverCheck());
+      }
       return;
     }
     List<RecomputationVote> unconfirmed =
@@ -92,14 +111,26 @@ final class DisputeResolver {
           region.getName());
       return;
     }
-    List<RecomputationVote> candidates = findFirstUnconfirmed(unconfirmed);
+    List<RecomputationVote> candidates =
+        findFirstUnconfirmed(unconfirmed).stream()
+            .filter(vote -> !isWaitingForMachines(vote, dispute))
+            .toList();
     boolean mayRetry = dispute.retryCount() < MAX_RETRY_COUNT;
     // Repair, which goes before resolutions, has replaced a lost host if it could.
     Predicate<String> isExcused = mayRetry ? _ -> false : observation.lostNodes()::contains;
     // A component that shares a fragment with a stalled or crashing one may never vote.
     List<RecomputationVote> causes =
         candidates.stream().filter(vote -> vote.isComplete(isExcused)).toList();
-    if (!causes.isEmpty()) {
+    long handoverTick =
+        causes.stream()
+            .filter(cause -> !dispute.isHandoverChecked() && !cause.hasCrashed())
+            .mapToLong(
+                cause -> HandoverCheck.findUnconfirmedTick(evidence, cause.component, dispute))
+            .max()
+            .orElse(0);
+    if (handoverTick != 0) {
+      recompute(dispute.startHandoverCheck(handoverTick));
+    } else if (!causes.isEmpty()) {
       failCauses(unconfirmed, causes, dispute);
     } else if (mayRetry
         && candidates.stream().anyMatch(vote -> vote.isComplete(host -> !observation.isUp(host)))) {
@@ -143,13 +174,38 @@ final class DisputeResolver {
     return region.groups().stream().mapToLong(GroupPlan::firstTick).min().orElse(0);
   }
 
+  /**
+   * Returns true if the replicas crash in a step that gateways have delivered. That step has run
+   * before, so the machines lack something now, and failing it would lose accepted inputs. The
+   * replicas repeat it until it passes, or until a later change gives up the version.
+   */
+  private boolean isWaitingForMachines(RecomputationVote vote, ComponentTrust.Dispute dispute) {
+    DeployedComponent component = vote.component;
+    Map<String, Long> crashTicks = evidence.getCrashTicks(component);
+    if (crashTicks.isEmpty()
+        || component.hosting().hasQuorum(host -> !crashTicks.containsKey(host))) {
+      return false;
+    }
+    Deployment deployment = evidence.layout.getDesired().deployment();
+    long acceptedEndTick = listAcceptedEndTicks(component).max().orElse(0);
+    WorkerAssignment.Revision delivered = deployment.findRevisionAt(component, acceptedEndTick - 1);
+    return dispute.tick() < acceptedEndTick
+        && delivered != null
+        && Objects.equals(delivered.definition(), component.revisions().getLast().definition())
+        && new GatewayReaders(evidence).isRead(component, dispute.tick());
+  }
+
   /** Recomputing discards the running states, so each must be recoverable without them. */
   private void recompute(ComponentTrust.Dispute dispute) {
     if (components.stream().allMatch(evidence::hasBaseImage)) {
       restartFromCut(dispute.withPipelining(region.isPipelined()));
       resolution.describe(
           Resolution.Kind.RECOMPUTATION_STARTED,
-          "no quorum of replicas agrees at tick " + dispute.tick() + "; recomputing region %s",
+          dispute.handoverTick() == 0
+              ? "no quorum of replicas agrees at tick " + dispute.tick() + "; recomputing region %s"
+              : "comparing the states of region %s after tick "
+                  + dispute.handoverTick()
+                  + "; if those of a replaced version differ, its successor continues from one of them",
           region.getName());
     }
   }

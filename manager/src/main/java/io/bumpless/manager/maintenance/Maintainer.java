@@ -156,6 +156,7 @@ public final class Maintainer {
           continue;
         } else {
           disputes.resolve(true);
+          disputes.getHandoverCut().ifPresent(cuts::add);
         }
       }
       QuorumResolver.resolve(

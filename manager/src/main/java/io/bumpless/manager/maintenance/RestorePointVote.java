@@ -44,6 +44,14 @@ final class RestorePointVote {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns true if the replicas report one restore point of the activation of {@code epoch}. */
+  static boolean isStateAgreed(Evidence evidence, DeployedComponent component, long epoch) {
+    SavedStateId id = SavedStateId.ofRestorePoint(component.streamId(), epoch);
+    // After a failure, the replicas may have copied a restore point that had no quorum.
+    return !component.trust().hasFailureBetween(component.cutTick(), Long.MAX_VALUE)
+        && new RestorePointVote(evidence, component, id).isAgreed();
+  }
+
   Optional<Integer> findDigest() {
     Integer cutDigest = component.trust().cutDigest();
     if (stateTick == component.cutTick()

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     the cut
  * @param dispute set while its region recomputes a disputed tick
  * @param isCollectingOutputs true while workers report its recorded outputs, before it is failed
- * @param isCutUnvoted true if it was failed before the cut, which may then name any host's snapshot
+ * @param isCutUnvoted true if it was failed before the cut, or disputed at it. The cut may then
+ *     name any host's snapshot
  */
 public record ComponentTrust(
     @Nullable Integer cutDigest,
@@ -43,19 +44,41 @@ public record ComponentTrust(
    *
    * @param retryCount the earlier recomputations that a missing replica left undecided
    * @param isUnpipelined true if every fragment waited for a quorum when the recomputation started
+   * @param handoverTick if not 0, the recomputation halts at this earlier tick, to compare the
+   *     states that a replaced version has passed on
+   * @param isHandoverChecked true once such a recomputation has ended
    */
   public record Dispute(
-      long tick, boolean isOverSnapshots, int retryCount, @Since(3) boolean isUnpipelined) {
+      long tick,
+      boolean isOverSnapshots,
+      int retryCount,
+      @Since(3) boolean isUnpipelined,
+      @Since(3) long handoverTick,
+      @Since(3) boolean isHandoverChecked) {
     public Dispute(long tick, boolean isOverSnapshots, int retryCount) {
-      this(tick, isOverSnapshots, retryCount, false);
+      this(tick, isOverSnapshots, retryCount, false, 0, false);
+    }
+
+    public long getHaltTick() {
+      return handoverTick == 0 ? tick : handoverTick;
+    }
+
+    public Dispute startHandoverCheck(long stateTick) {
+      return new Dispute(tick, isOverSnapshots, retryCount, isUnpipelined, stateTick, false);
+    }
+
+    public Dispute finishHandoverCheck() {
+      return new Dispute(tick, isOverSnapshots, retryCount, isUnpipelined, 0, true);
     }
 
     public Dispute withPipelining(boolean isPipelined) {
-      return new Dispute(tick, isOverSnapshots, retryCount, !isPipelined);
+      return new Dispute(
+          tick, isOverSnapshots, retryCount, !isPipelined, handoverTick, isHandoverChecked);
     }
 
     public Dispute addRetry() {
-      return new Dispute(tick, isOverSnapshots, retryCount + 1);
+      return new Dispute(
+          tick, isOverSnapshots, retryCount + 1, false, handoverTick, isHandoverChecked);
     }
   }
 

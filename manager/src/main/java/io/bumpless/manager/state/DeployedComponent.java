@@ -52,7 +52,7 @@ public record DeployedComponent(
                 cut.maxStateBytes(),
                 cut.isPipelined(),
                 retainedRevisions.getFirst().epoch(),
-                trust.hasFailureBetween(cutTick, Long.MAX_VALUE));
+                trust.hasFailureBetween(cutTick, Long.MAX_VALUE) || trust.dispute() != null);
     return new DeployedComponent(
         streamId, spec, profile, hosting, creationEpoch, retainedRevisions, cut.tick(), newTrust);
   }

@@ -1,0 +1,100 @@
+package io.bumpless.manager.maintenance;
+
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.ComponentTrust;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.WorkerAssignment.Revision;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps a version from being failed for a difference in the state that it has taken over. The
+ * region recomputes up to the last tick of the replaced version. If only that version's states
+ * differ there, a cut names one of them, and the dispute continues from that cut.
+ */
+final class HandoverCheck {
+  private final Evidence evidence;
+  private final Observation observation;
+  private final Region region;
+  private final List<DeployedComponent> components;
+  private final long stateTick;
+  private final ComponentTrust.Dispute stateDispute;
+  private final List<RecomputationVote> votes;
+
+  /** {@code stateTick} is the halt tick of the current recomputation. */
+  HandoverCheck(
+      Evidence evidence, Region region, List<DeployedComponent> components, long stateTick) {
+    this.evidence = evidence;
+    this.region = region;
+    this.components = components;
+    this.stateTick = stateTick;
+    observation = evidence.observation;
+    stateDispute = new ComponentTrust.Dispute(stateTick, true, 0);
+    votes =
+        components.stream()
+            .map(component -> new RecomputationVote(evidence, component, stateDispute))
+            .toList();
+  }
+
+  /**
+   * Returns the last tick after which a JAR passed on a state that can have caused {@code dispute},
+   * and that neither a cut nor a restore point has confirmed, or 0.
+   */
+  static long findUnconfirmedTick(
+      Evidence evidence, DeployedComponent component, ComponentTrust.Dispute dispute) {
+    long endTick = dispute.tick() + (dispute.isOverSnapshots() ? 1 : 0);
+    Deployment deployment = evidence.layout.getDesired().deployment();
+    List<Revision> revisions = component.revisions();
+    for (int index = revisions.size() - 1; index > 0; index--) {
+      Revision successor = revisions.get(index);
+      var replaced = revisions.get(index - 1).definition();
+      long tick = deployment.getActivationTick(successor.epoch()) - 1;
+      if (tick > component.cutTick()
+          && tick < endTick
+          && replaced != null
+          && replaced.artifactSha256() != null
+          && successor.definition() != null
+          && !replaced.equals(successor.definition())
+          && !RestorePointVote.isStateAgreed(evidence, component, successor.epoch())) {
+        return tick;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns false if the states agree, or if no cut at the halt tick can end their difference. */
+  boolean isCutNeeded() {
+    return !votes.stream().allMatch(RecomputationVote::isConfirmed)
+        && votes.stream().allMatch(vote -> vote.isConfirmed() || mayDifferOnlyInState(vote))
+        && new CutPlanner(evidence).isCutPossible(region, components, stateTick);
+  }
+
+  /** Returns the cut once every running replica has voted. It requires {@link #isCutNeeded}. */
+  Optional<LogEntry.Cut> findCut() {
+    return votes.stream().allMatch(vote -> vote.isConfirmed() || isComplete(vote))
+        ? new CutPlanner(evidence).createCut(region, components, stateTick)
+        : Optional.empty();
+  }
+
+  private boolean mayDifferOnlyInState(RecomputationVote vote) {
+    DeployedComponent component = vote.component;
+    if (vote.hasCrashed()) {
+      return false;
+    }
+    if (!isComplete(vote)) {
+      return component.hosting().hasQuorum(observation::isUp)
+          && component.hosting().hosts().stream()
+              .allMatch(host -> observation.listLoadFailures(host, component.streamId()).isEmpty());
+    }
+    var outputDispute = new ComponentTrust.Dispute(stateTick, false, 0);
+    return findUnconfirmedTick(evidence, component, stateDispute) != 0
+        && new RecomputationVote(evidence, component, outputDispute).isConfirmed();
+  }
+
+  private boolean isComplete(RecomputationVote vote) {
+    return vote.isComplete(host -> !observation.isUp(host));
+  }
+}

@@ -1,0 +1,37 @@
+package io.bumpless.simulator;
+
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.Table;
+
+/**
+ * Outputs its step count, and with {@code reads_noise} a second word of its state. From {@code
+ * noise_tick} on, each step writes clock readings to that word.
+ */
+public final class NoisyStateType implements ComponentType {
+  static final String NAME = "noisy-state";
+  private static final int COUNT_INDEX = 0;
+  private static final int NOISE_INDEX = 1;
+
+  @Override
+  public String getName() {
+    return NAME;
+  }
+
+  @Override
+  public Component create(Setup setup) {
+    long noiseTick = setup.getParameters().getLong("noise_tick", 0, Long.MAX_VALUE);
+    boolean readsNoise = setup.getParameters().getBoolean("reads_noise", false);
+    Table words = setup.declareTable("words", Long.BYTES, 2);
+    return step -> {
+      words.setLong(COUNT_INDEX, 0, words.getLong(COUNT_INDEX, 0) + 1);
+      for (int index = 0; index < 64 && step.getTick() >= noiseTick; index++) {
+        words.setLong(NOISE_INDEX, 0, 31 * words.getLong(NOISE_INDEX, 0) + System.nanoTime());
+      }
+      var output = step.getOutput().allocate(2 * Long.BYTES);
+      output.setLong(0, words.getLong(COUNT_INDEX, 0));
+      output.setLong(Long.BYTES, readsNoise ? words.getLong(NOISE_INDEX, 0) : 0);
+    };
+  }
+}
