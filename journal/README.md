@@ -335,6 +335,11 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 236: a static map that a lambda wrote through its entries stayed shared](bug-236-static-map-written-in-lambda.md)
 - [Bug 237: constant-time JDK calls were charged by the size of their receiver](bug-237-constant-time-calls-charged-by-size.md)
 - [Bug 238: parts of `java.time` were refused](bug-238-zone-rules-refused.md)
+- [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
+- [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
 - [Bug 220: a memory shortage during a replay fails steps that were delivered](bug-220-replay-crash-fails-delivered-steps.md)
 - [Bug 221: after an upgrade, a cut names an earlier release's snapshot that differs from the live state](bug-221-cut-names-an-earlier-releases-snapshot.md)
 - [Bug 222: one snapshot that exceeds the archive evicts or blocks all others](bug-222-large-snapshot-empties-the-archive.md)
+- [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
+- [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
+- [Bug 233: a confirmed import is lost with one worker's disk](bug-233-import-confirmed-on-one-disk.md)

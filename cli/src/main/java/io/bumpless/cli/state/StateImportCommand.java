@@ -29,6 +29,7 @@ final class StateImportCommand extends OperatorCommand {
     try (InputStream source = Files.newInputStream(file)) {
       source.skipNBytes(StateFile.HEADER_BYTES);
       states.uploadImport(created, source, new CopyProgress(output, header.imageBytes()));
+      states.waitForImportCopies(created);
     } catch (IOException | ApiException e) {
       deleteIncompleteImport(states, created.id());
       throw e;

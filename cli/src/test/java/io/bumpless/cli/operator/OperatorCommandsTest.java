@@ -1,12 +1,15 @@
 package io.bumpless.cli.operator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.InProcessCluster;
 import io.bumpless.components.probe.ProbeType;
+import io.bumpless.engine.state.StateFile;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.file.NetworkFile;
 import io.bumpless.node.launch.ClusterSize;
@@ -21,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -248,6 +252,29 @@ class OperatorCommandsTest {
             "started relay from imported state " + id,
             "restored the state from before change load",
             "deleted imported state " + id);
+  }
+
+  @Test
+  void importReturnsOnceTwoDisksHaveTheImage() throws IOException {
+    String content = "only a change checks the content of an image";
+    byte[] image = content.getBytes(ISO_8859_1);
+    CRC32C checksum = new CRC32C();
+    checksum.update(image);
+    Path file = temporaryDirectory.resolve("relay.state");
+    Files.write(file, new StateFile(1, image.length, checksum.getValue()).encodeHeader());
+    Files.write(file, image, StandardOpenOption.APPEND);
+
+    runCommand(ExitCode.SUCCESS, "state", "import", file);
+
+    cluster.stopNode("worker-0");
+    cluster.stopNode("worker-1");
+    for (String worker : List.of("worker-0", "worker-1")) {
+      assertThat(cluster.getDirectory().getDataDirectory(worker))
+          .isDirectoryContaining(
+              path ->
+                  path.getFileName().toString().startsWith("checkpoint-")
+                      && contentOf(path.toFile(), ISO_8859_1).contains(content));
+    }
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.bumpless.client.operator;
 
 import io.bumpless.client.operator.ManagerConnections.Call;
+import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ImportCopies;
 import io.bumpless.protocol.api.NetworkCut;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
@@ -27,6 +29,8 @@ import java.util.zip.CRC32C;
 public final class StateClient {
   private static final Duration RELAY_TIME = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(60);
+  private static final long MIN_COPY_BYTES_PER_SECOND = 4 << 20;
   private static final long MIN_ID = 100_000_000_000L;
 
   private final ManagerConnections connections;
@@ -124,6 +128,27 @@ public final class StateClient {
       String path = "/state-imports/" + stateImport.id() + "/content?offset=" + offset;
       connections.sendCall(new Call("PUT", path, "application/octet-stream", chunk, RELAY_TIME));
       progressListener.accept(offset + chunk.length);
+    }
+  }
+
+  /** Returns once the uploaded image is on enough disks to survive the loss of one. */
+  public void waitForImportCopies(StateImport stateImport) throws IOException {
+    Duration timeout =
+        MIN_COPY_TIMEOUT.plusSeconds(stateImport.sizeBytes() / MIN_COPY_BYTES_PER_SECOND);
+    long startNs = System.nanoTime();
+    String path = "/state-imports/" + stateImport.id() + "/copies";
+    while (true) {
+      ImportCopies copies = connections.getJson(path, RELAY_TIME, ImportCopies.class);
+      if (copies.copyCount() >= copies.requiredCopyCount()) {
+        return;
+      }
+      if (System.nanoTime() - startNs > timeout.toNanos()) {
+        throw new ApiException(
+            ApiException.Code.CONFLICT,
+            "the imported state is on %d of %d required disks after %d s; see `bumpless status`"
+                .formatted(copies.copyCount(), copies.requiredCopyCount(), timeout.toSeconds()));
+      }
+      ManagerConnections.sleep(POLL_INTERVAL);
     }
   }
 

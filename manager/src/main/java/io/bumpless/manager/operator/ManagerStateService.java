@@ -1,6 +1,7 @@
 package io.bumpless.manager.operator;
 
 import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.AuditRecord;
 import io.bumpless.manager.state.ChangeQueue;
@@ -13,6 +14,7 @@ import io.bumpless.protocol.MalformedDataException;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
+import io.bumpless.protocol.api.ImportCopies;
 import io.bumpless.protocol.api.NetworkCut;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
@@ -116,14 +118,30 @@ final class ManagerStateService implements StateService {
 
   @Override
   public CompletableFuture<?> writeImport(long id, long offset, byte[] chunk) {
-    return requests.runRequest(
+    return requests.runRequest(context -> images.writeChunk(getImport(context, id), offset, chunk));
+  }
+
+  @Override
+  public CompletableFuture<ImportCopies> countImportCopies(long id) {
+    return requests.runQuery(
         context -> {
-          SavedStates.Import stored =
-              getSavedStates(context)
-                  .findImport(id)
-                  .orElseThrow(
-                      () -> new ApiException(Code.NOT_FOUND, "there is no imported state " + id));
-          return images.writeChunk(stored, offset, chunk);
+          SavedStates.Import stored = getImport(context, id);
+          Layout layout = context.monitor().getLayout();
+          if (layout == null) {
+            throw new ApiException(Code.UNAVAILABLE, "the leader has not polled the workers yet");
+          }
+          Observation observation = context.monitor().observe();
+          int copyCount =
+              stored.listImages().stream()
+                  .mapToInt(
+                      image ->
+                          observation
+                              .listDigests(
+                                  image.holders(), image.id().createSelector(image.digest()))
+                              .size())
+                  .min()
+                  .orElseThrow();
+          return new ImportCopies(copyCount, layout.getRequiredCopyCount());
         });
   }
 
@@ -263,6 +281,12 @@ final class ManagerStateService implements StateService {
       throw new ApiException(Code.UNAVAILABLE, "every worker is down or drained");
     }
     return holders;
+  }
+
+  private static SavedStates.Import getImport(LeaderContext context, long id) {
+    return getSavedStates(context)
+        .findImport(id)
+        .orElseThrow(() -> new ApiException(Code.NOT_FOUND, "there is no imported state " + id));
   }
 
   private static SavedStates getSavedStates(LeaderContext context) {

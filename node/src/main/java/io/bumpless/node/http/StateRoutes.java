@@ -139,6 +139,13 @@ final class StateRoutes {
                         .writeImport(
                             request.getPathNumber(), getOffset(request), request.readBody()))),
         createRoute(
+            "GET",
+            "/state-imports/{id}/copies",
+            request ->
+                Response.ofJson(
+                    awaitResult(
+                        service.getStateService().countImportCopies(request.getPathNumber())))),
+        createRoute(
             "DELETE",
             "/state-imports/{id}",
             request ->

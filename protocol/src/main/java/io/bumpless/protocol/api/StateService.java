@@ -25,6 +25,8 @@ public interface StateService {
   /** Appends the next chunk. Repeating an earlier one has no effect. */
   CompletableFuture<?> writeImport(long id, long offset, byte[] chunk);
 
+  CompletableFuture<ImportCopies> countImportCopies(long id);
+
   CompletableFuture<List<StateImport>> listImports();
 
   CompletableFuture<?> deleteImport(String user, long id);

@@ -1,0 +1,12 @@
+# Bug 233: a confirmed import is lost with one worker's disk
+
+Found by a model that tested the core. `state import` exited 0, the worker that had received the image restarted on an empty disk, and a change with that import timed out.
+
+**Cause.** The command returned after the first worker's fsync. The second one copies the image only once the managers have logged its digest.
+
+**Fix.** The command waits until two disks have it, as a change does. After 60 s plus 1 s per 4 MiB it fails, and deletes the import.
+The API reports the count of copies, because the copy of a large image takes longer than one request.
+
+**Cost.** An import takes about a second longer, plus the copy. It fails while only one of several workers is up.
+
+**Test.** `OperatorCommandsTest.importReturnsOnceTwoDisksHaveTheImage`.
