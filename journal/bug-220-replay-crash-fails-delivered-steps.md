@@ -10,4 +10,4 @@ restart. The managers failed the component from that step, so its state lost inp
 
 **Cost.** The region has no commands meanwhile. `GrowthGuard` repeats a refusal for ten minutes, unless the worker restarts.
 
-**Test.** `ReplayCrashTest`, with an injected error of the JVM. It was not run with a real shortage.
+**Test.** `ReplayCrashTest`, with an injected error of the JVM. Real workers with an emulated `/proc/meminfo` waited, and lost no step once restarted with free memory.
