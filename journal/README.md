@@ -337,9 +337,17 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 238: parts of `java.time` were refused](bug-238-zone-rules-refused.md)
 - [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
+- [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)
+- [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
 - [Bug 220: a memory shortage during a replay fails steps that were delivered](bug-220-replay-crash-fails-delivered-steps.md)
 - [Bug 221: after an upgrade, a cut names an earlier release's snapshot that differs from the live state](bug-221-cut-names-an-earlier-releases-snapshot.md)
 - [Bug 222: one snapshot that exceeds the archive evicts or blocks all others](bug-222-large-snapshot-empties-the-archive.md)
+- [Bug 223: a revert releases a latched breaker](bug-223-revert-releases-breaker.md)
+- [Bug 224: clients keep their locations after a return to older data](bug-224-clients-keep-locations.md)
+- [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
 - [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
 - [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
+- [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
+- [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
 - [Bug 233: a confirmed import is lost with one worker's disk](bug-233-import-confirmed-on-one-disk.md)
+- [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)

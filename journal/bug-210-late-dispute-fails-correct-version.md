@@ -8,6 +8,7 @@ A difference that stayed in the old version's state showed only under its succes
 
 **Fix.** Replicas report a history checksum per revision, and the resolution fails the oldest revision whose outputs differ and are not all recorded.
 The end of the agreed recordings alone cannot name it, because a restart can end them too.
+If all are recorded, as with two replicas, the resolution logs them and fails only the replaced revision. A model that tested the first fix found that case.
 
 Before a version is failed, `HandoverCheck` compares the state that it has taken over from a JAR, unless a cut or an agreed restore point already has.
 The region recomputes up to the old version's last tick. If only its states differ there, a cut names one, and the dispute continues from that cut.

@@ -11,6 +11,8 @@ import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A nondeterministic source is replaced before its dispute. No command shows the difference, so
@@ -19,16 +21,21 @@ import org.junit.jupiter.api.Test;
 class LateDisputeTest {
   private final FaultFixture fixture = new FaultFixture(1, 3);
   private final Testbed testbed = fixture.testbed;
+  private int replicaCount = 3;
 
-  @Test
-  void resolutionDoesNotFailTheCorrectSuccessor() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void resolutionDoesNotFailTheCorrectSuccessor(int sourceReplicaCount) {
+    replicaCount = sourceReplicaCount;
     replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE, Resolution.Kind.COMPONENT_FAILED);
 
     assertThat(listSourceFailures()).isEmpty();
   }
 
-  @Test
-  void resolutionFailsANondeterministicSuccessor() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void resolutionFailsANondeterministicSuccessor(int sourceReplicaCount) {
+    replicaCount = sourceReplicaCount;
     replaceSource(
         Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT, Resolution.Kind.COMPONENT_FAILED);
 
@@ -67,16 +74,18 @@ class LateDisputeTest {
         .toList();
   }
 
-  private static Network createRegion(ComponentSpec source, ComponentSpec relay) {
-    return createNetwork(source, relay, createProbe("monitor", 1, "source"));
+  private Network createRegion(ComponentSpec source, ComponentSpec relay) {
+    ComponentSpec monitor = createProbe("monitor", 1, "source");
+    return createNetwork(
+        source, relay, new ComponentSpec(monitor.definition(), replicaCount, List.of()));
   }
 
-  private static ComponentSpec createComponent(
+  private ComponentSpec createComponent(
       String name, int version, String input, Defect defect, long defectTick) {
     return new ComponentSpec(
         DefectiveArtifact.createDefinition(
             createProbe(name, version, input).definition(), version, defect, defectTick),
-        3,
+        replicaCount,
         List.of());
   }
 }

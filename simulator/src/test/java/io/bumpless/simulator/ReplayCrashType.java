@@ -4,6 +4,7 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
+import io.bumpless.sdk.simulation.InjectedErrors;
 
 /**
  * Outputs its step count. An instance that has not run the first step meets an error of the machine
@@ -29,22 +30,10 @@ public final class ReplayCrashType implements ComponentType {
     return step -> {
       hasRunFirstStep |= count.getLong(0, 0) == 0;
       if (step.getTick() == crashTick && !hasRunFirstStep && attemptCount++ < crashCount) {
-        throw new UnmarkedOutOfMemoryError();
+        throw InjectedErrors.createOutOfMemoryError();
       }
       count.setLong(0, 0, count.getLong(0, 0) + 1);
       step.getOutput().allocate(Long.BYTES).setLong(0, count.getLong(0, 0));
     };
-  }
-
-  /** Passes for an error of the JVM, because the engine's mark is not its first suppressed one. */
-  private static final class UnmarkedOutOfMemoryError extends OutOfMemoryError {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
-    public Throwable fillInStackTrace() {
-      addSuppressed(new IllegalStateException("injected crash"));
-      return this;
-    }
   }
 }

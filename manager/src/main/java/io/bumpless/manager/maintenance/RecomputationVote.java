@@ -136,6 +136,14 @@ final class RecomputationVote {
             deployment.getActivationTick(component.revisions().getFirst().epoch()));
     long recordedEndTick =
         outputs != null && outputs.firstTick() <= replayTick ? outputs.getEndTick() : 0;
+    WorkerAssignment.Revision replaced = findDifferingReplacedRevision();
+    if (replaced != null && !hasCrashed() && recordedEndTick >= disputedTick) {
+      // This fails no step, but fixes the outputs. A successor that differs too is failed next.
+      var failure = new WorkerAssignment.ForcedFailure(recordedEndTick, replaced.epoch(), outputs);
+      if (!component.trust().coversFailure(failure)) {
+        return failure;
+      }
+    }
     boolean isHistoryConfirmed =
         hasCrashed() || isHistoryAgreed() || recordedEndTick >= disputedTick;
     SuspectTicks suspect =
@@ -160,6 +168,17 @@ final class RecomputationVote {
             .filter(tick -> tick < limitTick)
             .reduce(component.cutTick() + 1, Math::max);
     return new WorkerAssignment.ForcedFailure(firstTick, revision.epoch(), outputs);
+  }
+
+  /** Returns the last revision that ended before the disputed tick and whose outputs differ. */
+  private WorkerAssignment.@Nullable Revision findDifferingReplacedRevision() {
+    WorkerAssignment.Revision current = findLastRevision(disputedTick);
+    return component.revisions().reversed().stream()
+        .filter(revision -> current != null && revision.epoch() < current.epoch())
+        .filter(
+            revision -> !areHistoriesAgreed(byEpoch -> byEpoch.getOrDefault(revision.epoch(), 0)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Only failures after {@code afterTick} limit a new one, which starts before {@code endTick}. */

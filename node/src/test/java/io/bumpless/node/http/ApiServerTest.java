@@ -143,6 +143,7 @@ class ApiServerTest {
             "GET /v1/cut",
             "GET /v1/audit-record",
             "PUT /v1/state-imports/1/content",
+            "GET /v1/state-imports/1/copies",
             "DELETE /v1/state-imports/1",
             "POST /v1/plans",
             "POST /v1/previews",
