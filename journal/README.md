@@ -347,7 +347,9 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
 - [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
 - [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
+- [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
 - [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
 - [Bug 233: a confirmed import is lost with one worker's disk](bug-233-import-confirmed-on-one-disk.md)
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
+- [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
