@@ -353,3 +353,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 233: a confirmed import is lost with one worker's disk](bug-233-import-confirmed-on-one-disk.md)
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
 - [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
+- [Bug 231: A change stops a healthy region while another region's gateways are down](bug-231-barrier-waits-for-other-region.md)
+- [Bug 232: On busy cores, a wiped gateway copies its history in the smallest pages](bug-232-slow-reads-shrink-history-pages.md)

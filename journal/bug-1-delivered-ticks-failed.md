@@ -30,6 +30,7 @@ That costs one write per burst of steps beside the cycle path, and up to 256 MiB
 Only an fsync before each publication prevents that. On the development machine, one took 0.7 ms at the median, but 24 ms at p99 and 39 ms at p99.9 beside a snapshot that was being written. Every fragment
 on a cycle's path would wait for one, which breaks the deadlines of clusters within the fault model. So it was not built.
 
-**Not covered.** Outputs that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take.
+**Not covered.** Outputs that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take. A replica that copies its peers' state
+restarts its recording, so the outputs before that are lost if all workers do so within one cut interval.
 
 **Tests.** `DefectiveVersionTest`, `LargeOutputTest`, `UnrecordedOutputTest` and the simulator, with `DIVERGE_IN_FIELD` and `KILL`. The power loss in `UnrecordedOutputTest` is expected to fail.

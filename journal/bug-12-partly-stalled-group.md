@@ -1,6 +1,6 @@
 # Bug 12: a partly stalled group stops its healthy commands
 
-**Partly fixed.** It was known from [the backlog's design](bounded-backlog.md), and a model that tested the core reproduced it: two substations share a
+It was known from [the backlog's design](bounded-backlog.md), and a model that tested the core reproduced it: two substations share a
 group and nothing else, and the workers of one are paused. After 51 s the other's commands stop too, and all inputs are refused.
 
 ## Causes
@@ -23,8 +23,15 @@ It costs two lists in `Progress`, in node protocol 3. An estimator whose command
 
 `PartlyStalledGroupTest` shows both causes and the bound on accepted inputs, `DeliveryTest` the window, and `GroupSealerTest` the majority.
 
-## Still open
+## The memory bound
 
-- All commands wait once the memory is used up. By calculation, at 20 Hz that takes 80 minutes with 2 substations, 45 with 20, and 103 s with 2,000, and
-  less with large commands or several stalled groups. `DeliveryTest` has the last case as an expected failure. A full fix must write incomplete ticks to disk, or drop
-  delivered commands and recompute them. Neither was tried.
+All commands still waited once the memory was used up: by calculation after 80 minutes with 2 substations, and 103 s with 2,000. The window now evicts its oldest overdue ticks instead, and frees their
+delivered commands. Each substation's commands still arrive in order, so none passes a disputed tick. When the stalled commands arrive, a second window reads the evicted ticks from the seal log, gets their
+commands again from a replay, and logs the results.
+
+Writing incomplete ticks to disk was rejected: it needs another format, and the stalled commands would wait for reads.
+
+**Cost.** Clients cannot read the results of evicted ticks until the stall ends. The healthy components are then replayed from the cut, in temporary replicas.
+
+`DeliveryTest` has both halves (`deliversOnTimeWhileOtherSubstationsStallBeyondTheMemoryBudget`, `logsTheEvictedTicksOnceTheStallHasEnded`). Eviction for 128 MiB of commands has no
+test, because of its memory. It passed once in the simulator, as did 300 seeds with a build that evicts every overdue tick.

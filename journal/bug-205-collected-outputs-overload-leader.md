@@ -16,7 +16,7 @@ Workers that restart during the dispute load their recordings from [the journal]
 
 **Cost.** One more recomputation for each such resolution.
 
-**Not covered.** Each resolution repeats the outputs that its region has logged since the cut. By calculation, about 1.7 million of them exceed a log entry, and that dispute does not end. No test reaches this.
+**Still open.** Each resolution and assignment repeats the outputs that its region has logged since the cut. By calculation, about 1.7 million of them exceed a log entry, and that dispute does not end. `assignmentsHoldABoundedCountOfOutputs` shows the growth, and is expected to fail.
 
 **Tests.** `RecordingRetentionTest` (`statusesReportABoundedCountOfDownstreamOutputs`, `secondNondeterministicStageBehindManyConsumers`, `manyCausesAreFailedByBoundedEntriesAndKeepTheirOutputs`)
 and `LargeOutputTest.processesThatRestartBeforeTheResolutionKeepTheirSpilledOutputs`.

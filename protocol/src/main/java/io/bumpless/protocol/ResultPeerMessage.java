@@ -28,8 +28,9 @@ public sealed interface ResultPeerMessage extends Message {
    *
    * @param firstInputTick the oldest tick whose inputs the sender retains
    * @param groups omits the ranges that did not fit
+   * @param readNs how long the sender took to read the page
    */
-  record FetchedHistory(long requestId, long firstInputTick, List<GroupHistory> groups)
+  record FetchedHistory(long requestId, long firstInputTick, List<GroupHistory> groups, long readNs)
       implements ResultPeerMessage {}
 
   /** Results, and the retained seal records of their ticks. */

@@ -3,14 +3,20 @@ package io.bumpless.simulator;
 import static io.bumpless.simulator.Probes.createDefectiveRelay;
 import static io.bumpless.simulator.Probes.createNetwork;
 import static io.bumpless.simulator.Probes.createProbe;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +69,48 @@ class EpochBarrierTest {
         createNetwork(
             createSource(2, Defect.NONE, 0),
             createProbe("a-relay", 1, "source"),
-            createDelayedConsumer("source")));
+            createDelayedConsumer("source")),
+        Defect.NONE);
+  }
+
+  @Test
+  void formerDelayedProducerGivesCommandsWhileItsReadersGatewaysAreDown() {
+    FaultFixture large =
+        new FaultFixture(
+            1, SimulatedCluster.createTopology(6, 3, 3, 0), SimulatedCluster.MANAGER_SETTINGS);
+    Map<String, List<String>> gatewaysByGroup = new TreeMap<>();
+    large
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof GatewayCommand.Assign assign) {
+                Codec.of(GatewayAssignment.class)
+                    .decode(assign.assignment())
+                    .groups()
+                    .forEach(group -> gatewaysByGroup.put(group.name(), group.gateways()));
+              }
+              return true;
+            });
+    ComponentSpec source = createProbe("source", 1, "a");
+    large.applyNetwork(
+        createNetwork(source, createProbe("a-relay", 1, "a"), createDelayedConsumer("source")));
+    large.runSeconds(1);
+    assertThat(gatewaysByGroup.get("b-group"))
+        .doesNotContainAnyElementsOf(gatewaysByGroup.get("a-group"));
+    gatewaysByGroup.get("b-group").forEach(gateway -> large.simulation.getNode(gateway).crash());
+    large.runSeconds(2);
+    long firstTick = large.testbed.getCurrentTick();
+
+    large.applyNetwork(
+        createNetwork(
+            source, createProbe("a-relay", 1, "source"), createDelayedConsumer("source")));
+    large.runSeconds(4);
+
+    assertThat(large.testbed.feed.getResults().values())
+        .filteredOn(result -> result.substation().equals("a") && result.tick() >= firstTick)
+        .hasSizeGreaterThan(30)
+        .noneMatch(SubstationFeed::isMissed);
   }
 
   /** No gateway reads the source before the change, so only its consumer's states differ. */

@@ -9,7 +9,10 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
@@ -22,6 +25,7 @@ import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failure keeps the delivered ticks, whatever else has happened since the cut. */
 class RecordingRetentionTest {
@@ -208,7 +213,38 @@ class RecordingRetentionTest {
     new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
   }
 
-  /** The command reads the last of the components. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 205: entries and assignments repeat all outputs that were logged since the cut",
+      withExceptions = AssertionError.class)
+  void assignmentsHoldABoundedCountOfOutputs() {
+    long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
+    fixture.applyNetwork(createCauses(2, Defect.DIVERGE_IN_FIELD, defectTick));
+    fixture.runUntilJustBefore(defectTick);
+    IntSummaryStatistics outputCounts = new IntSummaryStatistics();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WorkerCommand.Assign assign) {
+                outputCounts.accept(
+                    Codec.of(WorkerAssignment.class).decode(assign.assignment()).regions().stream()
+                        .flatMap(region -> region.components().stream())
+                        .flatMap(plan -> plan.failures().stream())
+                        .flatMap(failure -> Stream.ofNullable(failure.outputs()))
+                        .mapToInt(logged -> logged.outputs().size())
+                        .sum());
+              }
+              return true;
+            });
+
+    fixture.runSeconds(8);
+
+    assertThat(outputCounts.getMax()).isLessThanOrEqualTo(100_000);
+  }
+
+  /** The command reads all the components. */
   private static Network createCauses(int version, Defect defect, long defectTick) {
     List<ComponentSpec> components = new ArrayList<>();
     for (int index = 100; index < 320; index++) {
@@ -217,7 +253,19 @@ class RecordingRetentionTest {
           new ComponentSpec(
               DefectiveArtifact.createDefinition(probe, version, defect, defectTick), 3, HOSTS));
     }
-    components.add(Probes.createProbe("a-relay", 1, components.getLast().name(), 0, 1, 2));
+    ComponentDefinition relay =
+        new ComponentDefinition(
+            "a-relay",
+            "probe",
+            null,
+            "1",
+            components.stream().map(ComponentSpec::name).toList(),
+            List.of(),
+            200,
+            new TreeMap<>(Map.of("state_bytes", "8192")),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    components.add(new ComponentSpec(relay, 3, HOSTS));
     return Probes.createNetwork(components.toArray(ComponentSpec[]::new));
   }
 

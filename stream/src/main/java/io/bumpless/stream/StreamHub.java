@@ -216,7 +216,8 @@ public final class StreamHub {
     return listener == null;
   }
 
-  boolean isOverMemoryLimit() {
+  /** Returns true while subscriptions with large buffers wait for their readers. */
+  public boolean isOverMemoryLimit() {
     return bufferedBytes > MAX_BUFFERED_BYTES;
   }
 

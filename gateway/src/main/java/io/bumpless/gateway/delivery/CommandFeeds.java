@@ -14,7 +14,9 @@ import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class CommandFeeds {
   interface Receiver {
     /** Returns the first tick whose commands are still needed. */
     long getFirstPendingTick();
+
+    /** Returns the first tick whose commands it can take. The pending ones before are evicted. */
+    long getFirstRetainedTick();
 
     /**
      * Reports, in tick order, that the substation at {@code index} has its command.
@@ -169,6 +174,16 @@ final class CommandFeeds {
     return index < 0 || Math.max(pendingTick, nextTicks[index]) >= Math.min(endTick, tick);
   }
 
+  boolean containsTick(long tick) {
+    return tick >= firstTick && tick < endTick;
+  }
+
+  long getBufferedBytes() {
+    return subscriptions.getSubscriptions().stream()
+        .mapToLong(Subscription::getBufferedBytes)
+        .sum();
+  }
+
   /** Returns true if every substation has been sent its command of {@code tick}. */
   boolean isDelivered(long tick) {
     for (long nextTick : nextTicks) {
@@ -218,14 +233,30 @@ final class CommandFeeds {
     subscriptions.close();
   }
 
-  /** Frees the commands before the first pending tick, and stops waiting for them. */
+  /**
+   * Frees the commands before the first pending tick, and stops waiting for them. It skips no other
+   * command, but frees those of evicted ticks once they are delivered.
+   */
   void releaseLoggedTicks() {
-    if (isStarted()) {
-      firstTick = Math.max(firstTick, Math.min(receiver.getFirstPendingTick(), endTick));
+    if (!isStarted()) {
+      return;
+    }
+    firstTick = Math.max(firstTick, Math.min(receiver.getFirstPendingTick(), endTick));
+    long retainedTick = Math.min(receiver.getFirstRetainedTick(), endTick);
+    if (retainedTick <= firstTick) {
       for (Subscription subscription : subscriptions.getSubscriptions()) {
         subscription.seek(firstTick);
       }
+      return;
     }
+    Map<Subscription, Long> keptTicks = new LinkedHashMap<>();
+    for (int index = 0; index < sources.length; index++) {
+      keptTicks.merge(
+          sources[index].subscription(),
+          Math.clamp(nextTicks[index], firstTick, retainedTick),
+          Math::min);
+    }
+    keptTicks.forEach(Subscription::seek);
   }
 
   private SubscriptionSet subscribe(@Nullable SubscriptionSet previous) {
@@ -274,6 +305,11 @@ final class CommandFeeds {
         index < sources.length;
         index = withheldIndexes.nextClearBit(index + 1)) {
       long availableEndTick = Math.min(endTick, sources[index].subscription().getEndTick());
+      long evictedEndTick = Math.min(availableEndTick, receiver.getFirstRetainedTick());
+      if (evictedEndTick > Math.max(nextTicks[index], pendingTick)) {
+        // Clients read these from the result log.
+        nextTicks[index] = evictedEndTick;
+      }
       for (long tick = Math.max(nextTicks[index], pendingTick);
           tick < availableEndTick;
           tick = nextTicks[index]) {

@@ -158,7 +158,7 @@ public final class Delivery {
    * Returns, for each command stream of a hosted group, the end of what this process has accepted.
    */
   public List<StreamReport.Position> listAcceptedEnds(int groupId) {
-    return requireNonNull(groupsById.get(groupId)).window.feeds.listAcceptedEnds();
+    return requireNonNull(groupsById.get(groupId)).listAcceptedEnds();
   }
 
   /** Returns the statistics of a hosted group. */

@@ -6,10 +6,13 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.ResultPeerMessage;
+import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.InputHasher;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,9 @@ final class GroupDelivery {
   private final Set<String> substationNames = new HashSet<>();
   private long cutTick;
 
+  /** Reads the commands of the ticks that {@link #window} has evicted, and logs their results. */
+  private @Nullable PendingWindow backfill;
+
   /** Runs ahead of the window while that is full, so that inputs are answered in any outage. */
   private long answeredEndTick;
 
@@ -61,6 +67,9 @@ final class GroupDelivery {
     cutTick = plan.cutTick();
 
     window.feeds.applyPlan(plan);
+    if (backfill != null) {
+      backfill.feeds.updateRoutes();
+    }
     skipLoggedTicks();
     for (GroupRevision revision : plan.revisions()) {
       revision.substations().forEach(substation -> substationNames.add(substation.name()));
@@ -88,6 +97,11 @@ final class GroupDelivery {
         Math.max(countBacklogTicks(), window.getExcessTickCount()));
   }
 
+  /** Returns, for each command stream, the end of what this process has accepted. */
+  List<StreamReport.Position> listAcceptedEnds() {
+    return streamWindows().flatMap(each -> each.feeds.listAcceptedEnds().stream()).toList();
+  }
+
   void requestTurn() {
     if (!isReady) {
       isReady = true;
@@ -98,8 +112,11 @@ final class GroupDelivery {
   void runTurn() {
     isReady = false;
     window.feeds.releaseWithheldCommands();
+    if (backfill != null) {
+      backfill.feeds.releaseWithheldCommands();
+    }
     for (int step = 0;
-        !isClosed && (logNextTick() || admitNextTick() || answerNextTick());
+        !isClosed && (logNextTick() || admitNextTick() || answerNextTick() || backfillNextTick());
         step++) {
       if (step == MAX_STEPS_PER_TURN) {
         requestTurn();
@@ -113,9 +130,7 @@ final class GroupDelivery {
 
   void checkTimeouts() {
     window.acknowledgeInputs();
-    if (window.overdueFailures.cancelRequest()) {
-      window.feeds.handleFrames();
-    }
+    streamWindows().forEach(PendingWindow::retryOverdueFailures);
     context.sealer().setStalledSubstations(groupId, window.listStalledInputStreamIds());
     context.sealer().setPunctualSubstations(groupId, window.listPunctualInputStreamIds());
     if (!hasLoggedSinceCheck) {
@@ -131,7 +146,7 @@ final class GroupDelivery {
     if (stalledCheckCount >= REPLAY_DELAY_CHECK_COUNT
         && context.repairs().isMissingAtPeer(groupId, firstTick)
         && stalledCheckCount % Delivery.CHECKS_PER_SECOND == 0) {
-      window.requestReplay();
+      streamWindows().forEach(PendingWindow::requestReplay);
     }
     hasLoggedSinceCheck = false;
     firstTickAtCheck = firstTick;
@@ -139,15 +154,13 @@ final class GroupDelivery {
 
   void close() {
     isClosed = true;
-    window.close();
+    streamWindows().forEach(PendingWindow::close);
   }
 
   /** Takes a peer's {@code reply}, whose blocks the result log already has. */
   void handlePeerResults(ResultPeerMessage.FetchedResults reply) {
     skipLoggedTicks();
-    if (window.overdueFailures.handleReply(reply)) {
-      window.feeds.handleFrames();
-    }
+    streamWindows().forEach(each -> each.handlePeerResults(reply));
   }
 
   /** Results up to the cut are on a majority of gateways, so they are fetched in the background. */
@@ -186,6 +199,7 @@ final class GroupDelivery {
   }
 
   private boolean admitNextTick() {
+    window.evictTicks();
     long tick = window.getEndTick();
     SealedTick sealed = window.isFull() ? null : readTick(tick);
     if (sealed == null) {
@@ -202,6 +216,41 @@ final class GroupDelivery {
       hasLoggedSinceCheck = true;
     }
     return window.getEndTick() > tick;
+  }
+
+  private boolean backfillNextTick() {
+    if (backfill != null && !window.hasEvictedTicks()) {
+      backfill.close();
+      backfill = null;
+    } else if (backfill == null && window.isBackfillDue()) {
+      // The first window has counted these cycles.
+      backfill =
+          new PendingWindow(context, groupId, counters, new RecentActivity(), this::requestTurn);
+    }
+    if (backfill == null) {
+      return false;
+    }
+    backfill.skipTo(window.getFirstPendingTick());
+    if (backfill.logFirstTick()) {
+      window.skipTo(backfill.getFirstPendingTick());
+      hasLoggedSinceCheck = true;
+      return true;
+    }
+    long tick = backfill.getEndTick();
+    SealedTick sealed =
+        tick < window.getFirstRetainedTick()
+                && tick < backfill.getFirstPendingTick() + PendingWindow.CAPACITY_TICKS
+            ? readTick(tick)
+            : null;
+    PendingTick pending = sealed == null ? null : answerTick(tick, sealed);
+    if (pending != null) {
+      backfill.addTick(pending);
+    }
+    return pending != null;
+  }
+
+  private Stream<PendingWindow> streamWindows() {
+    return Stream.concat(Stream.of(window), Stream.ofNullable(backfill));
   }
 
   private boolean answerNextTick() {

@@ -6,6 +6,8 @@ import io.bumpless.gateway.delivery.session.Recipients;
 import io.bumpless.model.Timing;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
+import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group's consecutive sealed ticks that wait for commands. Each command is delivered when it
  * arrives; a tick moves to the result log when it has them all.
+ *
+ * <p>If some commands stall until the memory is used up, the oldest ticks are evicted, so that the
+ * others continue. A second window then computes the results of those ticks again.
  */
 final class PendingWindow implements CommandFeeds.Receiver {
   /**
@@ -29,12 +34,15 @@ final class PendingWindow implements CommandFeeds.Receiver {
    */
   static final int CAPACITY_TICKS = 1_024;
 
+  /** While the gateway's subscriptions exceed their memory, a window with more evicts ticks. */
+  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
   private static final int MAX_QUERY_BYTES = 128 * 1024;
 
   final RevisionFeeds feeds;
-  final OverdueFailures overdueFailures;
 
   private final DeliveryContext context;
+  private final OverdueFailures overdueFailures;
   private final int groupId;
   private final CycleCounters counters;
   private final RecentActivity activity;
@@ -48,6 +56,9 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   /** Most commands are for the same tick as the one before, so they skip the map. */
   private @Nullable PendingTick cachedTick;
+
+  /** The first tick that is not logged. It precedes {@link #firstTick} after an eviction. */
+  private long pendingTick;
 
   private long firstTick;
   private long endTick;
@@ -81,7 +92,22 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   @Override
   public long getFirstPendingTick() {
+    return pendingTick;
+  }
+
+  @Override
+  public long getFirstRetainedTick() {
     return firstTick;
+  }
+
+  boolean hasEvictedTicks() {
+    return pendingTick < firstTick;
+  }
+
+  /** Returns true if the first pending tick is evicted, and all its commands have arrived. */
+  boolean isBackfillDue() {
+    CommandFeeds first = hasEvictedTicks() ? feeds.findFeeds(pendingTick) : null;
+    return first != null && first.isDelivered(pendingTick);
   }
 
   long getEndTick() {
@@ -104,17 +130,43 @@ final class PendingWindow implements CommandFeeds.Receiver {
             || context.windowBudget().isExhausted());
   }
 
-  int getExcessTickCount() {
-    return Math.max(0, ticks.size() - CAPACITY_TICKS);
+  long getExcessTickCount() {
+    return Math.max(0, firstTick - pendingTick + ticks.size() - CAPACITY_TICKS);
+  }
+
+  /** Evicts overdue ticks that only wait for stalled commands, if memory would stop the others. */
+  void evictTicks() {
+    boolean isOverBudget = ticks.size() >= CAPACITY_TICKS && context.windowBudget().isExhausted();
+    boolean hasTooManyCommands =
+        context.hub().isOverMemoryLimit() && feeds.getBufferedBytes() > MAX_BUFFERED_BYTES;
+    if (!(isOverBudget || hasTooManyCommands) || isEmpty() || !context.log().hasCapacity()) {
+      return;
+    }
+    long limitTick = Math.min(deliveredEndTick, getOverdueTick());
+    while (ticks.firstEntry().getValue().endTick <= limitTick
+        && (hasEvictedTicks()
+            || !feeds.getFeeds(getTick(firstTick).revision).isDelivered(firstTick))
+        && (hasTooManyCommands
+            || (ticks.size() >= CAPACITY_TICKS && context.windowBudget().isExhausted()))) {
+      removeRetainedTicksBefore(ticks.firstEntry().getValue().endTick);
+    }
+    releaseLoggedTicks();
   }
 
   /**
    * Returns the input streams of the substations that lack over {@link #CAPACITY_TICKS} commands.
    */
   List<Integer> listStalledInputStreamIds() {
-    return getExcessTickCount() == 0
-        ? List.of()
-        : listInputStreamIds(endTick - CAPACITY_TICKS - 1, false);
+    long tick = endTick - CAPACITY_TICKS - 1;
+    if (getExcessTickCount() == 0 || isEmpty()) {
+      return List.of();
+    }
+    return tick >= firstTick
+        ? listInputStreamIds(tick, false)
+        : getTick(firstTick).revision.substations().stream()
+            .filter(substation -> !feeds.isDeliveredBefore(substation.commandStreamId(), tick + 1))
+            .map(SubstationPlan::inputStreamId)
+            .toList();
   }
 
   /**
@@ -124,9 +176,14 @@ final class PendingWindow implements CommandFeeds.Receiver {
     if (backlogTickCount == 0 || isFull()) {
       return List.of();
     }
-    Timing timing = ticks.lastEntry().getValue().revision.timing();
-    long overdueTick = endTick - 1 - timing.countTicks(timing.deadlineUs());
+    long overdueTick = getOverdueTick();
     return overdueTick < firstTick ? List.of() : listInputStreamIds(overdueTick, true);
+  }
+
+  /** Returns the newest tick whose deadline has passed. The window must not be empty. */
+  private long getOverdueTick() {
+    Timing timing = ticks.lastEntry().getValue().revision.timing();
+    return endTick - 1 - timing.countTicks(timing.deadlineUs());
   }
 
   private List<Integer> listInputStreamIds(long tick, boolean hasCommand) {
@@ -146,7 +203,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   private void updateBudget() {
-    int tickCount = getExcessTickCount();
+    int tickCount = Math.max(0, ticks.size() - CAPACITY_TICKS);
     setExcessBytes(
         tickCount == 0 ? 0 : tickCount * ticks.firstEntry().getValue().estimateSizeBytes());
   }
@@ -169,7 +226,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   /** Drops the ticks before {@code tick}, whose results come from elsewhere. */
   void skipTo(long tick) {
-    if (tick > firstTick) {
+    if (tick > pendingTick) {
       skippedEndTick = tick;
       removeTicksBefore(tick);
       releaseLoggedTicks();
@@ -183,7 +240,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   /** Judges whether all commands of {@code streamId} before {@code tick} have arrived. */
   EpochBarriers.Verdict checkTicks(int streamId, long tick) {
-    if (tick > firstTick && (tick > endTick || !feeds.isDeliveredBefore(streamId, tick))) {
+    if (tick > pendingTick && (tick > endTick || !feeds.isDeliveredBefore(streamId, tick))) {
       return EpochBarriers.Verdict.PENDING;
     }
     return tick <= skippedEndTick
@@ -193,12 +250,19 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   /** Frees the commands before the first tick. */
   private void releaseLoggedTicks() {
-    if (!isEmpty()) {
+    if (hasEvictedTicks()) {
+      feeds.releaseLoggedTicks();
+    } else if (!isEmpty()) {
       feeds.getFeeds(getTick(firstTick).revision).releaseLoggedTicks();
     }
   }
 
   private void removeTicksBefore(long tick) {
+    pendingTick = Math.max(pendingTick, tick);
+    removeRetainedTicksBefore(tick);
+  }
+
+  private void removeRetainedTicksBefore(long tick) {
     while (!ticks.isEmpty() && ticks.firstEntry().getValue().endTick <= tick) {
       removeFromBacklog(ticks.pollFirstEntry().getValue());
     }
@@ -231,7 +295,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     Timing timing = getTick(tick).revision.timing();
     return context.environment().clock().getUnixUs() - timing.getStartUs(tick)
             <= OverdueFailures.MIN_AGE_US
-        || overdueFailures.confirmFailure(tick, firstTick, endTick);
+        || overdueFailures.confirmFailure(tick, pendingTick, endTick);
   }
 
   @Override
@@ -272,6 +336,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
    */
   boolean logFirstTick() {
     if (isEmpty()
+        || hasEvictedTicks()
         || !feeds.getFeeds(getTick(firstTick).revision).isDelivered(firstTick)
         || !context.log().hasCapacity()) {
       return false;
@@ -317,8 +382,23 @@ final class PendingWindow implements CommandFeeds.Receiver {
 
   /** Asks for the recomputation of the first tick's commands that no worker retains. */
   void requestReplay() {
-    if (!isEmpty()) {
-      feeds.getFeeds(getTick(firstTick).revision).requestReplay(firstTick);
+    CommandFeeds first = feeds.findFeeds(pendingTick);
+    if (first != null) {
+      first.requestReplay(pendingTick);
+    }
+  }
+
+  /** Takes a peer's {@code reply}, after the ticks that it has supplied are skipped. */
+  void handlePeerResults(FetchedResults reply) {
+    if (overdueFailures.handleReply(reply)) {
+      feeds.handleFrames();
+    }
+  }
+
+  /** Asks the peers again about the failed commands that are withheld. */
+  void retryOverdueFailures() {
+    if (overdueFailures.cancelRequest()) {
+      feeds.handleFrames();
     }
   }
 

@@ -5,6 +5,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.StreamReport;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link CommandFeeds} of each revision of one group that may still need commands. */
 final class RevisionFeeds {
@@ -37,7 +38,25 @@ final class RevisionFeeds {
         closeFeeds(feeds);
       }
     }
+    updateRoutes();
+  }
+
+  void updateRoutes() {
     openFeeds.forEach(CommandFeeds::updateRoutes);
+  }
+
+  /** Returns the feeds of a pending {@code tick}, or null if no revision has admitted it. */
+  @Nullable CommandFeeds findFeeds(long tick) {
+    return openFeeds.stream().filter(feeds -> feeds.containsTick(tick)).findFirst().orElse(null);
+  }
+
+  /** See {@link CommandFeeds#releaseLoggedTicks}. */
+  void releaseLoggedTicks() {
+    openFeeds.forEach(CommandFeeds::releaseLoggedTicks);
+  }
+
+  long getBufferedBytes() {
+    return openFeeds.stream().mapToLong(CommandFeeds::getBufferedBytes).sum();
   }
 
   /** Returns the feeds of {@code revision}, and opens them if necessary. */

@@ -73,6 +73,8 @@ final class DeliveryFixture implements SubstationListener {
     simulation
         .addNode("worker", environment -> addRole(workers, new ScriptedWorker(environment, sealer)))
         .start();
+    simulation.addNode(
+        ScriptedWorker.STALLED_WORKER, environment -> new ScriptedWorker(environment, sealer));
     var options = new SubstationOptions(GATEWAYS.subList(0, 1), TIMING);
     simulation
         .addNode(
@@ -229,7 +231,7 @@ final class DeliveryFixture implements SubstationListener {
                 GROUP_ID, "group", GATEWAYS, FIRST_TICK, cutTick, List.copyOf(sealer.revisions))),
         List.of(),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
-        List.of(ScriptedWorker.createRoute("worker")),
+        ScriptedWorker.createRoutes("worker"),
         List.copyOf(barriers));
   }
 

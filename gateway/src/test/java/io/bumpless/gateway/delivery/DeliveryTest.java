@@ -23,6 +23,7 @@ import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -33,7 +34,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveryTest {
   private DeliveryFixture fixture = new DeliveryFixture(1);
@@ -259,11 +259,26 @@ class DeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 12: all commands wait once the pending ticks exhaust the WindowBudget",
-      withExceptions = AssertionError.class)
   void deliversOnTimeWhileOtherSubstationsStallBeyondTheMemoryBudget() {
     assertOnTimeBesideStalledSubstations(2_000);
+  }
+
+  /** The other worker no longer has the delivered commands. */
+  @Test
+  void logsTheEvictedTicksOnceTheStallHasEnded() {
+    fixture.simulation.schedule(1_000_000_000, () -> fixture.fedSubstations.add("stalled-0"));
+    assertOnTimeBesideStalledSubstations(2_000);
+    fixture.workers.getLast().discardOutputs();
+    long endTick = fixture.sealer.endTick;
+
+    getNode(ScriptedWorker.STALLED_WORKER).start();
+    fixture.runForSeconds(10);
+
+    assertThat(getDelivery("gateway-0").getResultTick(GROUP_ID)).isGreaterThan(endTick);
+    assertThat(fixture.workers.getLast().replayCount).isPositive();
+    assertThat(fixture.drainResults())
+        .filteredOn(result -> result.substation().equals("a") && result.tick() < endTick)
+        .allMatch(result -> result.status() == CycleStatus.ON_TIME);
   }
 
   @ParameterizedTest
@@ -363,6 +378,29 @@ class DeliveryTest {
         .isEqualTo(getAbsentLinkTicks(endTick));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {700_000_000, 1_500_000_000})
+  void historyPagesGrowAlthoughEachReadIsSlow(long readNs) {
+    Map<String, Integer> commandStreamIds = new TreeMap<>(Map.of("a", 0, "b", 1));
+    IntStream.range(0, 100).forEach(index -> commandStreamIds.put("silent-" + index, 2));
+    fixture.addRevision(TIMING, commandStreamIds);
+    fixture.runForSeconds(20);
+    fixture.cutTick = getDelivery("gateway-1").getResultTick(GROUP_ID);
+    List<Integer> pageSizes = new ArrayList<>();
+    fixture.sealer.pageReader =
+        (maxBytes, completion) -> {
+          pageSizes.add(maxBytes);
+          fixture.simulation.schedule(readNs, completion);
+        };
+
+    getNode("gateway-0").crash();
+    getNode("gateway-0").setStorage(new MemoryStorage());
+    getNode("gateway-0").start();
+    fixture.runForSeconds(20);
+
+    assertThat(pageSizes).anyMatch(sizeBytes -> sizeBytes >= 4 * pageSizes.getFirst());
+  }
+
   @Test
   void syncsNoResultBeforeItsInputs() {
     fixture.runForSeconds(2);
@@ -442,10 +480,9 @@ class DeliveryTest {
   }
 
   private void assertOnTimeBesideStalledSubstations(int stalledCount) {
-    int unpublishedStreamId = 9;
     Map<String, Integer> commandStreamIds = new TreeMap<>(Map.of("a", 0));
     for (int index = 0; index < stalledCount; index++) {
-      commandStreamIds.put("stalled-" + index, unpublishedStreamId);
+      commandStreamIds.put("stalled-" + index, ScriptedWorker.STALLED_STREAM_ID);
     }
     fixture.fedSubstations.remove("b");
     fixture.addRevision(TIMING, commandStreamIds);

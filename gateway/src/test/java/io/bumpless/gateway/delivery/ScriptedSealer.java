@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class ScriptedSealer implements Sealer, InputHistory {
   private final Map<String, byte[]> payloadsByCycle = new HashMap<>();
   long endTick;
   boolean isDurable = true;
+
+  /** Takes the size limit of each page, and the action that completes its read. */
+  BiConsumer<Integer, Runnable> pageReader = (_, completion) -> completion.run();
 
   @Override
   public void submitInput(int groupId, String substation, long tick, Value payload) {
@@ -83,7 +87,7 @@ final class ScriptedSealer implements Sealer, InputHistory {
   @Override
   public void readPage(
       List<ResultPeerMessage.FetchResults> ranges, int maxBytes, Consumer<Page> onRead) {
-    onRead.accept(new Page(Long.MAX_VALUE, Map.of()));
+    pageReader.accept(maxBytes, () -> onRead.accept(new Page(Long.MAX_VALUE, Map.of())));
   }
 
   @Override

@@ -23,7 +23,12 @@ import java.util.stream.IntStream;
 /** Publishes command streams whose payloads name their stream and tick. */
 final class ScriptedWorker implements Role, StreamListener {
   static final int FAILING_STREAM_ID = 3;
-  private static final int STREAM_COUNT = 4;
+
+  /** Only the worker {@link #STALLED_WORKER} publishes it. */
+  static final int STALLED_STREAM_ID = 4;
+
+  static final String STALLED_WORKER = "stalled-worker";
+  private static final int STREAM_COUNT = 5;
 
   private final Environment environment;
   private final ScriptedSealer sealer;
@@ -44,9 +49,11 @@ final class ScriptedWorker implements Role, StreamListener {
     }
   }
 
-  static StreamRoute createRoute(String worker) {
-    return StreamRoute.createUnvoted(
-        List.of(worker), IntStream.range(0, STREAM_COUNT).boxed().toList());
+  static List<StreamRoute> createRoutes(String worker) {
+    return List.of(
+        StreamRoute.createUnvoted(
+            List.of(worker), IntStream.range(0, STALLED_STREAM_ID).boxed().toList()),
+        StreamRoute.createUnvoted(List.of(STALLED_WORKER), List.of(STALLED_STREAM_ID)));
   }
 
   static byte[] createCommand(int streamId, long tick) {

@@ -112,6 +112,7 @@ final class BarrierPlanner {
           oldReaders.stream()
               .filter(old -> findOldUpstream(old.streamId()).intersects(uncovered))
               .filter(this::canReachActivation)
+              .filter(old -> old.groupId() == reader.groupId() || isInRegion(old))
               .sorted(
                   Comparator.comparing(StreamReader::isDelayedLink)
                       .thenComparing(
@@ -129,6 +130,11 @@ final class BarrierPlanner {
       }
     }
     return predecessors;
+  }
+
+  /** No region waits for another's gateways. A resolution keeps the steps that only they read. */
+  private boolean isInRegion(StreamReader reader) {
+    return region.groups().stream().anyMatch(group -> group.groupId() == reader.groupId());
   }
 
   /** A link reads only the newest frames, so it may never get the last of a removed producer. */

@@ -143,7 +143,12 @@ final class DisputeResolver {
       List<RecomputationVote> unconfirmed,
       List<RecomputationVote> allCauses,
       ComponentTrust.Dispute dispute) {
-    long tickCount = Math.max(1, dispute.tick() - Math.max(region.getCutTick(), getFirstTick()));
+    // A replay can differ long before the end of the delivered outputs.
+    long endTick =
+        components.stream()
+            .flatMap(component -> evidence.getFencedEndTicks(component.streamId()).stream())
+            .reduce(dispute.tick(), Math::max);
+    long tickCount = Math.max(1, endTick - Math.max(region.getCutTick(), getFirstTick()));
     List<RecomputationVote> causes =
         allCauses.stream()
             .filter(cause -> !cause.isRecorded() || resolution.reserveCollection(tickCount))
@@ -347,7 +352,7 @@ final class DisputeResolver {
     long differingTick;
     if (outputs != null && outputs.getEndTick() >= acceptedEndTick) {
       differingTick = agreed == null ? outputs.firstTick() : agreed.getEndTick();
-    } else if (!dispute.isOverSnapshots() && readers.isSkipped(component, dispute.tick())) {
+    } else if (!dispute.isOverSnapshots() && !readers.isRead(component, dispute.tick())) {
       // No running worker has recorded these outputs, but the state must keep their steps.
       differingTick = dispute.tick();
       outputs =

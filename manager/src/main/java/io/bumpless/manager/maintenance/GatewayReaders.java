@@ -3,14 +3,12 @@ package io.bumpless.manager.maintenance;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -48,7 +46,7 @@ final class GatewayReaders {
    * Returns true if another region may have read a value from after {@code tick} that depends on
    * that step of {@code component}, although a command still waits for it.
    */
-  boolean isSkipped(DeployedComponent component, long tick) {
+  private boolean isSkipped(DeployedComponent component, long tick) {
     return linkEndTicksByStream.computeIfAbsent(component.streamId(), this::findLinkEndTick) > tick;
   }
 
@@ -67,41 +65,18 @@ final class GatewayReaders {
     return endTick;
   }
 
-  /** A link may have skipped {@code tick}, and no barrier waits for that of a removed producer. */
+  /** A link does not count, because it can skip ticks, and other regions do not wait for it. */
   private Set<Integer> findReadStreamIds(long tick) {
-    List<GroupRevision> revisions =
+    return findUpstreamIds(
         deployment.groups().values().stream()
             .flatMap(
                 group ->
                     group.revisions().reversed().stream()
                         .filter(revision -> revision.epoch().activationTick() <= tick)
                         .limit(1))
-            .toList();
-    List<DeployedComponent> producers =
-        revisions.stream()
-            .flatMap(revision -> revision.delayedLinks().stream())
-            .flatMap(
-                link -> Stream.ofNullable(deployment.components().get(link.producerStreamId())))
-            .toList();
-    Set<Integer> readIds =
-        findUpstreamIds(
-            producers.stream()
-                .filter(producer -> !producer.isRemoved())
-                .map(DeployedComponent::streamId),
-            tick);
-    readIds.removeAll(
-        findUpstreamIds(
-            producers.stream()
-                .map(DeployedComponent::streamId)
-                .filter(id -> evidence.getFencedEndTicks(id).stream().anyMatch(end -> end > tick)),
-            tick));
-    readIds.addAll(
-        findUpstreamIds(
-            revisions.stream()
-                .flatMap(revision -> revision.substations().stream())
-                .map(SubstationPlan::commandStreamId),
-            tick));
-    return readIds;
+            .flatMap(revision -> revision.substations().stream())
+            .map(SubstationPlan::commandStreamId),
+        tick);
   }
 
   /** Returns the components of {@code streamIds}, and those upstream of them at {@code tick}. */

@@ -30,7 +30,10 @@ final class HistoryDownloader {
   private static final int MIN_PAGE_BYTES = 64 << 10;
   private static final int MAX_PAGE_BYTES = 2 << 20;
 
-  /** Pages grow while they take less time than this, and shrink otherwise. */
+  /**
+   * Pages grow while their transfer takes less time than this, and shrink otherwise. A smaller page
+   * is hardly read faster, because each needs a scan of whole segments.
+   */
   private static final long TARGET_PAGE_TIME_NS = 500_000_000;
 
   private static final long MIN_TIMEOUT_NS = 1_000_000_000;
@@ -41,6 +44,7 @@ final class HistoryDownloader {
   private static final class Source {
     long firstInputTick;
     int timeoutCount;
+    long readNs;
   }
 
   private record Request(long requestId, long startNs) {}
@@ -86,7 +90,8 @@ final class HistoryDownloader {
     environment
         .scheduler()
         .schedule(
-            MIN_TIMEOUT_NS << Math.min(source.timeoutCount, MAX_TIMEOUT_DOUBLINGS),
+            2 * source.readNs
+                + (MIN_TIMEOUT_NS << Math.min(source.timeoutCount, MAX_TIMEOUT_DOUBLINGS)),
             () -> handleTimeout(requestId, source));
   }
 
@@ -98,11 +103,12 @@ final class HistoryDownloader {
     outstanding = null;
     pageBytes =
         Math.clamp(
-            elapsedNs < TARGET_PAGE_TIME_NS ? 2L * pageBytes : pageBytes / 2,
+            elapsedNs - page.readNs() < TARGET_PAGE_TIME_NS ? 2L * pageBytes : pageBytes / 2,
             MIN_PAGE_BYTES,
             MAX_PAGE_BYTES);
     getSource(peer).firstInputTick = page.firstInputTick();
     getSource(peer).timeoutCount = 0;
+    getSource(peer).readNs = page.readNs();
     Map<Integer, List<SealRecord>> records = new TreeMap<>();
     List<Runnable> additions = new ArrayList<>();
     for (GroupHistory group : page.groups()) {

@@ -6,6 +6,8 @@ import io.bumpless.protocol.ResultPeerMessage.FetchResults;
 import io.bumpless.protocol.ResultPeerMessage.FetchedHistory;
 import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.protocol.ResultPeerMessage.GroupHistory;
+import io.bumpless.runtime.Clock;
+import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,12 +17,14 @@ import java.util.Set;
 /** Answers the {@link HistoryDownloader} of a peer. */
 final class HistoryServer {
   private final Transport transport;
+  private final Clock clock;
   private final ResultLog log;
   private final InputHistory inputs;
   private final Set<String> activePeers = new HashSet<>();
 
-  HistoryServer(Transport transport, ResultLog log, InputHistory inputs) {
-    this.transport = transport;
+  HistoryServer(Environment environment, ResultLog log, InputHistory inputs) {
+    this.transport = environment.transport();
+    this.clock = environment.clock();
     this.log = log;
     this.inputs = inputs;
   }
@@ -30,6 +34,7 @@ final class HistoryServer {
     if (request.ranges().isEmpty() || !activePeers.add(peer)) {
       return;
     }
+    long startNs = clock.getMonotonicNs();
     int maxGroupBytes = Math.ceilDiv(request.maxBytes(), request.ranges().size());
     List<FetchedResults> results = new ArrayList<>();
     for (FetchResults range : request.ranges()) {
@@ -39,13 +44,14 @@ final class HistoryServer {
           read -> {
             results.add(read);
             if (results.size() == request.ranges().size()) {
-              readInputs(peer, request, results);
+              readInputs(peer, request, results, startNs);
             }
           });
     }
   }
 
-  private void readInputs(String peer, FetchHistory request, List<FetchedResults> results) {
+  private void readInputs(
+      String peer, FetchHistory request, List<FetchedResults> results, long startNs) {
     List<FetchResults> ranges =
         results.stream()
             .filter(each -> !each.blocks().isEmpty())
@@ -65,7 +71,10 @@ final class HistoryServer {
               peer,
               Transport.TrafficClass.BULK,
               new FetchedHistory(
-                  request.requestId(), inputs.getFirstTick(), joinInputs(results, page)));
+                  request.requestId(),
+                  inputs.getFirstTick(),
+                  joinInputs(results, page),
+                  clock.getMonotonicNs() - startNs));
         });
   }
 

@@ -25,7 +25,7 @@ public final class ResultRepairs {
     this.environment = environment;
     this.log = log;
     this.downloader = new HistoryDownloader(environment, log, inputs, repairsByGroupId);
-    this.historyServer = new HistoryServer(environment.transport(), log, inputs);
+    this.historyServer = new HistoryServer(environment, log, inputs);
   }
 
   public void start() {
