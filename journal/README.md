@@ -326,11 +326,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
 - [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
-- [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
-- [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)
-- [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
-- [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
-- [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
 - [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
 - [Bug 236: a static map that a lambda wrote through its entries stayed shared](bug-236-static-map-written-in-lambda.md)
 - [Bug 237: constant-time JDK calls were charged by the size of their receiver](bug-237-constant-time-calls-charged-by-size.md)
@@ -355,3 +350,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
 - [Bug 231: A change stops a healthy region while another region's gateways are down](bug-231-barrier-waits-for-other-region.md)
 - [Bug 232: On busy cores, a wiped gateway copies its history in the smallest pages](bug-232-slow-reads-shrink-history-pages.md)
+- [Bug 239: a new revocation list cost a Python client cycles](bug-239-python-client-drops-inputs-on-revocation.md)

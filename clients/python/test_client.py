@@ -9,6 +9,7 @@ from unittest import mock
 
 from bumpless import Listener, SubstationClient, wire
 from bumpless.connection import CYCLE
+from bumpless.connection import CYCLE, Connection
 from bumpless.credential import Credential
 RATE_HZ = 20
 DEADLINE_US = 100_000
@@ -46,6 +47,46 @@ class LocationTest(unittest.TestCase):
             receive_reply(wire.SESSION_STATUS, client._session_id, 0, 20, RATE_HZ)
             receive_reply(wire.LOCATIONS, 20, [(GROUP_ID, list(gateways), ["sub-1"])], [])
             self.assertEqual(client._group_id, expected_group_id)
+
+
+class ConnectionTest(unittest.IsolatedAsyncioTestCase):
+    async def test_drops_no_request_while_it_adopts_new_credential_files(self) -> None:
+        writers, handshakes = [], asyncio.Queue()
+
+        async def open_connection(*_: object) -> tuple[asyncio.StreamReader, mock.Mock]:
+            reader, writer = asyncio.StreamReader(), mock.Mock()
+            writer.transport.get_write_buffer_size.return_value = 0
+            writer.transport.abort.side_effect = reader.feed_eof
+            writers.append(writer)
+            return reader, writer
+
+        async def exchange_hellos(_reader: object, writer: mock.Mock, _instance_id: int, context: object) -> None:
+            writer.get_extra_info.return_value = context
+            await handshakes.get()
+
+        async def send_requests() -> None:
+            for _ in range(10):
+                await asyncio.sleep(0)
+                connection.send_request(wire.HEARTBEAT, 1)
+
+        credential = mock.Mock(context="old")
+        connection = Connection("gateway-0", ("host", 1), CYCLE, credential)
+        self.enterContext(mock.patch("asyncio.open_connection", open_connection))
+        self.enterContext(mock.patch.object(connection, "_exchange_hellos", exchange_hellos))
+        handshakes.put_nowait(None)
+        self.addCleanup(asyncio.create_task(connection.receive_replies(1, mock.Mock())).cancel)
+        await send_requests()
+
+        credential.context = "new"
+        self.assertTrue(connection.replace_if_outdated(1))
+        await send_requests()
+        writers[0].transport.abort.assert_not_called()
+        handshakes.put_nowait(None)
+        await send_requests()
+
+        self.assertEqual([writer.write.call_count for writer in writers], [20, 10])
+        self.assertEqual([writer.transport.abort.called for writer in writers], [True, False])
+        self.assertFalse(connection.replace_if_outdated(1))
 
 
 class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):

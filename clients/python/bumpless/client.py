@@ -218,14 +218,14 @@ class SubstationClient:
         self._check_deadline(tick, cycle)
 
     async def _follow_credential(self) -> None:
-        """Replace one connection at a time, while the other gateways carry the same cycles."""
+        """Replace one connection at a time."""
         while True:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             await asyncio.to_thread(self._credential.reload_files)
             if self._credential.candidate and await self._is_accepted(self._credential.candidate):
                 self._credential.adopt_candidate()
             for connection in self._connections.values():
-                if connection.close_if_outdated():
+                if connection.replace_if_outdated(self._instance_id):
                     break
 
     async def _is_accepted(self, context: ssl.SSLContext) -> bool:

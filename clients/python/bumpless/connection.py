@@ -31,15 +31,16 @@ class Connection:
         self._credential = credential
         self._writer: asyncio.StreamWriter | None = None
         self._refused_context: ssl.SSLContext | None = None
-        self._is_outdated = False
+        self._replacement: asyncio.Task[tuple[asyncio.StreamReader, asyncio.StreamWriter]] | None = None
 
-    def close_if_outdated(self) -> bool:
-        """Return true after closing a connection that was opened with earlier credential files. It reopens itself."""
-        if not self._writer or self._writer.get_extra_info("sslcontext") is self._credential.context:
+    def replace_if_outdated(self, instance_id: int) -> bool:
+        """Return true if the connection has earlier credential files. It stays in use until its replacement is open."""
+        writer = self._writer
+        if not writer or writer.get_extra_info("sslcontext") is self._credential.context:
             return False
-        self._is_outdated = True
-        self._writer.transport.abort()
-        self._writer = None
+        if not self._replacement:
+            self._replacement = asyncio.create_task(self._open_streams(instance_id))
+            self._replacement.add_done_callback(lambda _: writer.transport.abort())
         return True
 
     def send_request(self, tag: int, *fields: object) -> None:
@@ -52,28 +53,43 @@ class Connection:
         logged_error_type: type[Exception] | None = None
         while True:
             writer = None
-            self._is_outdated = False
+            replacement, self._replacement = self._replacement, None
             try:
-                async with asyncio.timeout(TIMEOUT_S):
-                    reader, writer = await asyncio.open_connection(*self._address)
-                    await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
-                self._writer = writer
+                reader, writer = await (replacement or self._open_streams(instance_id))
                 self.connection_count += 1
                 logged_error_type = None
                 while True:
                     if body := await self._read_frame(reader):
                         handle_reply(self, wire.Reader(body))
             except (OSError, EOFError) as error:
-                if self._is_outdated:
+                if self._replacement:
                     logger.info("reconnecting to %s with the new credential files", self.gateway)
                 elif type(error) is not logged_error_type:
                     logged_error_type = type(error)
                     logger.warning("connection to %s failed; retrying until it succeeds: %r", self.gateway, error)
+            except BaseException:
+                if self._replacement:
+                    self._replacement.cancel()
+                raise
             finally:
-                self._writer = None
+                if self._writer is writer:
+                    self._writer = None
                 if writer:
                     writer.transport.abort()
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            if not self._replacement:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _open_streams(self, instance_id: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        """Open a connection, and send all further requests on it."""
+        async with asyncio.timeout(TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(*self._address)
+            try:
+                await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
+            except BaseException:
+                writer.transport.abort()
+                raise
+        self._writer = writer
+        return reader, writer
 
     async def probe_context(self, context: ssl.SSLContext, substation: str) -> bool:
         """Return true if `context` may act for `substation` on a further connection, or validly revokes the gateway."""
