@@ -32,14 +32,9 @@ final class GroupMember implements Proposer.Host {
 
   private final int groupId;
   private final Clock clock;
-  private final ExpiryClock expiryClock;
   private final SealLog sealLog;
-  private final LogSpace logSpace;
-  private final BacklogLimit backlogLimit;
-  private final SubstationVote stalledSubstations;
-  private final SubstationVote punctualSubstations;
-  private final GroupClock groupClock;
-  private final GroupClock wallClocks;
+  private final InputAdmission admission;
+  private final MemberTime time;
   private final VoteLagMonitor voteLags;
   private final StalledLinks stalledLinks = new StalledLinks();
   private final Consumer<GroupMember> pollQueue;
@@ -59,14 +54,6 @@ final class GroupMember implements Proposer.Host {
   private final Map<String, IntArrayList> streamIdsBySubstation = new HashMap<>();
 
   private ActivationState announcedState;
-  private long clockTick;
-
-  /** The tick of the last input since the previous poll, or 0. */
-  private long lastInputTick;
-
-  /** The newest tick near the clock for which a substation has sent an input. */
-  private long newestInputTick;
-
   private long linksCheckedEndTick;
   private long nextPollNs;
   private boolean isPollRequested;
@@ -79,9 +66,7 @@ final class GroupMember implements Proposer.Host {
       Consumer<GroupMember> pollQueue) {
     this.groupId = plan.groupId();
     this.clock = context.environment().clock();
-    this.expiryClock = context.expiryClock();
     this.sealLog = context.sealLog();
-    this.logSpace = context.logSpace();
     this.pollQueue = pollQueue;
     members = new Members(plan, context.environment().nodeName(), context.links());
     decided = new DecidedLog(stored, plan.firstTick(), context, this::handleLoadedRecords);
@@ -89,12 +74,9 @@ final class GroupMember implements Proposer.Host {
       sealLog.getIntegrity().checkComplete(plan, decided.getEndTick());
     }
     timeline = new GroupTimeline(plan, decided);
-    backlogLimit = new BacklogLimit(members);
-    stalledSubstations = new SubstationVote(members);
-    punctualSubstations = new SubstationVote(members);
+    admission = new InputAdmission(members, decided, context);
     voteLags = new VoteLagMonitor(members.getCount());
-    groupClock = new GroupClock(members.getCount());
-    wallClocks = new GroupClock(members.getCount());
+    time = new MemberTime(members, decided, context);
     collector = new InputCollector(members, context.inputBudget(), stalledLinks, this::isComplete);
     delayedInputs = new DelayedInputs(groupId, context, collector, this::requestPoll);
     acceptor = new Acceptor(members, sealLog, decided, stored);
@@ -135,8 +117,7 @@ final class GroupMember implements Proposer.Host {
     for (int index = 0; streamIds != null && index < streamIds.size(); index++) {
       collector.storeInput(tick, streamIds.getInt(index), payload);
     }
-    lastInputTick = tick;
-    newestInputTick = tick <= clockTick + 2 ? Math.max(newestInputTick, tick) : newestInputTick;
+    time.recordInput(tick);
     requestPoll();
   }
 
@@ -168,19 +149,18 @@ final class GroupMember implements Proposer.Host {
   }
 
   void setBacklog(long tickCount) {
-    if (backlogLimit.setBacklog(tickCount, timeline.getTiming())) {
+    if (admission.setBacklog(tickCount, timeline.getTiming())) {
       sendProgress();
       requestPoll();
     }
   }
 
   void setStalledSubstations(List<Integer> inputStreamIds) {
-    stalledSubstations.setLocalStreamIds(inputStreamIds);
+    admission.setStalledSubstations(inputStreamIds);
   }
 
   void setPunctualSubstations(List<Integer> inputStreamIds) {
-    punctualSubstations.setLocalStreamIds(
-        backlogLimit.isBackloggedLocally() ? inputStreamIds : List.of());
+    admission.setPunctualSubstations(inputStreamIds);
   }
 
   void handlePeerRestart(String gateway) {
@@ -222,17 +202,14 @@ final class GroupMember implements Proposer.Host {
     Timing timing = timeline.getTiming();
     long nowNs = clock.getMonotonicNs();
     long unixUs = clock.getUnixUs();
-    long expiryUs = getExpiryTimeUs(timing, unixUs, nowNs);
+    long expiryUs = time.advanceClock(timing, unixUs, nowNs);
     long expiredEndTick = timing.getTickAt(expiryUs - timing.inputWaitUs()) + 1;
     // The expiry of a decided tick changes nothing.
     long expiringTick = Math.clamp(decided.getEndTick(), expiredEndTick, expiredEndTick + 1);
     nextPollNs = nowNs + 1000 * (timing.getStartUs(expiringTick) + timing.inputWaitUs() - expiryUs);
-    clockTick = timing.getTickAt(unixUs);
     voteLags.recordDecisions(decided.getEndTick(), nowNs);
-    groupClock.addReading(members.getOwnIndex(), expiryUs, nowNs);
     collector.setTiming(timing);
-    wallClocks.addReading(members.getOwnIndex(), unixUs, nowNs);
-    collector.advance(decided.getEndTick(), clockTick, expiredEndTick);
+    collector.advance(decided.getEndTick(), time.getClockTick(), expiredEndTick);
     if (!recovery.isVoter()) {
       recovery.finishIfComplete(this::requestPoll);
       return;
@@ -273,25 +250,12 @@ final class GroupMember implements Proposer.Host {
   @Override
   public boolean isProposable(long tick) {
     return collector.isExpiredAtMajority(tick)
-        || (tick <= clockTick + getLeadTicks() && !isTooEarly(tick) && isComplete(tick));
-  }
-
-  /** Keeps a member whose own clock is fast from sealing a tick more than a deadline early. */
-  private boolean isTooEarly(long tick) {
-    Timing timing = timeline.getTiming();
-    return !wallClocks.hasReached(
-        timing.getStartUs(tick) - timing.deadlineUs(), clock.getMonotonicNs());
-  }
-
-  /** A client without an input withholds a command that is more than one deadline early. */
-  private int getLeadTicks() {
-    Timing timing = timeline.getTiming();
-    return timing.deadlineUs() < timing.getStartUs(1) ? 0 : 1;
+        || (!time.isTooEarly(tick, timeline.getTiming()) && isComplete(tick));
   }
 
   @Override
   public boolean isCollecting(long tick) {
-    return tick <= clockTick + 1 && tick <= newestInputTick && !collector.getInputs(tick).isEmpty();
+    return time.haveInputsReached(tick) && !collector.getInputs(tick).isEmpty();
   }
 
   @Override
@@ -312,21 +276,9 @@ final class GroupMember implements Proposer.Host {
             ? activation.proposeAttempt(
                 tick, timeline.getTiming(), this::estimatePresentTick, outcome)
             : null;
-    return selectAcceptedInputs(tick).createRecord(tick, outcome, attempt);
-  }
-
-  /** A punctual substation's inputs prolong no backlog, and its next command ends the refusal. */
-  private TickInputs selectAcceptedInputs(long tick) {
-    long nowNs = clock.getMonotonicNs();
-    return switch (getRefusal()) {
-      case SEAL_LOG_FULL -> new TickInputs();
-      case BACKLOG ->
-          collector
-              .getInputs(tick)
-              .filterStreams(punctualSubstations.findMajorityStreamIds(nowNs)::contains);
-      case NONE ->
-          collector.getInputs(tick).excludeStreams(stalledSubstations.findMajorityStreamIds(nowNs));
-    };
+    return admission
+        .selectAcceptedInputs(collector.getInputs(tick))
+        .createRecord(tick, outcome, attempt);
   }
 
   @Override
@@ -335,12 +287,7 @@ final class GroupMember implements Proposer.Host {
   }
 
   GatewayReport.Refusal getRefusal() {
-    if (logSpace.isExhaustedBy(decided)) {
-      return GatewayReport.Refusal.SEAL_LOG_FULL;
-    }
-    return backlogLimit.isExceeded(clock.getMonotonicNs())
-        ? GatewayReport.Refusal.BACKLOG
-        : GatewayReport.Refusal.NONE;
+    return admission.getRefusal();
   }
 
   List<String> listLaggingMembers() {
@@ -385,8 +332,7 @@ final class GroupMember implements Proposer.Host {
   }
 
   private long estimatePresentTick() {
-    return groupClock.estimateTick(
-        timeline.getTiming(), collector.getNewestTick(), clock.getMonotonicNs());
+    return time.estimatePresentTick(timeline.getTiming(), collector.getNewestTick());
   }
 
   /** A link that only other members receive is not stalled. */
@@ -407,38 +353,12 @@ final class GroupMember implements Proposer.Host {
     }
   }
 
-  private long getExpiryTimeUs(Timing timing, long unixUs, long nowNs) {
-    long newestTick = Math.max(newestInputTick, decided.getEndTick() - 1);
-    expiryClock.checkStart(
-        timing.getStartUs(newestTick),
-        newestTick >= timing.getTickAt(unixUs - timing.deadlineUs()) - 1,
-        nowNs);
-    if (isCurrent(timing, lastInputTick, unixUs)
-        || isCurrent(timing, decided.getEndTick() - 1, unixUs)) {
-      expiryClock.confirmTime(unixUs, nowNs);
-    }
-    if (lastInputTick != 0) {
-      expiryClock.recordInput(nowNs);
-      lastInputTick = 0;
-    }
-    return expiryClock.getTimeUs(unixUs, nowNs);
-  }
-
-  /** A tick confirms no time at which its own input wait would already be over. */
-  private static boolean isCurrent(Timing timing, long tick, long unixUs) {
-    return tick > timing.getTickAt(unixUs - timing.inputWaitUs())
-        && tick <= timing.getTickAt(unixUs) + 1;
-  }
-
   private void handleProgress(int sender, GroupMessage.Progress progress) {
     long nowNs = clock.getMonotonicNs();
     proposer.observeBallot(progress.promise());
     fetcher.fetchIfBehind(sender, progress.decidedEndTick(), nowNs);
-    groupClock.addReading(sender, progress.unixUs(), nowNs);
-    wallClocks.addReading(sender, progress.wallClockUs(), nowNs);
-    backlogLimit.addReport(sender, progress.isBacklogged(), nowNs);
-    stalledSubstations.addReport(sender, progress.stalledStreamIds(), nowNs);
-    punctualSubstations.addReport(sender, progress.punctualStreamIds(), nowNs);
+    time.addReport(sender, progress, nowNs);
+    admission.addReport(sender, progress, nowNs);
   }
 
   private void handleAccept(int sender, GroupMessage.Accept request) {
@@ -501,10 +421,10 @@ final class GroupMember implements Proposer.Host {
     return new GroupMessage.Progress(
         acceptor.getPromise(),
         decided.getEndTick(),
-        expiryClock.getTimeUs(clock.getUnixUs(), clock.getMonotonicNs()),
-        backlogLimit.isBackloggedLocally(),
-        stalledSubstations.getLocalStreamIds(),
-        punctualSubstations.getLocalStreamIds(),
+        time.readExpiryClockUs(),
+        admission.isBackloggedLocally(),
+        admission.getStalledStreamIds(),
+        admission.getPunctualStreamIds(),
         clock.getUnixUs());
   }
 }

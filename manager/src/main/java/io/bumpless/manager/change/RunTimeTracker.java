@@ -128,7 +128,7 @@ public final class RunTimeTracker {
     }
     DesiredState desired = context.getState().getDesired();
     if (result.countRunTicks(observedTick) >= periodTicks
-        || observedTick - getLoggedTick(change, findCutTick(change, desired.deployment()))
+        || observedTick - getLoggedTick(change, change.findCutTick(desired.deployment()).orElse(0))
             > desired.getTiming().countTicks(getMaxCutAgeUs())) {
       context.propose(new LogEntry.RecordOutage(change.getId(), observedTick, observedTick));
     }
@@ -141,25 +141,14 @@ public final class RunTimeTracker {
   private long getKnownTick(Change change) {
     Long observedTick = observedTicksByChange.get(change.getId());
     return getLoggedTick(
-        change, observedTick != null ? observedTick : findCutTick(change, initialDeployment));
+        change,
+        observedTick != null ? observedTick : change.findCutTick(initialDeployment).orElse(0));
   }
 
   /** Returns the later of {@code tick} and the last tick that the log has for {@code change}. */
   private static long getLoggedTick(Change change, long tick) {
     return Math.max(
         tick, Math.max(change.result().epoch().activationTick(), change.result().outageEndTick()));
-  }
-
-  private static long findCutTick(Change change, Deployment deployment) {
-    return change.selectGroups(deployment).stream()
-        .mapToLong(GroupPlan::cutTick)
-        .min()
-        .orElseGet(
-            () ->
-                deployment.groups().values().stream()
-                    .mapToLong(GroupPlan::cutTick)
-                    .max()
-                    .orElse(0));
   }
 
   /**

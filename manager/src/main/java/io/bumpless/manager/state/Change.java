@@ -12,6 +12,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -248,6 +249,24 @@ public record Change(
                             names.contains(group.name())
                                 || substations.contains(substation.name())))
         .toList();
+  }
+
+  /** Returns the oldest cut of {@link #selectGroups}, or else the newest of any group. */
+  public OptionalLong findCutTick(Deployment deployment) {
+    List<GroupPlan> groups = selectGroups(deployment);
+    return groups.isEmpty()
+        ? deployment.groups().values().stream().mapToLong(GroupPlan::cutTick).max()
+        : groups.stream().mapToLong(GroupPlan::cutTick).min();
+  }
+
+  /** Outages extend the period, and a region's cut does not advance during one. */
+  boolean mayBeWatched(DesiredState desired, long unixUs) {
+    long periodUs = 1000 * submission.autoRevertMs();
+    if (periodUs == 0 || !result.followsFormatThree()) {
+      return periodUs > 0 && unixUs <= result.finishedUs() + periodUs;
+    }
+    long cutTick = findCutTick(desired.deployment()).orElse(Long.MAX_VALUE);
+    return result.countRunTicks(cutTick) < desired.getTiming().countTicks(periodUs);
   }
 
   public Change withoutDetails() {

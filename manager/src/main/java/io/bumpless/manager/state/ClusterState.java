@@ -9,8 +9,6 @@ import io.bumpless.model.plan.FormatTwoReversal;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.ResetCounts;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
-import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -21,12 +19,10 @@ import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateImport;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +63,8 @@ public final class ClusterState {
   private final AdministrationLog administration;
   private final Rollouts rollouts;
   private final EntryParts entryParts;
-  private final Set<Long> deletedImportIds;
+  private final ImportLog imports;
+  private final Overtaking overtaking;
   private DesiredState desired;
   private NetworkHistory history;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
@@ -78,11 +75,12 @@ public final class ClusterState {
     history = snapshot.history();
     rollouts = new Rollouts(snapshot.rollouts());
     entryParts = new EntryParts(snapshot.entryParts());
-    deletedImportIds = new TreeSet<>(snapshot.deletedImportIds());
     changes = new ChangeQueue(snapshot.changes());
     artifacts = new Artifacts(snapshot.artifacts());
     heldRehearsals = snapshot.heldRehearsals();
     administration = new AdministrationLog(snapshot.administration());
+    imports = new ImportLog(administration, snapshot.deletedImportIds());
+    overtaking = new Overtaking(changes, administration);
   }
 
   public Snapshot createSnapshot() {
@@ -95,7 +93,7 @@ public final class ClusterState {
         history,
         rollouts.getAll(),
         entryParts.getAll(),
-        List.copyOf(deletedImportIds));
+        imports.getDeletedIds());
   }
 
   public DesiredState getDesired() {
@@ -129,10 +127,7 @@ public final class ClusterState {
 
   /** Returns the imports that no operator has deleted. */
   public List<StateImport> listImports() {
-    return desired.savedStates().imports().stream()
-        .map(SavedStates.Import::request)
-        .filter(request -> !deletedImportIds.contains(request.id()))
-        .toList();
+    return imports.listImports(desired.savedStates());
   }
 
   public ChangeOrder getOrder() {
@@ -154,14 +149,7 @@ public final class ClusterState {
 
   /** Returns the rehearsals with which the change of {@code transition} was held. */
   public List<ChangeStatus.Rehearsal> getHeldRehearsals(Transition transition) {
-    Set<String> names = new HashSet<>();
-    transition.edits().forEach(edit -> names.add(edit.spec().name()));
-    transition.rehearsedStreamIds().stream()
-        .flatMap(streamId -> Stream.ofNullable(desired.deployment().components().get(streamId)))
-        .forEach(component -> names.add(component.spec().name()));
-    return heldRehearsals.stream()
-        .filter(rehearsal -> names.contains(rehearsal.component()))
-        .toList();
+    return transition.selectRehearsals(heldRehearsals, desired.deployment());
   }
 
   /**
@@ -256,8 +244,9 @@ public final class ClusterState {
       }
       case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) ->
           administration.setSafeguard(request, origin);
-      case LogEntry.AddImport addition -> addImport(index, addition);
-      case LogEntry.DeleteImport deletion -> deleteImport(index, deletion);
+      case LogEntry.AddImport addition -> desired = imports.addImport(index, desired, addition);
+      case LogEntry.DeleteImport deletion ->
+          desired = imports.deleteImport(index, desired, deletion, changes.getUnfinished());
       case LogEntry.Audit(String description, Origin origin) ->
           administration.addAction(origin, description, "");
       case LogEntry.RestoreAudit(AuditRecord restored, Origin origin) ->
@@ -292,50 +281,6 @@ public final class ClusterState {
   private void startRestore(long index, RestoreRequest request) {
     if (canStartRestore()) {
       desired = desired.withSavedStates(index, desired.savedStates().withRestore(request));
-    }
-  }
-
-  private void addImport(long index, LogEntry.AddImport entry) {
-    StateImport request = entry.request();
-    SavedStates saved = desired.savedStates();
-    if (saved.findImport(request.id()).isEmpty()
-        && saved.imports().size() < SavedStates.MAX_IMPORT_COUNT) {
-      SavedStates.Image image =
-          new SavedStates.Image(
-              request.parts().isEmpty()
-                  ? SavedStateId.ofImport(index)
-                  : SavedStateId.ofFirstPart(index),
-              request.sizeBytes(),
-              entry.holders());
-      desired =
-          desired.withSavedStates(index, saved.withImport(new SavedStates.Import(request, image)));
-      administration.addAction(
-          entry.origin(),
-          "imported state %d (%d bytes, crc32c=%d)"
-              .formatted(request.id(), request.sizeBytes(), request.crc32c()),
-          "");
-    }
-  }
-
-  private void deleteImport(long index, LogEntry.DeleteImport entry) {
-    if (desired.savedStates().findImport(entry.id()).isPresent()
-        && deletedImportIds.add(entry.id())) {
-      releaseImports(index, entry.waitsForChanges() ? changes.getUnfinished() : List.of());
-      administration.addAction(entry.origin(), "deleted imported state " + entry.id(), "");
-    }
-  }
-
-  /**
-   * Drops each deleted import that none of {@code users} names. An overtaken change reads it again.
-   */
-  private void releaseImports(long index, List<Change> users) {
-    for (long id : List.copyOf(deletedImportIds)) {
-      if (users.stream()
-          .flatMap(change -> Stream.ofNullable(change.request()))
-          .noneMatch(request -> request.importedStates().containsValue(id))) {
-        deletedImportIds.remove(id);
-        desired = desired.withSavedStates(index, desired.savedStates().withoutImport(id));
-      }
     }
   }
 
@@ -421,33 +366,15 @@ public final class ClusterState {
     if (changes.find(change.getId()) != null || !changes.hasCapacity(change.isRevert())) {
       return;
     }
-    changes.add(change, other -> canOvertake(change, other));
+    changes.add(change, other -> overtaking.canOvertake(change, other));
     for (Transition transition : desired.transitions()) {
       Change running = requireNonNull(changes.find(transition.changeId()));
       if (!running.isCommitted()
-          && canOvertake(change, running)
+          && overtaking.canOvertake(change, running)
           && getOrder().haveOverlap(change, running)) {
         requeue(index, transition);
       }
     }
-  }
-
-  /**
-   * An automatic revert waits only for another one, or for an operator's revert that has the same
-   * effect without an approver.
-   */
-  private boolean canOvertake(Change change, Change other) {
-    if (!other.isRevert()) {
-      return change.isRevert();
-    }
-    boolean isEquivalent =
-        other.submission().revertedId().equals(change.submission().revertedId())
-            && other.state() != ChangeState.HELD
-            && administration.isApprovedBy(other, Origin.MANAGER);
-    return change.isAutomaticRevert()
-        && !change.isFormatTwoRevert()
-        && !other.isAutomaticRevert()
-        && !isEquivalent;
   }
 
   /** A change that was committed keeps that decision. */
@@ -509,7 +436,7 @@ public final class ClusterState {
 
     DesiredState activated = desired.withActivation(index, transition, apply, network);
     if (change.isRevert()) {
-      revertInQueuedChanges(change, network);
+      overtaking.revertInQueuedChanges(change, desired.deployment().network(), network, getOrder());
     }
     desired = activated;
     finish(
@@ -528,57 +455,11 @@ public final class ClusterState {
             apply.isFormatThree() ? apply.epoch().activationTick() : 0));
   }
 
-  /**
-   * The files of overtaken changes still contain the reverted edits, and must not bring them back.
-   */
-  private void revertInQueuedChanges(Change revert, Network revertedNetwork) {
-    OvertakenRequests overtaken =
-        new OvertakenRequests(desired.deployment().network(), revertedNetwork);
-    NetworkDiff reverted = requireNonNull(changes.findDiff(revert.submission().revertedId()));
-    for (Change queued : changes.getUnfinished()) {
-      ChangeRequest request = queued.request();
-      if (request != null
-          && queued.submission().sequence() < revert.submission().sequence()
-          && queued.state() == ChangeState.QUEUED
-          && getOrder().haveOverlap(revert, queued)) {
-        ChangeRequest updated =
-            revert.isFormatTwoRevert()
-                ? request.withNetworks(
-                    request.base() == null
-                        ? null
-                        : FormatTwoReversal.revertIn(reverted, request.base()),
-                    FormatTwoReversal.revertIn(reverted, request.network()))
-                : overtaken.removeRevertedEdits(request);
-        changes.update(Change.createQueued(queued.submission(), updated));
-      }
-    }
-  }
-
   private void finish(long index, Change change, Change.Result result) {
     changes.update(change.withResult(result));
-    changes.dropOldest(applied -> mayBeWatched(applied, result.finishedUs()));
-    releaseImports(index, changes.getUnfinished());
+    changes.dropOldest(applied -> applied.mayBeWatched(desired, result.finishedUs()));
+    desired = imports.releaseImports(index, desired, changes.getUnfinished());
     artifacts.deleteUnused(this::collectUsedSha256s, changes.getLastSequence());
-  }
-
-  /** Outages extend the period, and a region's cut does not advance during one. */
-  private boolean mayBeWatched(Change applied, long unixUs) {
-    long periodUs = 1000 * applied.submission().autoRevertMs();
-    if (periodUs == 0 || !applied.result().followsFormatThree()) {
-      return periodUs > 0 && unixUs <= applied.result().finishedUs() + periodUs;
-    }
-    Deployment deployment = desired.deployment();
-    long cutTick =
-        applied.selectGroups(deployment).stream()
-            .mapToLong(GroupPlan::cutTick)
-            .min()
-            .orElseGet(
-                () ->
-                    deployment.groups().values().stream()
-                        .mapToLong(GroupPlan::cutTick)
-                        .max()
-                        .orElse(Long.MAX_VALUE));
-    return applied.result().countRunTicks(cutTick) < desired.getTiming().countTicks(periodUs);
   }
 
   /** Returns the change whose transition has {@code epoch}, if it is in one of {@code states}. */

@@ -6,12 +6,14 @@ import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.api.ChangeStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,17 @@ public record Transition(
     Set<Integer> streamIds = new HashSet<>(rehearsedStreamIds);
     edits.forEach(edit -> streamIds.add(edit.streamId()));
     return streamIds;
+  }
+
+  /** Returns those of {@code rehearsals} whose component is edited or rehearsed. */
+  List<ChangeStatus.Rehearsal> selectRehearsals(
+      List<ChangeStatus.Rehearsal> rehearsals, Deployment deployment) {
+    Set<String> names = new HashSet<>();
+    edits.forEach(edit -> names.add(edit.spec().name()));
+    rehearsedStreamIds.stream()
+        .flatMap(streamId -> Stream.ofNullable(deployment.components().get(streamId)))
+        .forEach(component -> names.add(component.spec().name()));
+    return rehearsals.stream().filter(rehearsal -> names.contains(rehearsal.component())).toList();
   }
 
   /** Returns the substations whose epoch the change advances. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,83 +123,27 @@ public record ChangeRequest(
   }
 
   public ChangeRequest withNetworks(@Nullable Network newBase, Network newNetwork) {
-    return new ChangeRequest(
-        id,
-        newNetwork,
-        baseEpoch,
-        hold,
-        comment,
-        importedStates,
-        saveState,
-        newBase,
-        allowsUnproven,
-        autoRevertMs,
-        sourceSha256,
-        deletableComponents);
+    return copyWith(
+        copy -> {
+          copy.base = newBase;
+          copy.network = newNetwork;
+        });
   }
 
   public ChangeRequest withBaseEpoch(@Nullable Long newBaseEpoch) {
-    return new ChangeRequest(
-        id,
-        network,
-        newBaseEpoch,
-        hold,
-        comment,
-        importedStates,
-        saveState,
-        base,
-        allowsUnproven,
-        autoRevertMs,
-        sourceSha256,
-        deletableComponents);
+    return copyWith(copy -> copy.baseEpoch = newBaseEpoch);
   }
 
   public ChangeRequest withAutoRevertMs(long newAutoRevertMs) {
-    return new ChangeRequest(
-        id,
-        network,
-        baseEpoch,
-        hold,
-        comment,
-        importedStates,
-        saveState,
-        base,
-        allowsUnproven,
-        newAutoRevertMs,
-        sourceSha256,
-        deletableComponents);
+    return copyWith(copy -> copy.autoRevertMs = newAutoRevertMs);
   }
 
   public ChangeRequest withSourceSha256(String newSourceSha256) {
-    return new ChangeRequest(
-        id,
-        network,
-        baseEpoch,
-        hold,
-        comment,
-        importedStates,
-        saveState,
-        base,
-        allowsUnproven,
-        autoRevertMs,
-        newSourceSha256,
-        deletableComponents);
+    return copyWith(copy -> copy.sourceSha256 = newSourceSha256);
   }
 
   public ChangeRequest withDeletableComponents(@Nullable List<String> names) {
-    return new ChangeRequest(
-        id,
-        network,
-        baseEpoch,
-        hold,
-        comment,
-        importedStates,
-        saveState,
-        base,
-        allowsUnproven,
-        autoRevertMs,
-        sourceSha256,
-        names);
+    return copyWith(copy -> copy.deletableComponents = names);
   }
 
   /** Makes the present content the source, unless there is one. Call it before any rewriting. */
@@ -227,5 +172,41 @@ public record ChangeRequest(
   /** Returns a request for only {@code edits}, with the same options. */
   public ChangeRequest withEdits(NetworkDiff edits) {
     return withNetworks(edits.createOldEntries(), edits.createNewEntries());
+  }
+
+  private ChangeRequest copyWith(Consumer<EditableFields> edit) {
+    EditableFields copy = new EditableFields(this);
+    edit.accept(copy);
+    return new ChangeRequest(
+        id,
+        copy.network,
+        copy.baseEpoch,
+        hold,
+        comment,
+        importedStates,
+        saveState,
+        copy.base,
+        allowsUnproven,
+        copy.autoRevertMs,
+        copy.sourceSha256,
+        copy.deletableComponents);
+  }
+
+  private static final class EditableFields {
+    Network network;
+    @Nullable Long baseEpoch;
+    @Nullable Network base;
+    long autoRevertMs;
+    @Nullable String sourceSha256;
+    @Nullable List<String> deletableComponents;
+
+    EditableFields(ChangeRequest request) {
+      network = request.network;
+      baseEpoch = request.baseEpoch;
+      base = request.base;
+      autoRevertMs = request.autoRevertMs;
+      sourceSha256 = request.sourceSha256;
+      deletableComponents = request.deletableComponents;
+    }
   }
 }

@@ -1,0 +1,57 @@
+package io.bumpless.manager.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.LogEntry.Origin;
+import io.bumpless.model.Network;
+import io.bumpless.model.plan.FormatTwoReversal;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+
+/** Which unfinished changes a revert overtakes, and what it leaves of their edits. */
+record Overtaking(ChangeQueue changes, AdministrationLog administration) {
+  /**
+   * An automatic revert waits only for another one, or for an operator's revert that has the same
+   * effect without an approver.
+   */
+  boolean canOvertake(Change change, Change other) {
+    if (!other.isRevert()) {
+      return change.isRevert();
+    }
+    boolean isEquivalent =
+        other.submission().revertedId().equals(change.submission().revertedId())
+            && other.state() != ChangeState.HELD
+            && administration.isApprovedBy(other, Origin.MANAGER);
+    return change.isAutomaticRevert()
+        && !change.isFormatTwoRevert()
+        && !other.isAutomaticRevert()
+        && !isEquivalent;
+  }
+
+  /**
+   * The files of overtaken changes still contain the reverted edits, and must not bring them back.
+   */
+  void revertInQueuedChanges(
+      Change revert, Network running, Network revertedNetwork, ChangeOrder order) {
+    OvertakenRequests overtaken = new OvertakenRequests(running, revertedNetwork);
+    NetworkDiff reverted = requireNonNull(changes.findDiff(revert.submission().revertedId()));
+    for (Change queued : changes.getUnfinished()) {
+      ChangeRequest request = queued.request();
+      if (request != null
+          && queued.submission().sequence() < revert.submission().sequence()
+          && queued.state() == ChangeState.QUEUED
+          && order.haveOverlap(revert, queued)) {
+        ChangeRequest updated =
+            revert.isFormatTwoRevert()
+                ? request.withNetworks(
+                    request.base() == null
+                        ? null
+                        : FormatTwoReversal.revertIn(reverted, request.base()),
+                    FormatTwoReversal.revertIn(reverted, request.network()))
+                : overtaken.removeRevertedEdits(request);
+        changes.update(Change.createQueued(queued.submission(), updated));
+      }
+    }
+  }
+}
