@@ -8,6 +8,9 @@ later.
 **Fix.** Once most gateways have lost the client's session, or its connection in Python, a client accepts any version again, as a new client does. A
 lower version from one gateway is no sufficient sign: a gateway with a stale disk reports one too, and a cluster that went back may report none.
 
+**Failed attempt.** At first the losses could be any time apart. A gateway that restarted on an old disk then ended a route, and cycles were refused in 9 of 6,800
+simulator seeds, such as 131212. Now any gateway that has kept its session resets the count.
+
 **Cost.** One more `Locate` after most gateways have restarted.
 
 **Test.** `ClientSessionTest.locatesASubstationAfterTheClusterHasRestartedWithLowerVersions` and `LocationTest` in `test_client.py`.

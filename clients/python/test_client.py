@@ -31,24 +31,31 @@ class CredentialTest(unittest.TestCase):
 
 
 class LocationTest(unittest.TestCase):
-    def test_accepts_a_lower_version_only_after_most_gateways_have_reconnected(self) -> None:
+    def test_accepts_a_lower_version_only_after_most_gateways_have_reconnected_at_once(self) -> None:
         self.enterContext(mock.patch("bumpless.client.Credential"))
         gateways = {f"gateway-{index}": ("", 0) for index in range(3)}
         client = SubstationClient("sub-1", gateways, Path(), Listener(), rate_hz=RATE_HZ, deadline_ms=100)
         connections = [client._connections[gateway, CYCLE] for gateway in gateways]
 
-        def receive_reply(*fields: object) -> None:
-            client._handle_reply(connections[0], wire.Reader(wire.encode_value((wire.REPLY, *fields))))
-
-        receive_reply(wire.LOCATIONS, 50, [], ["sub-1"])
-        for connection, expected_group_id in zip(connections, (None, GROUP_ID)):
-            connection.connection_count = 2
+        def receive_reply(index: int, *fields: object) -> None:
             client._queried_connections.clear()
-            receive_reply(wire.SESSION_STATUS, client._session_id, 0, 20, RATE_HZ)
-            receive_reply(wire.LOCATIONS, 20, [(GROUP_ID, list(gateways), ["sub-1"])], [])
-            self.assertEqual(client._group_id, expected_group_id)
+            client._handle_reply(connections[index], wire.Reader(wire.encode_value((wire.REPLY, *fields))))
 
+        def reconnect_with_lower_version(index: int) -> None:
+            connections[index].connection_count += 1
+            receive_reply(index, wire.SESSION_STATUS, client._session_id, 0, 20, RATE_HZ)
+            receive_reply(index, wire.LOCATIONS, 20, [(GROUP_ID, list(gateways), ["sub-1"])], [])
 
+        for connection in connections:
+            connection.connection_count = 1
+        receive_reply(0, wire.LOCATIONS, 50, [], ["sub-1"])
+        reconnect_with_lower_version(0)
+        receive_reply(2, wire.SESSION_STATUS, client._session_id, 0, 50, RATE_HZ)
+        reconnect_with_lower_version(1)
+        self.assertIsNone(client._group_id)
+
+        reconnect_with_lower_version(2)
+        self.assertEqual(client._group_id, GROUP_ID)
 class ConnectionTest(unittest.IsolatedAsyncioTestCase):
     async def test_drops_no_request_while_it_adopts_new_credential_files(self) -> None:
         writers, handshakes = [], asyncio.Queue()

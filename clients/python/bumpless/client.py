@@ -154,7 +154,7 @@ class SubstationClient:
         self._group_id: int | None = None
         self._gateways_by_group_id: dict[int, list[str]] = {}
         self._location_version = self._generation = 0
-        # By gateway, the connection count when the location version was last reset.
+        # By gateway, the connection count when the location version was last known to be current.
         self._initial_connection_counts = dict.fromkeys(gateways, 1)
         self._attached = asyncio.Event()
         self._queried_connections: set[Connection] = set()
@@ -278,7 +278,7 @@ class SubstationClient:
         # Every input of an unknown session gets a status. A query for each would exceed the gateway's rate limit.
         if connection in self._queried_connections:
             return
-        self._reset_location_version_after_restart()
+        self._reset_location_version_after_restart(connection.gateway)
         if directory_version > self._location_version:
             self._queried_connections.add(connection)
             connection.send_request(wire.LOCATE, [self._substation])
@@ -289,12 +289,15 @@ class SubstationClient:
                 self._queried_connections.add(connection)
                 self._send_attach(connection)
 
-    def _reset_location_version_after_restart(self) -> None:
-        """If most gateways have reconnected, the cluster may have restarted from older data, whose versions are lower."""
+    def _reset_location_version_after_restart(self, sender: str) -> None:
+        """If most gateways have reconnected at once, the cluster may have restarted from data with lower versions."""
         counts = {gateway: self._connections[gateway, CYCLE].connection_count for gateway in self._initial_connection_counts}
         if 2 * sum(counts[gateway] > count for gateway, count in self._initial_connection_counts.items()) > len(counts):
             self._initial_connection_counts = counts
             self._location_version = 0
+        elif counts.get(sender) == self._initial_connection_counts.get(sender):
+            # A gateway that has kept its connection shows that the others restarted on their own.
+            self._initial_connection_counts = counts
 
     def _handle_locations(self, reader: wire.Reader) -> None:
         version, group_count = reader.read_integer(), reader.read_integer()

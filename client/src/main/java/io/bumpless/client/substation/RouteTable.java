@@ -34,7 +34,7 @@ final class RouteTable {
 
   private final Set<GatewaySession> confirmedSessions = new HashSet<>();
 
-  /** Those that their gateway has lost since the location versions were last reset. */
+  /** Those that their gateway has lost since another last confirmed a kept session. */
   private final Set<GatewaySession> lostSessions = new HashSet<>();
 
   RouteTable(
@@ -135,12 +135,16 @@ final class RouteTable {
   }
 
   /**
-   * If most gateways have lost their session, the cluster may have restarted from older data, whose
-   * versions are lower. The substations are then located as by a new client.
+   * If most gateways have lost their session at once, the cluster may have restarted from older
+   * data, whose versions are lower. The substations are then located as by a new client.
    */
   private void trackSessionLoss(GatewaySession session, long gatewayGeneration) {
     if (gatewayGeneration != 0) {
       confirmedSessions.add(session);
+      // A gateway that has kept its session shows that the others restarted on their own.
+      if (!lostSessions.contains(session)) {
+        lostSessions.clear();
+      }
     } else if (confirmedSessions.remove(session)
         && lostSessions.add(session)
         && 2 * lostSessions.size() > sessions.size()) {

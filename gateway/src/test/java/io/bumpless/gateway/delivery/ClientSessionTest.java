@@ -10,6 +10,7 @@ import io.bumpless.client.substation.SensorInput;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -85,5 +86,28 @@ class ClientSessionTest {
     restarted.runForSeconds(3);
 
     assertThat(restarted.executedCommands).extracting(Command::substation).contains("c");
+  }
+
+  @Test
+  void keepsItsLocationsWhileGatewaysRestartOneAfterAnother() {
+    List<SubstationRequest.Locate> requests = new ArrayList<>();
+    fixture.runForSeconds(3);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof SubstationRequest.Locate locate) {
+                requests.add(locate);
+              }
+              return true;
+            });
+
+    for (String gateway : DeliveryFixture.GATEWAYS) {
+      fixture.simulation.getNode(gateway).crash();
+      fixture.simulation.getNode(gateway).start();
+      fixture.runForSeconds(3);
+    }
+    assertThat(requests).isEmpty();
   }
 }
