@@ -6,6 +6,9 @@ A model that tested the core found it. Beside four busy processes, a gateway cop
 
 **Fix.** The server reports its read time. The page size follows only the rest of the elapsed time, and the timeout allows for the read.
 
+A timeout of twice the last read time still reset the pages: beside six busy processes, that copied about 15,000 ticks in a minute. With eight times, the pages kept growing, and it was 32,600.
+The finder's script still fails, because it expects all 60,000 within that minute. Each page still scans whole segments at a low priority.
+
 **Cost.** One field in node protocol 3.
 
 **Test.** `DeliveryTest.historyPagesGrowAlthoughEachReadIsSlow`.

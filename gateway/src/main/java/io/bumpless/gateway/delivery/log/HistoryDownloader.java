@@ -37,6 +37,10 @@ final class HistoryDownloader {
   private static final long TARGET_PAGE_TIME_NS = 500_000_000;
 
   private static final long MIN_TIMEOUT_NS = 1_000_000_000;
+
+  /** The next page is twice as large, and the read time of a busy machine varies. */
+  private static final int READ_TIME_FACTOR = 8;
+
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
   private static final long IDLE_INTERVAL_NS = 250_000_000;
 
@@ -90,7 +94,7 @@ final class HistoryDownloader {
     environment
         .scheduler()
         .schedule(
-            2 * source.readNs
+            READ_TIME_FACTOR * source.readNs
                 + (MIN_TIMEOUT_NS << Math.min(source.timeoutCount, MAX_TIMEOUT_DOUBLINGS)),
             () -> handleTimeout(requestId, source));
   }
