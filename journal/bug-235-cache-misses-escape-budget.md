@@ -6,8 +6,11 @@ corrected version timed out in its preparation.
 **Cause.** Each miss had a whole budget of its own, so that replicas with a cold cache fail no step that others pass.
 
 **Fix.** Only a call's first read of a cache depends on the replica's history. Any further key is derived again, and its iterations are charged to the
-caller. Such a derivation uses no cached value of another cache either, so its cost is equal on all replicas.
+caller. Such a derivation shares the caller's record of reads, so its cost is equal on all replicas.
+
+**Failed attempt.** At first it used no cached value of another cache. A model that tested the fix showed that an expensive value under a constant key was then derived for each key, which
+failed steps that `3c718a5` had delivered.
 
 **Cost.** A step whose further keys together exceed its budget now fails. A step that reads a cache allocates a small map.
 
-**Test.** `InstanceTest.chargesRepeatedCacheMissesWhateverTheCachesHold`.
+**Test.** `InstanceTest.chargesRepeatedCacheMissesWhateverTheCachesHold` and `furtherKeysOfAStepDeriveNoOtherCacheWhoseKeyStays`.

@@ -12,4 +12,20 @@
 | Seconds that the virtual CPUs waited for the host | 11, 2, 5 | 7, 163, 16 |
 
 No command was wrong. The second run of a484ee3 exceeded the miss limit, with about one core stolen. In the other two, the p99.9 outside changes is about 4 ms
-higher than before. Which fix causes that was not isolated.
+higher than before.
+
+## CPU time
+
+2,400 small components with two replicas ran on three cores, with every edge between two workers, and data in memory. Each figure is the CPU time over 30 s, in cores, of two runs.
+The variants of 5f489b25 were patched, and ran side by side on an otherwise idle machine.
+
+| code | all nodes | workers' event loops |
+| --- | --- | --- |
+| `3c718a5` | 1.62, 1.48 | 0.99, 0.93 |
+| 5f489b25 | 2.93 (saturated), 2.13 | 1.52, 1.39 |
+| Without the journal of outputs | 2.23, 1.91 | 1.43, 1.26 |
+| Without spilled outputs | 2.30, 2.08 | 1.43, 1.36 |
+| Without any recording | 1.72, 1.56 | 1.02, 0.95 |
+
+So the recorded outputs of [bugs 1](bug-1-delivered-ticks-failed.md) to [3](bug-3-state-lost-rewrites-ticks.md) are nearly the whole cost, about 6 µs per step, and no single part dominates. They were kept, because without them
+delivered ticks are lost. On two cores, this load is now late without any fault, where `3c718a5` is on time. One log for all streams of a worker would touch less memory per step; it was not tried.

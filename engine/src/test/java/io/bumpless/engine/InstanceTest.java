@@ -355,6 +355,34 @@ class InstanceTest {
     }
   }
 
+  @Test
+  void furtherKeysOfAStepDeriveNoOtherCacheWhoseKeyStays() {
+    Instance instance =
+        createInstance(
+            setup -> {
+              Metric derivations = setup.declareMetric("derivations");
+              DerivedCache<Long> base =
+                  setup.declareCache(
+                      key -> {
+                        derivations.add(1);
+                        return key[0];
+                      });
+              DerivedCache<Long> sum =
+                  setup.declareCache(key -> key[0] + base.get(new long[] {100}));
+              return step ->
+                  step.getOutput()
+                      .allocate(8)
+                      .setLong(
+                          0, LongStream.range(0, 5).map(key -> sum.get(new long[] {key})).sum());
+            });
+    try (State state = createState(instance)) {
+      for (int tick = 0; tick < 2; tick++) {
+        assertThat(getFirstLong(runStep(instance, state, tick, createValue(0)))).isEqualTo(510);
+      }
+      assertThat(instance.getMetrics()).containsEntry("derivations", 1.0);
+    }
+  }
+
   private static void assertStepFails(BiConsumer<Table, Step> body, String cause) {
     Instance instance =
         createInstance(

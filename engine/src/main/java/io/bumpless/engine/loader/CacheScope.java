@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class CacheScope {
   private final Map<Object, Object> resultsByCache = new HashMap<>();
 
-  /** True in a charged derivation, whose cost must not depend on the content of other caches. */
-  private boolean isCharged;
-
   CacheScope() {}
 
   public static CacheScope getCurrent() {
@@ -33,19 +30,19 @@ public final class CacheScope {
 
   /** Returns true if a read of {@code cache} must derive its value with {@link #callCharged}. */
   public boolean isCharged(Object cache) {
-    return isCharged || resultsByCache.containsKey(cache);
+    return resultsByCache.containsKey(cache);
   }
 
   /**
    * Runs {@code derivation} under the budget that {@code isolator} arms, and charges its iterations
-   * to the present one too.
+   * to the present one too. Every replica runs it, so it shares the present scope.
    */
   public static <T> T callCharged(Function<Supplier<T>, T> isolator, Supplier<T> derivation) {
     Meter caller = Meter.getCurrent();
     return isolator.apply(
         () -> {
           Meter nested = Meter.getCurrent();
-          nested.getCacheScope().isCharged = true;
+          nested.setCacheScope(caller.getCacheScope());
           try {
             return derivation.get();
           } finally {

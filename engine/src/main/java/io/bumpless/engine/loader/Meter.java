@@ -107,6 +107,10 @@ public final class Meter {
     return cacheScope;
   }
 
+  void setCacheScope(CacheScope scope) {
+    cacheScope = scope;
+  }
+
   void chargeNestedCall(Meter nested) {
     remainingIterations -= nested.iterationLimit - nested.remainingIterations;
     chargeIterations(0);
