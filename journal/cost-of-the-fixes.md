@@ -17,12 +17,12 @@ higher than before.
 ## CPU time
 
 2,400 small components with two replicas ran on three cores, with every edge between two workers, and data in memory. Each figure is the CPU time over 30 s, in cores, of two runs.
-The variants of 5f489b25 were patched, and ran side by side on an otherwise idle machine.
+The variants of d38078ff were patched, and ran side by side on an otherwise idle machine.
 
 | code | all nodes | workers' event loops |
 | --- | --- | --- |
 | `3c718a5` | 1.62, 1.48 | 0.99, 0.93 |
-| 5f489b25 | 2.93 (saturated), 2.13 | 1.52, 1.39 |
+| d38078ff | 2.93 (saturated), 2.13 | 1.52, 1.39 |
 | Without the journal of outputs | 2.23, 1.91 | 1.43, 1.26 |
 | Without spilled outputs | 2.30, 2.08 | 1.43, 1.36 |
 | Without any recording | 1.72, 1.56 | 1.02, 0.95 |
