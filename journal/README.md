@@ -317,23 +317,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 217: results were dropped between the parts of an attach](bug-217-results-dropped-between-attach-parts.md)
 - [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)
 - [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
-- [Bug 223: a revert releases a latched breaker](bug-223-revert-releases-breaker.md)
-- [Bug 224: clients keep their locations after a return to older data](bug-224-clients-keep-locations.md)
-- [Bug 225: keys with equal hash codes had another order on each replica](bug-225-hash-map-order-of-colliding-keys.md)
-- [Bug 226: the first ticks of a much shorter input wait are late](bug-226-shorter-input-wait-is-late.md)
-- [Bug 227: added gateways move the leadership to a manager with an old cluster file](bug-227-added-gateways-move-the-leadership.md)
-- [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
-- [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
-- [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
-- [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
-- [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
-- [Bug 236: a static map that a lambda wrote through its entries stayed shared](bug-236-static-map-written-in-lambda.md)
-- [Bug 237: constant-time JDK calls were charged by the size of their receiver](bug-237-constant-time-calls-charged-by-size.md)
-- [Bug 238: parts of `java.time` were refused](bug-238-zone-rules-refused.md)
-- [Bug 215: A producer's transient fault fails its healthy consumer](bug-215-transient-fault-fails-consumer.md)
-- [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
-- [Bug 218: an aborted step corrupted a cache of Commons Math](bug-218-aborted-step-corrupts-library-cache.md)
-- [Bug 219: hashing large inputs saturates a gateway](bug-219-input-hash-stalls-gateways.md)
 - [Bug 220: a memory shortage during a replay fails steps that were delivered](bug-220-replay-crash-fails-delivered-steps.md)
 - [Bug 221: after an upgrade, a cut names an earlier release's snapshot that differs from the live state](bug-221-cut-names-an-earlier-releases-snapshot.md)
 - [Bug 222: one snapshot that exceeds the archive evicts or blocks all others](bug-222-large-snapshot-empties-the-archive.md)
@@ -345,9 +328,16 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 228: a manager with an expired certificate counts as a voter](bug-228-expired-manager-counts-as-voter.md)
 - [Bug 229: a gateway reports a wrong oldest input after a partition](bug-229-wrong-oldest-input.md)
 - [Bug 230: a replay and a live replica wait for each other](bug-230-replay-waits-for-live-replica.md)
+- [Bug 231: A change stops a healthy region while another region's gateways are down](bug-231-barrier-waits-for-other-region.md)
+- [Bug 232: On busy cores, a wiped gateway copies its history in the smallest pages](bug-232-slow-reads-shrink-history-pages.md)
 - [Bug 233: a confirmed import is lost with one worker's disk](bug-233-import-confirmed-on-one-disk.md)
 - [Bug 234: a shorter deadline causes a false fail-safe](bug-234-false-fail-safe-after-shorter-deadline.md)
 - [Bug 235: a loop over cache misses escapes the budget](bug-235-cache-misses-escape-budget.md)
-- [Bug 231: A change stops a healthy region while another region's gateways are down](bug-231-barrier-waits-for-other-region.md)
-- [Bug 232: On busy cores, a wiped gateway copies its history in the smallest pages](bug-232-slow-reads-shrink-history-pages.md)
+- [Bug 236: a static map that a lambda wrote through its entries stayed shared](bug-236-static-map-written-in-lambda.md)
+- [Bug 237: constant-time JDK calls were charged by the size of their receiver](bug-237-constant-time-calls-charged-by-size.md)
+- [Bug 238: parts of `java.time` were refused](bug-238-zone-rules-refused.md)
 - [Bug 239: a new revocation list cost a Python client cycles](bug-239-python-client-drops-inputs-on-revocation.md)
+- [Bug 240: the late reports after a pause disconnected the client](bug-240-late-reports-exceed-request-size.md)
+- [Bug 241: the cluster did not count what a Python client missed in an outage](bug-241-python-client-drops-late-reports.md)
+- [Bug 242: the largest input at 100 Hz exceeded the rate limit](bug-242-largest-input-exceeds-byte-rate.md)
+- [Bug 243: a dispatcher ignores a reset if it had no step in between](bug-243-reset-without-a-step.md)

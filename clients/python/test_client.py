@@ -224,6 +224,20 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
         self.receive_command(CURRENT_TICK, wire.compute_input_digest(PAYLOAD)._replace(payload_hash=None))
         self.listener.handle_status.assert_called_once_with(CURRENT_TICK, "on_time")
 
+    async def test_reports_the_cycles_of_an_outage_once_it_is_attached_again(self) -> None:
+        connection = mock.create_autospec(Connection, instance=True)
+        self.enterContext(mock.patch.object(self.client, "_get_connections", return_value=[connection]))
+        connection.is_open.return_value = False
+        self.receive_answers(150, accepted_first=[], refused=list(range(150)), accepted_last=[])
+        connection.reset_mock()
+
+        for _ in range(3):
+            status = (wire.REPLY, wire.SESSION_STATUS, self.client._session_id, self.client._generation, 1, RATE_HZ)
+            self.client._handle_reply(connection, wire.Reader(wire.encode_value(status)))
+
+        reports = [call.args[2] for call in connection.send_request.call_args_list if call.args[0] == wire.REPORT_LATE]
+        self.assertEqual(reports, [[GROUP_ID] * 100, [GROUP_ID] * 50])
+
     def set_clock(self, tick: int) -> None:
         self.enterContext(mock.patch("time.time_ns", return_value=tick * 10**9 // RATE_HZ))
 

@@ -22,6 +22,10 @@ RELOAD_INTERVAL_S = 0.5
 COMPARISON_WINDOW_US = 1_000_000
 RESOLUTION_TIMEOUT_US = 24 * 3_600_000_000
 TICKS_PER_BITMAP = 1 << 16
+# A cycle that is found this long after its deadline may be one of thousands, after a pause.
+BACKLOG_AGE_US = 1_000_000
+# Keeps deferred reports within a gateway's rate limit.
+MAX_REPORTS_PER_BATCH = 100
 MAX_TICKS_PER_READ = 128
 
 
@@ -169,6 +173,8 @@ class SubstationClient:
             fail_safe_miss_count, self._listener.enter_fail_safe, self._listener.leave_fail_safe
         )
         self._has_sent_input = False
+        # Those of a backlog, or from while no gateway of the group was connected.
+        self._unreported_late_count = 0
 
     def get_current_tick(self) -> int:
         return time.time_ns() * self._rate_hz // 10**9
@@ -285,6 +291,9 @@ class SubstationClient:
         if connection in self._get_connections(self._group_id, CYCLE):
             if generation == self._generation:
                 self._attached.set()
+                if count := min(self._unreported_late_count, MAX_REPORTS_PER_BATCH):
+                    self._unreported_late_count -= count
+                    self._report_late_cycles(self._group_id, count)
             else:
                 self._queried_connections.add(connection)
                 self._send_attach(connection)
@@ -388,12 +397,20 @@ class SubstationClient:
         else:
             return
         if cycle.status in ("late", "refused"):
-            for connection in self._get_connections(cycle.group_id, CYCLE):
-                connection.send_request(wire.REPORT_LATE, self._session_id, [cycle.group_id])
+            is_backlog = self.get_elapsed_us(tick) > cycle.deadline_us + BACKLOG_AGE_US
+            connections = self._get_connections(cycle.group_id, CYCLE)
+            if connections and (is_backlog or not any(connection.is_open() for connection in connections)):
+                self._unreported_late_count += 1
+            else:
+                self._report_late_cycles(cycle.group_id, 1)
         if not cycle.is_resolved():
             self._unresolved_ticks.setdefault((cycle.group_id, tick // MAX_TICKS_PER_READ), set()).add(tick)
         self._listener.handle_status(tick, cycle.status)
         self._fail_safe.add_status(tick, cycle.status == "on_time")
+
+    def _report_late_cycles(self, group_id: int | None, count: int) -> None:
+        for connection in self._get_connections(group_id, CYCLE):
+            connection.send_request(wire.REPORT_LATE, self._session_id, [group_id] * count)
 
     def _get_cycle(self, tick: int, group_id: int | None) -> _Cycle:
         if tick not in self._cycles:

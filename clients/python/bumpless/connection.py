@@ -43,6 +43,9 @@ class Connection:
             self._replacement.add_done_callback(lambda _: writer.transport.abort())
         return True
 
+    def is_open(self) -> bool:
+        return self._writer is not None
+
     def send_request(self, tag: int, *fields: object) -> None:
         """Send a request, or drop it while the connection is down or slow."""
         if self._writer and self._writer.transport.get_write_buffer_size() < MAX_QUEUE_BYTES:

@@ -59,6 +59,9 @@ public interface Transport {
   /** Multiplies the frames per second that a client may send by {@code factor}. */
   default void scaleClientFrameRate(int factor) {}
 
+  /** Multiplies the bytes per second that a client may send by {@code factor}. */
+  default void scaleClientByteRate(int factor) {}
+
   /** Returns true if the connected client {@code peer} may read every substation's results. */
   default boolean mayReadResults(String peer) {
     return false;

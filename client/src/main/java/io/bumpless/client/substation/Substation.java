@@ -22,6 +22,9 @@ final class Substation {
   /** Keeps deferred reports within a gateway's rate limit. */
   private static final int MAX_REPORTS_PER_BATCH = 200;
 
+  /** A cycle that is found this long after its deadline may be one of thousands, after a pause. */
+  private static final long BACKLOG_AGE_US = 1_000_000;
+
   final String name;
 
   /** Numbers the client's substations from 0. */
@@ -38,7 +41,7 @@ final class Substation {
   /** The version of the locations that {@link #route} comes from. */
   long locationVersion;
 
-  /** Late cycles from while no gateway of the group was connected. */
+  /** Late cycles of a backlog, or from while no gateway of the group was connected. */
   private long unreportedLateCount;
 
   Substation(String name, int index, ActuatorGuard guard) {
@@ -47,9 +50,9 @@ final class Substation {
     this.guard = guard;
   }
 
-  void reportLateCycle(Route cycleRoute) {
+  void reportLateCycle(Route cycleRoute, long overdueUs) {
     for (GatewaySession session : cycleRoute.group().sessions()) {
-      if (session.isConnected()) {
+      if (session.isConnected() && overdueUs < BACKLOG_AGE_US) {
         addLateCycle(cycleRoute);
         return;
       }

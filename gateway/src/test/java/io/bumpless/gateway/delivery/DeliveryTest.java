@@ -24,6 +24,7 @@ import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -134,6 +135,35 @@ class DeliveryTest {
     fixture.runForSeconds(2);
 
     assertThat(getDelivery("gateway-0").getStatistics(GROUP_ID).lateCount()).isOne();
+  }
+
+  @Test
+  void reportsABacklogOfLateCyclesInSmallRequests() {
+    fixture.fedSubstations.remove("b");
+    fixture.executeOnClient(client -> client.addSubstation("b"));
+    fixture.runForSeconds(2);
+    IntSummaryStatistics sizes = new IntSummaryStatistics();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, message) -> {
+              if (receiver.equals("gateway-0")
+                  && message instanceof SubstationRequest.ReportLate report) {
+                sizes.accept(report.handles().length);
+              }
+              return true;
+            });
+    long firstTick = fixture.sealer.endTick - 1000;
+
+    fixture.executeOnClient(
+        client ->
+            LongStream.range(firstTick, firstTick + 900)
+                .forEach(tick -> client.sendInput(new SensorInput("b", tick, new byte[1]))));
+    fixture.runForSeconds(5);
+
+    assertThat(sizes.getSum()).isEqualTo(900);
+    assertThat(sizes.getMax()).isLessThanOrEqualTo(600);
   }
 
   @Test

@@ -38,6 +38,7 @@ final class ClientLimits {
   private final Map<Identity, Integer> bufferBytesByPeer = new ConcurrentHashMap<>();
 
   private volatile int framesPerSecond = FRAMES_PER_SECOND;
+  private volatile int bytesPerSecond = BYTES_PER_SECOND;
 
   ClientLimits(Codec<Message> codec) {
     inputsTag =
@@ -46,6 +47,10 @@ final class ClientLimits {
 
   void scaleFrameRate(int factor) {
     framesPerSecond = factor * FRAMES_PER_SECOND;
+  }
+
+  void scaleByteRate(int factor) {
+    bytesPerSecond = factor * BYTES_PER_SECOND;
   }
 
   void admitConnection(Identity peer, long nowNs) throws ProtocolException {
@@ -57,7 +62,7 @@ final class ClientLimits {
   /** Call it as bytes arrive, whether or not they complete a frame. */
   void admitBytes(Identity peer, int sizeBytes, long nowNs) throws ProtocolException {
     if (isLimited(peer)) {
-      chargeCost(peer, SECOND_NS * sizeBytes / BYTES_PER_SECOND, nowNs);
+      chargeCost(peer, SECOND_NS * sizeBytes / bytesPerSecond, nowNs);
     }
   }
 
@@ -97,7 +102,7 @@ final class ClientLimits {
               + " exceeds its rate limit of "
               + framesPerSecond
               + " frames, "
-              + BYTES_PER_SECOND
+              + bytesPerSecond
               + " bytes or "
               + CONNECTIONS_PER_SECOND
               + " connections a second");

@@ -137,6 +137,11 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public void scaleClientByteRate(int factor) {
+    endpoint.clientLimits.scaleByteRate(factor);
+  }
+
+  @Override
   public boolean mayReadResults(String peer) {
     Identity identity = findIdentity(peer);
     return identity != null && MessagePolicy.mayReadResults(identity);

@@ -22,6 +22,24 @@ class ClientLimitsTest {
     assertThatThrownBy(this::sendFramePerMillisecond).hasMessageContaining("500 frames");
   }
 
+  @Test
+  void admitsTheLargestInputAt100HzOnlyWithAScaledByteRate() throws ProtocolException {
+    limits.scaleByteRate(2);
+    sendLargestInputs();
+
+    limits.scaleByteRate(1);
+    assertThatThrownBy(this::sendLargestInputs).hasMessageContaining("8000000 bytes");
+  }
+
+  private void sendLargestInputs() throws ProtocolException {
+    Identity peer = new Identity(Identity.Kind.SUBSTATION, "a");
+    for (int count = 0; count < 10_000; count++) {
+      nowNs += 10_000_000;
+      limits.admitBytes(peer, 64 << 10, nowNs);
+      limits.admitFrame(peer, ByteBuffer.allocate(16), nowNs);
+    }
+  }
+
   private void sendFramePerMillisecond() throws ProtocolException {
     Identity peer = new Identity(Identity.Kind.SUBSTATION, "a");
     for (int count = 0; count < 5_000; count++) {

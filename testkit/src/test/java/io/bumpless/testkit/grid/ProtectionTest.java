@@ -167,6 +167,20 @@ class ProtectionTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 243: a dispatcher sees only the values of reset_count with which it steps")
+  void increaseOfResetCountWithoutAStepSinceTheDecreaseClearsTheLatch() {
+    TestDefinition definition = TestDefinition.ofBuiltIn("breaker-dispatcher");
+    try (ComponentHarness harness =
+        new ComponentHarness(definition.setParameter("reset_count", 1))) {
+      harness.step(TRIPPED);
+      harness.swapTo(definition.setParameter("reset_count", 0));
+      harness.swapTo(definition.setParameter("reset_count", 1));
+
+      assertThat(decodeLongs(harness.step(NORMAL))).containsExactly(0);
+    }
+  }
+
+  @Test
   void opensOnlyWithANormalInterlockAndLatchesUntilReset() {
     TestDefinition definition =
         TestDefinition.ofBuiltIn("breaker-dispatcher")

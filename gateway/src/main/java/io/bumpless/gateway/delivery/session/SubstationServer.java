@@ -45,6 +45,8 @@ public final class SubstationServer {
       }
     }
     transport.scaleClientFrameRate(RateLimiter.getRateFactor(rateHz));
+    // Bytes share their budget with frames, so the largest inputs may take only half of it.
+    transport.scaleClientByteRate(RateLimiter.getRateFactor(2 * rateHz));
     if (directory.applyAssignment(assignment, assignmentVersion)) {
       for (Session session : sessions.getSessions()) {
         sendStatus(session.client, session.sessionId, session);
