@@ -225,7 +225,7 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
         self.listener.handle_status.assert_called_once_with(CURRENT_TICK, "on_time")
 
     async def test_reports_the_cycles_of_an_outage_once_it_is_attached_again(self) -> None:
-        connection = mock.create_autospec(Connection, instance=True)
+        connection = mock.Mock(gateway="gateway-0")
         self.enterContext(mock.patch.object(self.client, "_get_connections", return_value=[connection]))
         connection.is_open.return_value = False
         self.receive_answers(150, accepted_first=[], refused=list(range(150)), accepted_last=[])
