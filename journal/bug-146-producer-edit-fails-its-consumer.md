@@ -28,3 +28,6 @@ the new outputs at their earlier tick, since a producer can copy that from its i
 The other read a delayed input, and its region can be outside the change. Its workers now get a `DelayedCheck`, and fetch the rehearsed outputs (`checksTheConsumerOfADelayedInput`).
 Nothing waits for that check's outputs, because delayed inputs can form loops, so the components behind that consumer are not checked. The change waits at most 3 s
 for it, and not at all for a worker that is down, since a region's fault must not block another's changes. It costs one field each in the assignment and the worker's status.
+
+A model that tested that check found that it rolled back a valid edit. The consumer got the new delayed value beside an input that was computed from the old one.
+A consumer with such an input is no longer checked (`appliesAnEditWhoseDelayedConsumerAlsoReadsADerivedValue`).

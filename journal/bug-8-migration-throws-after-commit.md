@@ -36,3 +36,6 @@ versions, and no state is discarded (`revertsAFailedMigrationBesideASuccessfulOn
 
 If the component that refuses is on such a path, an operator must still choose (`revertsNoFailedMigrationAloneIfItsConsumerHasMigrated`). Reverting the failed one alone
 would run a mix of versions that nobody has submitted, and `--restore-state` discards the other's newer state.
+
+A model that tested the partial revert found that an earlier watched change of the component was reverted beside it. No other change is blamed now while the
+migration can still be reverted (`partialRevertLeavesAnEarlierWatchedChangeAlone`).

@@ -135,6 +135,47 @@ class ConsumerRehearsalTest {
     assertThat(change.finishedUs() - change.submittedUs()).isLessThan(2_000_000);
   }
 
+  @Test
+  void appliesAnEditWhoseDelayedConsumerAlsoReadsADerivedValue() {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.applyNetwork(createDerivedNetwork(8));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change = fixture.applyNetwork(createDerivedNetwork(16));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  private static Network createDerivedNetwork(int producerBytes) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(
+            new SubstationSpec("north", "consumer", null),
+            new SubstationSpec("south", "producer", null)),
+        List.of(
+            createDelayedReader("estimator", "north", "follows_size"),
+            createDelayedReader("consumer", "estimator", "compares_sizes"),
+            createComponent("producer", "south", 0, producerBytes)));
+  }
+
+  private static ComponentSpec createDelayedReader(String name, String input, String option) {
+    return new ComponentSpec(
+        new ComponentDefinition(
+            name,
+            FixedSizeType.NAME,
+            SHA256,
+            "1",
+            List.of(input),
+            List.of("producer"),
+            200,
+            new TreeMap<>(Map.of("input_bytes", "0", "output_bytes", "8", option, "true")),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false),
+        3,
+        List.of());
+  }
+
   private static Network createDelayedNetwork(String producerInput, int producerBytes) {
     ComponentDefinition consumer =
         new ComponentDefinition(

@@ -19,6 +19,7 @@ import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -95,6 +96,33 @@ class FailingComponentTest {
     assertThat(listProblemKinds(fixture)).isEmpty();
     ChangeStatus change = fixture.callLeader(service -> service.awaitChange("change-2", null, 0));
     assertThat(change.revertedBy()).isEmpty();
+  }
+
+  @Test
+  void partialRevertLeavesAnEarlierWatchedChangeAlone() {
+    Network second = createNetwork(1, Map.of("limit_tick", "0", "is_first", "true"), SHA256);
+    fixture.applyNetwork(addSecondComponent(createNetwork(1, 0), second, "north"));
+    fixture.callLeader(
+        service ->
+            service.setSafeguard(
+                "administrator", new SafeguardRequest(Safeguard.AUTO_REVERT, true, "")));
+    ChangeStatus earlier =
+        fixture.applyNetwork(
+            addSecondComponent(
+                createNetwork(1, Map.of("limit_tick", "0", "is_first", "false"), SHA256),
+                second,
+                "north"));
+    assertThat(earlier.state()).as(earlier.reason()).isEqualTo(ChangeState.APPLIED);
+
+    applyFailingMigration(
+        limitTick ->
+            addSecondComponent(
+                createNetwork(
+                    2, Map.of("limit_tick", Long.toString(limitTick), "is_first", "false"), SHA256),
+                createNetwork(2, Long.MAX_VALUE),
+                "north"));
+
+    assertThat(listRevertStates()).containsExactly(ChangeState.REFUSED, ChangeState.APPLIED);
   }
 
   @Test

@@ -23,10 +23,20 @@ public final class FixedSizeType implements ComponentType {
   public Component create(Setup setup) {
     int inputBytes = (int) setup.getParameters().getLong("input_bytes", 0, 64);
     int outputBytes = (int) setup.getParameters().getLong("output_bytes", 0, 64);
+    boolean followsSize = setup.getParameters().getBoolean("follows_size", false);
+    boolean comparesSizes = setup.getParameters().getBoolean("compares_sizes", false);
     return step -> {
       Input last = step.getInput(step.getInputCount() - 1);
       long value = inputBytes == 0 || !last.isPresent() ? 0 : last.getLong(inputBytes - Long.BYTES);
       int sizeBytes = outputBytes == INPUT_SIZE ? step.getInput(0).getSizeBytes() : outputBytes;
+      if (followsSize && last.isPresent()) {
+        sizeBytes = last.getSizeBytes();
+      }
+      if (comparesSizes
+          && last.isPresent()
+          && last.getSizeBytes() != step.getInput(0).getSizeBytes()) {
+        throw new IllegalArgumentException("the first and the last input differ in size");
+      }
       step.getOutput().allocate(sizeBytes).setLong(0, value);
     };
   }

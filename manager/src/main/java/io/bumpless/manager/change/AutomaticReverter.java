@@ -68,15 +68,23 @@ public final class AutomaticReverter {
     DefectDetector detector = new DefectDetector(deployment, observation);
     Map<DefectDetector.Defect, List<Change>> candidatesByDefect = new LinkedHashMap<>();
     Set<String> revertedIds = new HashSet<>();
+    // No other change is blamed for these components while their migration can still be reverted.
+    Set<String> migratingNames = new HashSet<>();
     for (DefectDetector.Defect defect : detector.findFailedMigrations()) {
       findMigratingChange(defect)
           .ifPresent(
               change -> {
                 candidatesByDefect.put(defect, List.of(change));
-                if (hasFailedRevert(change)
-                    && !revertedIds.contains(change.getId())
-                    && proposePartialRevert(change, defect)) {
-                  revertedIds.add(change.getId());
+                List<String> names =
+                    hasFailedRevert(change, List.of())
+                        ? selectDependentEdits(change, defect)
+                        : List.of();
+                if (!hasFailedRevert(change, names)) {
+                  migratingNames.add(defect.component().name());
+                  if (!revertedIds.contains(change.getId())
+                      && proposeRevert(change, defect, names)) {
+                    revertedIds.add(change.getId());
+                  }
                 }
               });
     }
@@ -105,7 +113,8 @@ public final class AutomaticReverter {
               change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
           // If this revert fails, or the defect outlasts it, the next candidate follows.
           candidates.stream()
-              .filter(change -> !hasFailedRevert(change))
+              .filter(_ -> !migratingNames.contains(defect.component().name()))
+              .filter(change -> !hasFailedRevert(change, List.of()))
               .findFirst()
               .filter(change -> revertedIds.add(change.getId()))
               .ifPresent(change -> proposeRevert(change, defect, List.of()));
@@ -130,10 +139,10 @@ public final class AutomaticReverter {
   }
 
   /**
-   * Reverts only the edits on which a failed migration depends, because another component may be
-   * what has refused the whole revert. Returns true if it has proposed that.
+   * Returns the edits on which a failed migration depends, because another component may be what
+   * has refused the whole revert. The result is empty if that is all of them.
    */
-  private boolean proposePartialRevert(Change change, DefectDetector.Defect defect) {
+  private List<String> selectDependentEdits(Change change, DefectDetector.Defect defect) {
     ChangeQueue changes = context.getState().getChanges();
     NetworkDiff edits = requireNonNull(changes.findDiff(change.getId()));
     Network running = context.getState().getDesired().deployment().network();
@@ -141,14 +150,12 @@ public final class AutomaticReverter {
       selectionsByComponent.clear();
     }
     indexedNetwork = running;
-    List<String> names =
-        selectionsByComponent.computeIfAbsent(
-            defect.component().name(),
-            name -> {
-              List<String> dependent = DependentEdits.findNames(edits, running, name);
-              return dependent.size() < edits.collectNames().size() ? dependent : List.of();
-            });
-    return !names.isEmpty() && proposeRevert(change, defect, names);
+    return selectionsByComponent.computeIfAbsent(
+        defect.component().name(),
+        name -> {
+          List<String> dependent = DependentEdits.findNames(edits, running, name);
+          return dependent.size() < edits.collectNames().size() ? dependent : List.of();
+        });
   }
 
   /** Workers forget a failure when they restart, so the change has logged those that it saw. */
@@ -244,8 +251,9 @@ public final class AutomaticReverter {
         .toList();
   }
 
-  private boolean hasFailedRevert(Change change) {
-    List<ChangeState> states = listAttempts(change, List.of()).stream().map(Change::state).toList();
+  private boolean hasFailedRevert(Change change, List<String> selectedNames) {
+    List<ChangeState> states =
+        listAttempts(change, selectedNames).stream().map(Change::state).toList();
     return states.contains(ChangeState.REFUSED)
         || Collections.frequency(states, ChangeState.ROLLED_BACK) >= MAX_ATTEMPT_COUNT;
   }

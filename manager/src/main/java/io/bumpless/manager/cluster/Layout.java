@@ -80,7 +80,7 @@ public final class Layout {
     regions = Region.findAll(overlap);
     Set<Integer> gatewayStreamIds =
         listGatewayInputs(overlap.groups().values()).collect(Collectors.toSet());
-    DelayedChecks delayedChecks = new DelayedChecks(desired.transitions());
+    DelayedChecks delayedChecks = new DelayedChecks(desired.transitions(), overlap);
     for (RegionLayout layout :
         regions.parallelStream()
             .map(region -> createRegionLayout(region, gatewayStreamIds, delayedChecks, previous))
