@@ -38,13 +38,22 @@ public record ReplicaReport(
    * @param historiesByEpoch cover its outputs from the cut until before the halt tick, for each
    *     revision that has any
    * @param value covers its output at the halt tick; 0 if it was removed before
-   * @param recordedValue covers the first recorded output that the same inputs did not reproduce; 0
-   *     if there is none
    */
   public record Checksum(
-      int streamId, Map<Long, Integer> historiesByEpoch, int value, int recordedValue) {
-    public Checksum withRecordedValue(int newRecordedValue) {
-      return new Checksum(streamId, historiesByEpoch, value, newRecordedValue);
+      int streamId, Map<Long, Integer> historiesByEpoch, int value, Reproduction reproduction) {
+    public Checksum withReproduction(Reproduction newReproduction) {
+      return new Checksum(streamId, historiesByEpoch, value, newReproduction);
     }
+  }
+
+  /**
+   * How a recomputation relates to the outputs that its replica had recorded.
+   *
+   * @param recordedEndTick the tick after the newest recorded output, or 0
+   * @param contradictedTick the first tick whose output the same inputs did not reproduce, or 0
+   * @param contradictedHash covers that tick and its recorded output, or is 0
+   */
+  public record Reproduction(long recordedEndTick, long contradictedTick, int contradictedHash) {
+    public static final Reproduction NONE = new Reproduction(0, 0, 0);
   }
 }

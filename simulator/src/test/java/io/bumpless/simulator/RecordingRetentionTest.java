@@ -123,6 +123,36 @@ class RecordingRetentionTest {
     checker.checkHistory(fixture.activations);
   }
 
+  /** Each consumer copies its peers' state, so no recording is free of gaps. */
+  @ParameterizedTest
+  @CsvSource({"8, false", "8, true", "16384, false"})
+  void lostStateAfterARollingRestartOfItsConsumers(int outputBytes, boolean restartsAgain) {
+    long cutTick = startNetwork(PAIR_HOSTS, outputBytes);
+    for (String host : HOSTS) {
+      fixture.runSeconds(1);
+      fixture.restartProcesses(List.of(host));
+    }
+    fixture.runSeconds(1);
+    long lossTick = testbed.getCurrentTick() + 2;
+    fixture.runUntilJustBefore(lossTick);
+    PAIR_HOSTS.forEach(fixture::replaceDisk);
+    if (restartsAgain) {
+      fixture.restartProcesses(HOSTS);
+    }
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    assertThat(fixture.fetchCutTick()).isEqualTo(cutTick);
+    fixture.restartProcesses(HOSTS.subList(0, 2));
+    fixture.runSeconds(2);
+
+    fixture.applyNetwork(createNetwork(PAIR_HOSTS, 2, Defect.NONE, 0, outputBytes));
+    fixture.runSeconds(1);
+
+    expectNetwork(0, createNetwork(PAIR_HOSTS, 1, Defect.THROW, lossTick, outputBytes));
+    HistoryChecker checker = new HistoryChecker(testbed.feed);
+    checker.expectReset("source", fixture.activations.getLast().status().activationTick());
+    checker.checkHistory(fixture.activations);
+  }
+
   /** All replicas count the recomputed steps a second time, and so agree with each other. */
   @ParameterizedTest
   @CsvSource({"3, false", "1, false", "3, true"})

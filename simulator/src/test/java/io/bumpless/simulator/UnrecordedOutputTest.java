@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import io.bumpless.protocol.api.Problem;
+import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,7 +18,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delivered outputs that no replay reproduces, and that no running worker has recorded. */
@@ -51,6 +56,52 @@ class UnrecordedOutputTest {
     int sumCount = listSums().size();
     fixture.runSeconds(2);
     assertThat(listSums()).hasSizeGreaterThan(sumCount).last().isEqualTo(sum);
+  }
+
+  /** The other replicas have recorded nothing at the tick that the replay contradicts. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false"})
+  void loneReplicaThatContradictsItsRecordingIsFailedAfterIt(int replicaCount, boolean losesDisks) {
+    testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    List<String> hosts = testbed.getNames(NodeRole.WORKER).subList(0, replicaCount);
+    List<String> peers = hosts.subList(1, replicaCount);
+    long firstTick = testbed.getCurrentTick() + 200;
+    ComponentSpec relay =
+        new ComponentSpec(
+            createComponent("a-relay", "counter", Map.of()).definition(), replicaCount, hosts);
+    LongFunction<Network> createNetwork =
+        tick ->
+            Probes.createNetwork(
+                new ComponentSpec(
+                    createComponent("counter", "a", Map.of("first_tick", Long.toString(tick)))
+                        .definition(),
+                    replicaCount,
+                    hosts),
+                relay);
+    fixture.applyNetwork(createNetwork.apply(firstTick));
+    fixture.waitForCutAfter(firstTick + 100);
+    peers.forEach(peer -> fixture.simulation.getNode(peer).killProcess());
+    int sumCount = listSums().size();
+    testbed.waitUntil(
+        () -> listSums().size() > sumCount + 50, () -> "the remaining replica gives no commands");
+
+    fixture.restartProcesses(hosts.subList(0, 1));
+    fixture.runSeconds(3);
+    for (String peer : peers) {
+      if (losesDisks) {
+        fixture.simulation.getNode(peer).setStorage(new MemoryStorage());
+      }
+      fixture.simulation.getNode(peer).start();
+    }
+    fixture.runSeconds(5);
+
+    assertThat(listSums()).isSorted();
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    long sum = listSums().getLast();
+    int failedCount = listSums().size();
+    fixture.applyNetwork(createNetwork.apply(1L << 60));
+    fixture.runSeconds(2);
+    assertThat(listSums()).hasSizeGreaterThan(failedCount).last().isEqualTo(sum);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +32,7 @@ final class Evidence {
   private final Map<Integer, Map<String, Long>> crashTicks = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaReport.Checksum>> haltChecksums = new HashMap<>();
   private final Map<String, Integer> silenceCounts = new HashMap<>();
-  private final Map<Integer, Map<String, RecordedOutputs>> recordedOutputs = new HashMap<>();
+  private final Map<Integer, Map<String, List<RecordedOutputs>>> recordedOutputs = new HashMap<>();
   private final Set<String> suspects = new HashSet<>();
 
   Evidence(Layout layout, Observation observation) {
@@ -66,7 +67,7 @@ final class Evidence {
   }
 
   /** Returns, by worker, the outputs of {@code component} that a resolution has requested. */
-  Map<String, RecordedOutputs> getRecordedOutputs(DeployedComponent component) {
+  Map<String, List<RecordedOutputs>> getRecordedOutputs(DeployedComponent component) {
     return recordedOutputs.getOrDefault(component.streamId(), Map.of());
   }
 
@@ -138,7 +139,8 @@ final class Evidence {
       for (RecordedOutputs outputs : report.recordedOutputs()) {
         recordedOutputs
             .computeIfAbsent(outputs.streamId(), _ -> new TreeMap<>())
-            .put(worker, outputs);
+            .computeIfAbsent(worker, _ -> new ArrayList<>())
+            .add(outputs);
       }
       report
           .crashes()

@@ -35,16 +35,19 @@ final class OutputVote {
       long deliveredEndTick,
       long endTick,
       LongPredicate isUnread) {
-    Map<String, RecordedOutputs> recordings = evidence.getRecordedOutputs(component);
+    Map<String, List<RecordedOutputs>> recordings = evidence.getRecordedOutputs(component);
     Hosting hosting = evidence.getOverlapHosting(component);
-    long firstTick = Math.max(component.cutTick() + 1, findFirstTick(recordings.values(), endTick));
+    List<RecordedOutputs> runs = recordings.values().stream().flatMap(List::stream).toList();
+    long firstTick = Math.max(component.cutTick() + 1, findFirstTick(runs, endTick));
     List<Output> merged = new ArrayList<>();
     for (long tick = firstTick; tick < endTick; tick = merged.getLast().endTick()) {
       Map<String, Output> copies = new TreeMap<>();
       for (var entry : recordings.entrySet()) {
-        Output copy = entry.getValue().findOutput(tick);
-        if (copy != null) {
-          copies.put(entry.getKey(), copy);
+        for (RecordedOutputs run : entry.getValue()) {
+          Output copy = run.findOutput(tick);
+          if (copy != null) {
+            copies.put(entry.getKey(), copy);
+          }
         }
       }
       if (copies.isEmpty()) {

@@ -7,8 +7,8 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.ReplicaReport.Reproduction;
 import io.bumpless.protocol.WorkerAssignment;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,22 +65,30 @@ final class RecomputationVote {
   }
 
   /**
-   * Returns true if a quorum has recorded one output that it did not reproduce from the same
-   * inputs; both of two replicas must have. Gateways may have delivered it, however well the
-   * replicas agree now.
+   * Returns true if the replicas have recorded one output that they did not reproduce from the same
+   * inputs. Gateways may have delivered it, however well the replicas agree now. That needs a
+   * quorum of at least two, or all replicas that have recorded as far as that tick.
    */
   boolean contradictsRecordings() {
-    Map<String, Integer> recordedValues = new TreeMap<>();
+    Map<String, Reproduction> reports = new TreeMap<>();
     evidence
         .getHaltChecksums(component)
-        .forEach((host, checksum) -> recordedValues.put(host, checksum.recordedValue()));
-    return SnapshotVote.findQuorumValue(hosting, recordedValues)
-        .filter(
-            value ->
-                value != 0
-                    && Collections.frequency(recordedValues.values(), value)
-                        >= Math.min(2, hosting.hosts().size()))
-        .isPresent();
+        .forEach((host, checksum) -> reports.put(host, checksum.reproduction()));
+    for (Reproduction report : reports.values()) {
+      Predicate<String> isSupporting =
+          host ->
+              reports.getOrDefault(host, Reproduction.NONE).contradictedHash()
+                  == report.contradictedHash();
+      Predicate<String> isAbstaining =
+          host -> requireNonNull(reports.get(host)).recordedEndTick() <= report.contradictedTick();
+      if (report.contradictedHash() != 0
+          && (reports.keySet().stream().allMatch(isSupporting.or(isAbstaining))
+              || (hosting.hasQuorum(isSupporting)
+                  && reports.keySet().stream().filter(isSupporting).count() > 1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns true if the component's own workers record its outputs. */

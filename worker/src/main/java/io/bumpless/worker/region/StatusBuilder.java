@@ -121,8 +121,8 @@ public final class StatusBuilder {
             .flatMap(replica -> Stream.ofNullable(replica.getChecksums().getResult()))
             .map(
                 checksum ->
-                    checksum.withRecordedValue(
-                        services.outputRecorder().getUnreproducedHash(checksum.streamId())))
+                    checksum.withReproduction(
+                        services.outputRecorder().getReproduction(checksum.streamId())))
             .forEach(haltChecksums::add);
       }
       region

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
@@ -145,16 +146,21 @@ public final class OutputRecorder {
     }
   }
 
-  public Optional<RecordedOutputs> copyOutputs(int streamId, long maxPayloadBytes) {
-    return Optional.ofNullable(recordingsByStream.get(streamId))
-        .flatMap(
-            recording -> recording.copyOutputs(streamId, environment.nodeName(), maxPayloadBytes));
+  /** Returns the stream's runs of consecutive outputs, oldest first. */
+  public List<RecordedOutputs> copyOutputs(int streamId, long maxPayloadBytes) {
+    Recording recording = recordingsByStream.get(streamId);
+    return recording == null
+        ? List.of()
+        : recording.copyOutputs(streamId, environment.nodeName(), maxPayloadBytes);
   }
 
-  /** Returns a hash of the first recorded output that a recomputation has contradicted, or 0. */
-  public int getUnreproducedHash(int streamId) {
+  public ReplicaReport.Reproduction getReproduction(int streamId) {
+    Recording recorded = recordingsByStream.get(streamId);
     Recording recomputed = recomputationsByStream.get(streamId);
-    return recomputed == null ? 0 : recomputed.unreproducedHash;
+    return recorded == null || recorded.isEmpty() || recomputed == null
+        ? ReplicaReport.Reproduction.NONE
+        : new ReplicaReport.Reproduction(
+            recorded.frames.getEndTick(), recomputed.unreproducedTick, recomputed.unreproducedHash);
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchOutput request) {
@@ -180,9 +186,12 @@ public final class OutputRecorder {
         openWriter(loaded.streamId, loaded.generation, loaded.isRecomputed).recording;
     if (loaded.isFirst
         || loaded.tick < recording.getFirstTick()
-        || loaded.tick > recording.frames.getEndTick()) {
+        || (loaded.tick > recording.frames.getEndTick()
+            && loaded.generation != recording.generation)) {
       recording.isCollected = !loaded.isRecomputed && loaded.generation != recording.generation;
       recording.restartAt(loaded.generation, loaded.tick);
+    } else if (loaded.tick > recording.frames.getEndTick()) {
+      recording.continueAt(loaded.tick);
     } else if (loaded.tick < recording.frames.getEndTick()) {
       recording.discardFrom(loaded.tick);
     }
@@ -233,6 +242,10 @@ public final class OutputRecorder {
               ? compareStep(recording, frame, slot, inputChecksum, replica)
               : null;
       if (comparison != null) {
+        if (generation > recording.generation) {
+          // The resolution may have changed inputs that the replay cannot compare.
+          recording.discardFromGap(frame.getTick());
+        }
         recording.generation = generation;
         recording.isCollected = false;
       }
@@ -253,6 +266,7 @@ public final class OutputRecorder {
             && compareStep(original, frame, slot, inputChecksum, replica)
                 == Recording.Comparison.CONTRADICTED) {
           recording.unreproducedHash = original.hashOutput(frame.getTick());
+          recording.unreproducedTick = frame.getTick();
         }
       }
     }
@@ -270,7 +284,7 @@ public final class OutputRecorder {
       if (generation == recording.generation
           && firstTick > cutTick
           && firstTick < recording.startTick) {
-        recording.restartAt(generation, firstTick);
+        recording.continueAt(firstTick);
       }
       if (seekTo(firstTick)) {
         while (subscription.readFrame(frames.getEndTick(), view)) {
@@ -295,8 +309,7 @@ public final class OutputRecorder {
     private Recording.@Nullable Comparison compareStep(
         Recording recorded, Frame frame, int slot, int inputChecksum, Replica replica) {
       long tick = frame.getTick();
-      if (tick >= recorded.frames.getEndTick()
-          || tick < recorded.getFirstTick()
+      if (!recorded.hasOutput(tick)
           || (tick != recorded.verifiedEndTick && tick != replica.getReplayTick())
           || recorded.isSuspect
           || replica.getPlan().hasResolvedTicks()) {
@@ -315,13 +328,15 @@ public final class OutputRecorder {
       return comparison;
     }
 
-    /** Starts anew after a gap or a resolution. Returns false if this writer is outdated. */
+    /** Skips a gap, or starts anew after a resolution. Returns false if this writer is outdated. */
     private boolean seekTo(long tick) {
       if (generation < recording.generation) {
         return false;
       }
-      if (generation > recording.generation || tick > frames.getEndTick()) {
+      if (generation > recording.generation) {
         recording.restartAt(generation, tick);
+      } else if (tick > frames.getEndTick()) {
+        recording.continueAt(tick);
       }
       return true;
     }

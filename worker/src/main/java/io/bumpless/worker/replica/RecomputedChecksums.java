@@ -34,7 +34,7 @@ public final class RecomputedChecksums {
               replica.getStreamId(),
               new TreeMap<>(historiesByEpoch),
               isHalt ? frame.getChecksum(slot) : 0,
-              0);
+              ReplicaReport.Reproduction.NONE);
     }
   }
 

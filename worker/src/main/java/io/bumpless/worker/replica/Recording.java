@@ -15,11 +15,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The recorded outputs of one stream: the spilled ones, and then those in memory. In place of its
- * checksum, the frame of a worker's own step has that of the step's inputs.
+ * checksum, the frame of a worker's own step has that of the step's inputs. The spilled outputs
+ * have a gap wherever the replica has copied a newer state.
  */
 final class Recording {
   static final long NO_TICK = -1;
@@ -40,7 +40,7 @@ final class Recording {
   final FrameLog frames = new FrameLog();
   long generation;
 
-  /** The first tick since the last restart, which may have been discarded since. */
+  /** The first tick since the last restart or gap, which may have been discarded since. */
   long startTick;
 
   /** The next tick of a replay from the cut that has reproduced every output so far. */
@@ -48,6 +48,9 @@ final class Recording {
 
   /** In a recomputation, covers the first recorded output that it has contradicted, or is 0. */
   int unreproducedHash;
+
+  /** The tick of that output, or 0. */
+  long unreproducedTick;
 
   /** True if the replica was found wrong, so that a correct replay may contradict it. */
   boolean isSuspect;
@@ -57,14 +60,14 @@ final class Recording {
 
   private final OutputSpill spill;
 
-  /** By first tick. They end at the first tick of {@link #frames}. */
+  /** By first tick. They end by the first tick of {@link #frames}. */
   private final NavigableMap<Long, Spilled> spilled = new TreeMap<>();
 
   /** By first tick, the outputs from before a restart that a resolution may reference. */
   private final NavigableMap<Long, Spilled> collected = new TreeMap<>();
 
   /** The last result of {@link #copyOutputs} since the restart. Each status repeats it. */
-  private @Nullable RecordedOutputs report;
+  private List<RecordedOutputs> report = List.of();
 
   Recording(OutputSpill spill, long generation) {
     this.spill = spill;
@@ -79,28 +82,47 @@ final class Recording {
     return getFirstTick() == frames.getEndTick();
   }
 
+  boolean hasOutput(long tick) {
+    if (tick >= frames.getFirstTick()) {
+      return tick < frames.getEndTick();
+    }
+    Map.Entry<Long, Spilled> floor = spilled.floorEntry(tick);
+    return floor != null && tick < floor.getValue().entry().output().endTick();
+  }
+
   /**
-   * Returns the outputs for a resolution, with references for all but the newest {@code
-   * maxPayloadBytes}. Their payloads are kept until the cut passes them.
+   * Returns the runs of consecutive outputs for a resolution, with references for all but the
+   * newest {@code maxPayloadBytes}. Their payloads are kept until the cut passes them.
    */
-  Optional<RecordedOutputs> copyOutputs(int streamId, String worker, long maxPayloadBytes) {
+  List<RecordedOutputs> copyOutputs(int streamId, String worker, long maxPayloadBytes) {
     if (isEmpty()) {
-      return Optional.empty();
+      return List.of();
     }
     isCollected = true;
-    if (report == null || report.getEndTick() != frames.getEndTick()) {
-      List<Output> outputs = new ArrayList<>();
-      spilled.values().forEach(each -> outputs.add(each.entry().output()));
-      for (long tick = frames.getFirstTick();
-          tick < frames.getEndTick();
-          tick = outputs.getLast().endTick()) {
-        outputs.add(copyOutput(tick));
+    if (report.isEmpty() || report.getLast().getEndTick() != frames.getEndTick()) {
+      NavigableMap<Long, List<Output>> runs = new TreeMap<>();
+      spilled.forEach((tick, each) -> addToRuns(runs, tick, each.entry().output()));
+      for (long tick = frames.getFirstTick(); tick < frames.getEndTick(); ) {
+        Output output = copyOutput(tick);
+        addToRuns(runs, tick, output);
+        tick = output.endTick();
       }
       report =
-          new RecordedOutputs(streamId, getFirstTick(), outputs, List.of(worker))
-              .limitPayloads(maxPayloadBytes);
+          runs.entrySet().stream()
+              .map(
+                  run ->
+                      new RecordedOutputs(streamId, run.getKey(), run.getValue(), List.of(worker))
+                          .limitPayloads(run.getKey().equals(runs.lastKey()) ? maxPayloadBytes : 0))
+              .toList();
     }
-    return Optional.of(report);
+    return report;
+  }
+
+  private static void addToRuns(NavigableMap<Long, List<Output>> runs, long tick, Output output) {
+    if (runs.isEmpty() || runs.lastEntry().getValue().getLast().endTick() != tick) {
+      runs.put(tick, new ArrayList<>());
+    }
+    runs.lastEntry().getValue().add(output);
   }
 
   /** Passes the payload that {@code reference} stands for, or an empty one. */
@@ -118,8 +140,7 @@ final class Recording {
 
   /** Compares {@code output}, which starts at a recorded {@code tick}, with the recorded ones. */
   Comparison compareOutput(long tick, Output output, int inputChecksum) {
-    long endTick = Math.min(output.endTick(), frames.getEndTick());
-    for (long next = tick; next < endTick; ) {
+    for (long next = tick; next < output.endTick() && hasOutput(next); ) {
       Output recorded = findOutput(next);
       if (findChecksum(next) != inputChecksum) {
         return Comparison.SUPERSEDED;
@@ -151,17 +172,31 @@ final class Recording {
     }
   }
 
-  /** Discards the outputs from a recorded {@code tick} on. */
+  /** Discards the outputs from {@code tick} on, which must precede the end. */
   void discardFrom(long tick) {
     while (!spilled.isEmpty() && spilled.lastKey() >= tick) {
       spill.releaseEntry(spilled.pollLastEntry().getValue().entry());
     }
-    if (!spilled.isEmpty() && tick < frames.getFirstTick()) {
-      Spilled last = spilled.lastEntry().getValue();
-      spilled.put(spilled.lastKey(), new Spilled(last.entry().withEndTick(tick), last.checksum()));
+    Map.Entry<Long, Spilled> last = spilled.lastEntry();
+    if (last != null && tick < last.getValue().entry().output().endTick()) {
+      spilled.put(
+          last.getKey(),
+          new Spilled(last.getValue().entry().withEndTick(tick), last.getValue().checksum()));
     }
     frames.discardFrom(tick);
-    report = null;
+    startTick = Math.min(startTick, tick);
+    report = List.of();
+  }
+
+  /** Discards the outputs beyond the first gap after {@code tick}. */
+  void discardFromGap(long tick) {
+    while (tick < frames.getFirstTick() && hasOutput(tick)) {
+      tick = findOutput(tick).endTick();
+    }
+    if (tick < frames.getFirstTick()) {
+      keepCollectedOutputs(tick);
+      discardFrom(tick);
+    }
   }
 
   /** Discards the outputs that end at or before {@code tick}. */
@@ -171,25 +206,51 @@ final class Recording {
     releaseEntries(collected, tick);
   }
 
-  void restartAt(long newGeneration, long tick) {
-    if (isCollected) {
-      for (; frames.getFrameCount() > 0; frames.discardOldestFrame()) {
-        spilled.put(
-            frames.getFirstTick(),
-            new Spilled(spill.keepInMemory(copyOutput(frames.getFirstTick())), 0));
-      }
-      spilled.forEach(
-          (firstTick, entry) ->
-              Optional.ofNullable(collected.putIfAbsent(firstTick, entry))
-                  .ifPresent(_ -> spill.releaseEntry(entry.entry())));
-      spilled.clear();
+  /** Continues at {@code tick}, and keeps the earlier outputs unless they may be wrong. */
+  void continueAt(long tick) {
+    if (isSuspect || tick <= getFirstTick()) {
+      restartAt(generation, tick);
+      return;
     }
+    keepCollectedOutputs(tick);
+    if (tick < frames.getEndTick()) {
+      discardFrom(tick);
+    }
+    while (frames.getFrameCount() > 0) {
+      spillOldestFrame();
+    }
+    verifiedEndTick = NO_TICK;
+    startTick = tick;
+    frames.restartAt(tick);
+  }
+
+  /** Moves the outputs from {@code firstTick} on that a resolution may reference. */
+  private void keepCollectedOutputs(long firstTick) {
+    if (!isCollected) {
+      return;
+    }
+    NavigableMap<Long, Spilled> tail = spilled.tailMap(firstTick, true);
+    for (long tick = Math.max(firstTick, frames.getFirstTick()); tick < frames.getEndTick(); ) {
+      Output output = copyOutput(tick);
+      tail.put(tick, new Spilled(spill.keepInMemory(output), 0));
+      tick = output.endTick();
+    }
+    tail.forEach(
+        (tick, entry) ->
+            Optional.ofNullable(collected.putIfAbsent(tick, entry))
+                .ifPresent(_ -> spill.releaseEntry(entry.entry())));
+    tail.clear();
+  }
+
+  void restartAt(long newGeneration, long tick) {
+    keepCollectedOutputs(0);
     releaseEntries(spilled, Long.MAX_VALUE);
-    report = null;
+    report = List.of();
     isCollected = false;
     isSuspect = false;
     verifiedEndTick = NO_TICK;
     unreproducedHash = 0;
+    unreproducedTick = 0;
     generation = newGeneration;
     startTick = tick;
     frames.restartAt(tick);

@@ -91,7 +91,7 @@ class OutputRecorderTest {
   }
 
   private void assertRecordedFrom(long firstTick) {
-    RecordedOutputs outputs = recorder.copyOutputs(STREAM_ID, Long.MAX_VALUE).orElseThrow();
+    RecordedOutputs outputs = recorder.copyOutputs(STREAM_ID, Long.MAX_VALUE).getLast();
     assertThat(outputs.firstTick()).isEqualTo(firstTick);
     assertThat(outputs.getEndTick()).isEqualTo(END_TICK);
   }
