@@ -341,3 +341,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 241: the cluster did not count what a Python client missed in an outage](bug-241-python-client-drops-late-reports.md)
 - [Bug 242: the largest input at 100 Hz exceeded the rate limit](bug-242-largest-input-exceeds-byte-rate.md)
 - [Bug 243: a dispatcher ignores a reset if it had no step in between](bug-243-reset-without-a-step.md)
+- [Bug 246: A replica that recomputes alone overrides its own recording](bug-246-lone-replica-ignores-contradiction.md)

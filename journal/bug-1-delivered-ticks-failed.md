@@ -26,11 +26,13 @@ Outputs beyond the memory cost one write to the page cache, and up to 32 MiB mor
 A replay from the cut that computes another output from the same inputs stops before it publishes it. If a quorum stops, the dispute fails the component after its recorded outputs.
 That costs one write per burst of steps beside the cycle path, and up to 256 MiB of disk.
 
+A replica that copied its peers' state also restarted its recording, so a rolling restart within one cut interval lost the earlier outputs everywhere. A recording now has a gap there, unless its replica was
+found wrong, and the manager fills each worker's gaps from the others (`RecordingRetentionTest.lostStateAfterARollingRestartOfItsConsumers`).
+
 **Still open.** A power loss of all workers that have the outputs, or a kill of all of them between a step and its write. The delivered output then exists nowhere, and no computation gives it again.
 Only an fsync before each publication prevents that. On the development machine, one took 0.7 ms at the median, but 24 ms at p99 and 39 ms at p99.9 beside a snapshot that was being written. Every fragment
 on a cycle's path would wait for one, which breaks the deadlines of clusters within the fault model. So it was not built.
 
-**Not covered.** Outputs that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take. A replica that copies its peers' state
-restarts its recording, so the outputs before that are lost if all workers do so within one cut interval.
+**Not covered.** Outputs that exceed 1 GiB or 100,000 per worker and cut, or that a full or slow disk did not take.
 
 **Tests.** `DefectiveVersionTest`, `LargeOutputTest`, `UnrecordedOutputTest` and the simulator, with `DIVERGE_IN_FIELD` and `KILL`. The power loss in `UnrecordedOutputTest` is expected to fail.

@@ -12,7 +12,7 @@ It was known from reading; models that tested the workers and client histories r
 **A gateway that was down** took the lost component's failed commands from the replay before it asked its peers, and logged delivered ticks as failed. A failed command that is over 2 s old now waits until
 a peer has answered that it lacks the result. That costs such commands one round trip.
 
-**Restarted consumers** now load their recordings from the journal of bug 1.
+**Restarted consumers** now load their recordings from the journal of bug 1, and keep them when they copy their peers' state.
 
 **Still open.** A power loss of all consumers before the resolution, for the reason given in bug 1. `DeliveredResultTest` has it as an expected failure.
 
