@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes catch up with their peers, in a whole cluster. */
 class GatewayRecoveryTest {
@@ -91,10 +92,20 @@ class GatewayRecoveryTest {
   @CsvSource({"gateway-0, false", "gateway-0, true", "worker-0, false", "worker-0, true"})
   void gatewaysThatStartWithFastClocksAndNoInputsSealNoFutureTick(
       String fastNode, boolean areManagersDown) {
-    FaultFixture fixture =
+    assertResumedInputsAreOnTime(
         restartSilentGateways(
-            name -> name.startsWith("gateway") || name.equals(fastNode), areManagersDown);
+            name -> name.startsWith("gateway") || name.equals(fastNode), areManagersDown));
+  }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 9: fast clocks at half of the other nodes look like a long outage",
+      withExceptions = AssertionError.class)
+  void gatewaysAndWorkersThatStartWithFastClocksSealNoFutureTick() {
+    assertResumedInputsAreOnTime(restartSilentGateways(name -> !name.startsWith("manager"), false));
+  }
+
+  private static void assertResumedInputsAreOnTime(FaultFixture fixture) {
     long firstTick = fixture.testbed.getCurrentTick() + 20;
     fixture.testbed.feed.setSubstations(List.of("a"));
     fixture.runSeconds(3);

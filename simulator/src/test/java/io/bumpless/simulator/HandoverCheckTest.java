@@ -6,11 +6,14 @@ import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
+import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.api.Problem;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states of a version differ, but only the outputs of its successor show that. */
 class HandoverCheckTest {
@@ -19,6 +22,7 @@ class HandoverCheckTest {
 
   private final FaultFixture fixture = new FaultFixture(1, 3);
   private final Testbed testbed = fixture.testbed;
+  private Runnable beforeReplacement = () -> {};
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
@@ -43,6 +47,30 @@ class HandoverCheckTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 210: no cut can name a state while the gateways lack the commands before it",
+      withExceptions = AssertionError.class)
+  void failsNoSuccessorWhileTheGatewaysLackTheCommandsBeforeTheHandover() {
+    AtomicBoolean isPartitioned = new AtomicBoolean();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, message) ->
+                !(isPartitioned.get()
+                    && receiver.startsWith("gateway")
+                    && message instanceof StreamMessage.Entries));
+    beforeReplacement = () -> isPartitioned.set(true);
+    replaceNoisyVersion(3, false);
+    fixture.runSeconds(10);
+    isPartitioned.set(false);
+    fixture.runSeconds(10);
+
+    assertThat(testbed.fetchStatus().problems())
+        .noneMatch(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED);
+  }
+
+  @Test
   void failsASuccessorThatIsNondeterministicToo() {
     replaceNoisyVersion(3, true);
 
@@ -54,6 +82,7 @@ class HandoverCheckTest {
     long noiseTick = testbed.getCurrentTick() + 360;
     fixture.applyNetwork(createNetwork(replicaCount, 1, noiseTick));
     testbed.waitUntil(() -> testbed.getCurrentTick() >= noiseTick, () -> "time has stopped");
+    beforeReplacement.run();
     fixture.applyNetwork(
         createNetwork(replicaCount, 2, isSuccessorNoisy ? noiseTick + 10 : Long.MAX_VALUE));
     return fixture.activations.getLast().status().activationTick();
