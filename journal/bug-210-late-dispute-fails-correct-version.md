@@ -21,3 +21,4 @@ So did requiring it of every subscription that a gateway reports, because those 
 **Limit.** If no cut is possible at that tick, for example because a gateway majority lacks its commands, the successor is failed as before.
 
 **Tests.** `LateDisputeTest` and `HandoverCheckTest`. On real processes, a successor that outputs the differing word was failed without the check. With it, the dispute took 0.6 s and no step was lost.
+`HandoverCheckTest.failsNoSuccessorWhileTheGatewaysLackTheCommandsBeforeTheHandover` shows the limit, and is expected to fail.

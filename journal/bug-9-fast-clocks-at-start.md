@@ -19,3 +19,4 @@ new, and no worker is there to compute it.
 **Limit.** If half of the other clocks are fast too, the gateways see exactly what they see after a long outage, in which they must seal up to their clocks. `status` names the cause and the remaining time.
 
 **Tests.** `ClockStepTest` and `GatewayRecoveryTest.gatewaysThatStartWithFastClocksAndNoInputsSealNoFutureTick`.
+`gatewaysAndWorkersThatStartWithFastClocksSealNoFutureTick` shows the limit, and is expected to fail.
