@@ -342,3 +342,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 242: the largest input at 100 Hz exceeded the rate limit](bug-242-largest-input-exceeds-byte-rate.md)
 - [Bug 243: a dispatcher ignores a reset if it had no step in between](bug-243-reset-without-a-step.md)
 - [Bug 246: A replica that recomputes alone overrides its own recording](bug-246-lone-replica-ignores-contradiction.md)
+- [Bug 244: a replay merges distant steps into one fragment](bug-244-replay-merges-distant-steps.md)
+- [Bug 245: a consumer never learns that outputs have expired](bug-245-closed-log-hides-expired-outputs.md)

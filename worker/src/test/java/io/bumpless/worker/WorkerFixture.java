@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulates real workers that run the chain: substation, upstream, downstream. */
 final class WorkerFixture {
-  private static final Timing TIMING = new Timing(20, 100_000, 40_000);
-  private static final WorkerAssignment.CheckpointSchedule CHECKPOINTS =
+  static final Timing TIMING = new Timing(20, 100_000, 40_000);
+  static final WorkerAssignment.CheckpointSchedule CHECKPOINTS =
       new WorkerAssignment.CheckpointSchedule(ScriptedEdge.SNAPSHOT_INTERVAL_TICKS, 0);
   private static final List<String> WORKERS = List.of("a", "b", "c", "d");
 

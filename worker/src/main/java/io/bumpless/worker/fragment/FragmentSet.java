@@ -105,6 +105,8 @@ public final class FragmentSet {
     for (int streamId : plan.streamIds()) {
       Replica replica = replicas.apply(streamId);
       if (replica == null) {
+        // The omitted step may run in a piece that reads an earlier step and feeds a later one.
+        piece = null;
         continue;
       }
       ReplicaState state = replica.getReplicaState();

@@ -72,7 +72,7 @@ final class Replay {
     return selectedIds;
   }
 
-  /** A fragment without them would wait for an input that is computed from its own output. */
+  /** Each of them could otherwise need a further replay, which this one would wait for. */
   private static void addIntermediates(
       Set<Integer> selectedIds, IntFunction<List<Integer>> listInputs) {
     Set<Integer> upstreamIds = new TreeSet<>();

@@ -88,6 +88,11 @@ public final class OutputLog {
     return !isClosed && tick >= frames.getFirstTick() && tick < frames.getEndTick();
   }
 
+  /** Returns true if every tick before {@code tick} is either in this log or older than it. */
+  boolean reachesTick(long tick) {
+    return !isClosed && frames.getEndTick() >= tick;
+  }
+
   int getSizeBytes() {
     return frames.getSizeBytes();
   }

@@ -270,6 +270,19 @@ public final class Replica {
     services.outputLogs().openLog(List.of(this), nextTick, true).finish();
   }
 
+  /**
+   * A shared log also closes because of its other replicas. Without any log up to {@link
+   * #nextTick}, a consumer would wait for ticks that this replica has already stepped.
+   */
+  public void declareLostOutputsExpired() {
+    if (state != null
+        && nextTick != UNKNOWN_TICK
+        && nextTick > getReplayTick()
+        && outputLogs.stream().noneMatch(log -> log.reachesTick(nextTick))) {
+      declareEarlierOutputsExpired();
+    }
+  }
+
   public void setReplicaState(ReplicaState next) {
     if (!replicaState.canBecome(next)) {
       throw new IllegalStateException(
