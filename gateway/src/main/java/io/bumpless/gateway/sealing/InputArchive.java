@@ -35,6 +35,7 @@ public final class InputArchive implements InputHistory {
 
   /** A file whose records are all between {@code firstTick} and {@code lastTick}. */
   private static final class Segment {
+    final SegmentIndex index = new SegmentIndex();
     String name;
     long firstTick = Long.MAX_VALUE;
     long lastTick;
@@ -140,7 +141,7 @@ public final class InputArchive implements InputHistory {
   @Override
   public void readPage(
       List<ResultPeerMessage.FetchResults> ranges, int maxBytes, Consumer<Page> onRead) {
-    record File(String name, int rank, long firstTick, long lastTick) {}
+    record File(String name, int rank, long firstTick, long lastTick, SegmentIndex index) {}
     List<File> files = new ArrayList<>();
     // In the order of writing, with the copies last, because those are known to be decided.
     for (Segment each : archivedSegments) {
@@ -149,10 +150,12 @@ public final class InputArchive implements InputHistory {
               each.name,
               each.name.startsWith(COPY_PREFIX) ? Integer.MAX_VALUE : -1,
               each.firstTick,
-              each.lastTick));
+              each.lastTick,
+              each.index));
     }
     liveSegments.forEach(
-        (number, each) -> files.add(new File(each.name, number, each.firstTick, each.lastTick)));
+        (number, each) ->
+            files.add(new File(each.name, number, each.firstTick, each.lastTick, each.index)));
     environment
         .scheduler()
         .submit(
@@ -162,7 +165,7 @@ public final class InputArchive implements InputHistory {
               files.sort(Comparator.comparingInt(File::rank).thenComparing(File::name));
               for (File file : files) {
                 if (page.overlaps(file.firstTick(), file.lastTick())) {
-                  scanFile(file.name(), page);
+                  file.index().scanFile(log, file.name(), page);
                 }
               }
               return page.buildPage();
@@ -192,16 +195,6 @@ public final class InputArchive implements InputHistory {
               addArchivedSegment(copy, copy.sizeBytes);
               onDurable.run();
             });
-  }
-
-  private void scanFile(String name, InputPageBuilder page) throws IOException {
-    log.scanFile(
-        name,
-        stored -> {
-          if (stored.decode(SealLogEntry.class) instanceof SealLogEntry.Proposed proposed) {
-            page.addRecord(proposed.groupId(), proposed.proposal().sealRecord());
-          }
-        });
   }
 
   private Segment writeCopy(long number, Map<Integer, List<SealRecord>> recordsByGroupId)

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,30 @@ class InputArchiveTest {
 
     assertThat(readRecords(300, 301)).hasSize(1);
     assertThat(log.getArchive().getFirstTick()).isPositive().isEqualTo(expectedTick);
+  }
+
+  /** The file's last record replaces one of its first block. */
+  @Test
+  void pagesAfterTheFirstReadOnlyTheirPartOfAFile() {
+    List<SealRecord> records = new ArrayList<>();
+    for (long tick = 1000; tick < 101_000; tick++) {
+      records.add(createRecord(tick, 1));
+    }
+    records.add(createRecord(1010, 2));
+    node.execute(() -> log.getArchive().storeRecords(Map.of(GROUP_ID, records), () -> {}));
+    simulation.runFor(Duration.ofSeconds(1));
+    long initialBytes = node.getStorage().getReadBytes();
+
+    List<SealRecord> pages = new ArrayList<>();
+    for (long tick = 1000; tick < 101_000; tick += 5000) {
+      pages.addAll(readRecords(tick, tick + 5000));
+    }
+
+    assertThat(node.getStorage().getReadBytes() - initialBytes)
+        .isLessThan(6 * log.getArchive().getSizeBytes());
+    assertThat(pages.stream().map(SealRecord::tick).toList())
+        .isEqualTo(LongStream.range(1000, 101_000).boxed().toList());
+    assertThat(readRecords(1010, 1011).getFirst().payloads()).containsExactly(2);
   }
 
   private static SealRecord createRecord(long tick, int payload) {

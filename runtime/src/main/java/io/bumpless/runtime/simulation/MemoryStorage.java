@@ -35,6 +35,7 @@ public final class MemoryStorage implements Storage {
   private boolean isFull;
   private boolean isSyncFailing;
   private long syncCount;
+  private long readBytes;
   private long faultyReadIndex = -1;
   private @Nullable Space space;
 
@@ -84,6 +85,10 @@ public final class MemoryStorage implements Storage {
     if (!contents.isEmpty()) {
       contents.get(random.nextInt(contents.size())).flipRandomBit(random);
     }
+  }
+
+  public long getReadBytes() {
+    return readBytes;
   }
 
   public long getSyncCount() {
@@ -143,6 +148,7 @@ public final class MemoryStorage implements Storage {
       if (position + target.remaining() > getSize()) {
         throw new EOFException("the file ends at " + getSize());
       }
+      readBytes += target.remaining();
       content.read((int) position, target);
       if (faultyReadIndex-- == 0) {
         int lastIndex = target.position() - 1;

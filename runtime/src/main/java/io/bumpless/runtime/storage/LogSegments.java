@@ -75,6 +75,13 @@ final class LogSegments {
   /** Passes each entry before the first damaged or missing frame to {@code reader}. */
   @Nullable LogDamage scan(String name, int segment, ObjLongConsumer<Entry> reader)
       throws IOException {
+    return scan(name, segment, 0, Integer.MAX_VALUE, reader);
+  }
+
+  /** Scans the entries from the one at {@code firstOffset} until before {@code endOffset}. */
+  @Nullable LogDamage scan(
+      String name, int segment, int firstOffset, int endOffset, ObjLongConsumer<Entry> reader)
+      throws IOException {
     try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
       long fileSize = file.getSize();
       ByteBuffer header = ChecksummedFrame.read(file, 0, fileSize);
@@ -82,11 +89,14 @@ final class LogSegments {
         return findDamage(file, name, toPosition(segment, 0), formatVersion);
       }
       int version = ChecksummedFrame.checkVersion(name, header.getInt(), formatVersion);
-      int offset = FIRST_OFFSET;
+      int offset = Math.max(firstOffset, FIRST_OFFSET);
       for (ByteBuffer entry; (entry = ChecksummedFrame.read(file, offset, fileSize)) != null; ) {
         long position = toPosition(segment, offset);
         offset += ChecksummedFrame.HEADER_BYTES + entry.remaining();
         reader.accept(new Entry(version, entry), position);
+        if (offset >= endOffset) {
+          return null;
+        }
       }
       return findDamage(file, name, toPosition(segment, offset), version);
     }

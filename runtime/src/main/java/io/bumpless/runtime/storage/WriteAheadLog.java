@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -181,10 +182,13 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Passes the entries of a segment, which may be renamed, to {@code reader}. Call it on a lane.
+   * Passes the entries of a segment, which may be renamed, to {@code reader} with their offsets.
+   * {@code firstOffset} is 0 or that of an entry. Call it on a lane.
    */
-  public void scanFile(String name, Consumer<Entry> reader) throws IOException {
-    segments.scan(name, 0, (entry, _) -> reader.accept(entry));
+  public void scanFile(String name, int firstOffset, int endOffset, ObjIntConsumer<Entry> reader)
+      throws IOException {
+    segments.scan(
+        name, 0, firstOffset, endOffset, (entry, position) -> reader.accept(entry, (int) position));
   }
 
   /** Writes and syncs a file for {@link #scanFile}, and returns its size. Call it on a lane. */

@@ -31,8 +31,8 @@ final class HistoryDownloader {
   private static final int MAX_PAGE_BYTES = 2 << 20;
 
   /**
-   * Pages grow while their transfer takes less time than this, and shrink otherwise. A smaller page
-   * is hardly read faster, because each needs a scan of whole segments.
+   * Pages grow while their transfer takes less time than this, and shrink otherwise. The read time
+   * is left out, because a segment's first page needs a scan of all of it.
    */
   private static final long TARGET_PAGE_TIME_NS = 500_000_000;
 
