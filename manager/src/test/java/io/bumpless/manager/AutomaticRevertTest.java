@@ -424,6 +424,35 @@ class AutomaticRevertTest {
     assertThat(cluster.getComponent("control-0").spec().definition().version()).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 1", "30, 2"})
+  void lastingOutageAddsNoEntriesAndThePeriodContinuesAfterIt(
+      int runSeconds, String expectedVersion) {
+    cluster.reportProblem("filter-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(2);
+    cluster.network.getComponent("control-0").version = "2";
+    cluster.awaitResult(
+        cluster.service.submitChange(
+            ManagerFixture.USER,
+            new ChangeRequest("consumer", cluster.network.build(), null, false, "")
+                .withAutoRevertMs(20_000)));
+    cluster.runSeconds(40);
+    int entryCount = cluster.log.entries.size();
+    cluster.runSeconds(60);
+    assertThat(cluster.log.entries.stream().skip(entryCount).map(VersionedCodec.ENTRY::decode))
+        .noneMatch(LogEntry.RecordOutage.class::isInstance);
+    cluster.replaceLeader();
+    cluster.runSeconds(40);
+
+    cluster.workers.forEach(worker -> worker.steps = StepStatistics.EMPTY);
+    cluster.runSeconds(runSeconds);
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(3);
+
+    assertThat(cluster.getComponent("control-0").spec().definition().version())
+        .isEqualTo(expectedVersion);
+  }
+
   @Test
   void blamesNoProducerForAnOldFailureAfterItsWorkersRestart() {
     cluster.reportProblem("control-0", ProblemKind.FAILING, 2);

@@ -98,21 +98,28 @@ public final class RunTimeTracker {
     if (sealedTick.isEmpty()) {
       return observedTick;
     }
+    boolean isFailing =
+        change.selectGroups(context.getState().getDesired().deployment()).stream()
+                .anyMatch(group -> failsEveryCycle(group, observation))
+            || editsSkippedComponent(change, observation);
     // The last cut, from which a new leader starts, is older also without an outage.
     long maxGapUs = MAX_GAP_US + (observedTick == null ? getMaxCutAgeUs() : 0);
-    if (sealedTick.getAsLong() - knownTick
+    if (change.result().hasOpenOutage()) {
+      knownTick = change.result().outageEndTick();
+      if (isFailing) {
+        return knownTick;
+      }
+    } else if (sealedTick.getAsLong() - knownTick
         <= context.getState().getDesired().getTiming().countTicks(maxGapUs)) {
       // While cycles fail, the gap grows and is logged, so the defect that follows is still in the
       // period.
-      boolean isFailing =
-          change.selectGroups(context.getState().getDesired().deployment()).stream()
-              .anyMatch(group -> failsEveryCycle(group, observation));
-      if (isFailing || editsSkippedComponent(change, observation)) {
+      if (isFailing) {
         return observedTick;
       }
       return Math.max(knownTick, sealedTick.getAsLong());
     }
-    context.propose(new LogEntry.RecordOutage(change.getId(), knownTick, sealedTick.getAsLong()));
+    context.propose(
+        new LogEntry.RecordOutage(change.getId(), knownTick, sealedTick.getAsLong(), isFailing));
     return knownTick;
   }
 
@@ -130,7 +137,7 @@ public final class RunTimeTracker {
     if (result.countRunTicks(observedTick) >= periodTicks
         || observedTick - getLoggedTick(change, change.findCutTick(desired.deployment()).orElse(0))
             > desired.getTiming().countTicks(getMaxCutAgeUs())) {
-      context.propose(new LogEntry.RecordOutage(change.getId(), observedTick, observedTick));
+      context.propose(new LogEntry.RecordOutage(change.getId(), observedTick, observedTick, false));
     }
   }
 

@@ -71,6 +71,7 @@ public record Change(
    *     automatic revert period
    * @param outageEndTick at least the activation tick; 0 if an earlier release applied the change,
    *     and no outage followed
+   * @param hasOpenOutage true if the ticks from {@code outageEndTick} on do not count either
    */
   public record Result(
       long finishedUs,
@@ -78,14 +79,17 @@ public record Change(
       String reason,
       @Nullable Details details,
       @Since(3) long outageTickCount,
-      @Since(3) long outageEndTick) {
+      @Since(3) long outageEndTick,
+      @Since(3) boolean hasOpenOutage) {
     public Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {
-      this(finishedUs, epoch, reason, details, 0, 0);
+      this(finishedUs, epoch, reason, details, 0, 0, false);
     }
 
     /** Returns the ticks from the activation to {@code tick}, without outages. */
     public long countRunTicks(long tick) {
-      return tick - epoch.activationTick() - outageTickCount;
+      return (hasOpenOutage ? Math.min(tick, outageEndTick) : tick)
+          - epoch.activationTick()
+          - outageTickCount;
     }
 
     /** Returns false while an earlier release's rule decides when the edits are dropped. */
@@ -98,7 +102,13 @@ public record Change(
       return addedCount < 0
           ? this
           : new Result(
-              finishedUs, epoch, reason, details, outageTickCount + addedCount, outage.endTick());
+              finishedUs,
+              epoch,
+              reason,
+              details,
+              outageTickCount + addedCount,
+              outage.endTick(),
+              outage.isOpen());
     }
   }
 

@@ -452,7 +452,8 @@ public final class ClusterState {
             new Change.Details(
                 diff, transition.listSubstations(), apply.isFormatThree(), apply.failingNames()),
             0,
-            apply.isFormatThree() ? apply.epoch().activationTick() : 0));
+            apply.isFormatThree() ? apply.epoch().activationTick() : 0,
+            false));
   }
 
   private void finish(long index, Change change, Change.Result result) {

@@ -194,7 +194,10 @@ public sealed interface LogEntry {
   /**
    * The regions of an applied change did not run from {@code firstTick} to {@code endTick}. Equal
    * ticks record only that no earlier outage is missing.
+   *
+   * @param isOpen true if the outage lasts until the next such entry
    */
   @Since(3)
-  record RecordOutage(String changeId, long firstTick, long endTick) implements LogEntry {}
+  record RecordOutage(String changeId, long firstTick, long endTick, boolean isOpen)
+      implements LogEntry {}
 }
