@@ -7,6 +7,9 @@ Found by a model that tested the core. `state import` exited 0, the worker that 
 **Fix.** The command waits until two disks have it, as a change does. After 60 s plus 1 s per 4 MiB it fails, and deletes the import.
 The API reports the count of copies, because the copy of a large image takes longer than one request.
 
+If all holders later lose their disks, `state list` shows 0 copies, and a change with that import is rolled back at once with that cause. An upload that was never complete
+still makes a change wait for its timeout, because the managers cannot tell it from one in progress.
+
 **Cost.** An import takes about a second longer, plus the copy. It fails while only one of several workers is up.
 
-**Test.** `OperatorCommandsTest.importReturnsOnceTwoDisksHaveTheImage`.
+**Tests.** `OperatorCommandsTest.importReturnsOnceTwoDisksHaveTheImage` and `SavedStateTest.rollsBackAChangeWhoseImportIsLostWithThatCause`.

@@ -136,6 +136,23 @@ class SavedStateTest {
   }
 
   @Test
+  void rollsBackAChangeWhoseImportIsLostWithThatCause() {
+    long importId = fixture.importImage(startAndExport(NETWORK));
+    runSeconds(3);
+    for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
+      worker.crash();
+      worker.setStorage(new MemoryStorage());
+    }
+    fixture.getNodes(NodeRole.WORKER).forEach(SimulatedNode::start);
+
+    ChangeStatus change = fixture.applyNetwork(NETWORK, Map.of(COMPONENT, importId), false);
+
+    assertThat(change.state()).isEqualTo(ChangeState.ROLLED_BACK);
+    assertThat(change.reason())
+        .isEqualTo("the saved state of " + COMPONENT + " is lost: no worker has a copy");
+  }
+
+  @Test
   void rollsBackAnImportOfAnotherFormatOrWithInvalidContent() {
     long importId = fixture.importImage(startAndExport(NETWORK));
 

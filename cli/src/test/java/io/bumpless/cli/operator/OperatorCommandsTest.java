@@ -266,6 +266,7 @@ class OperatorCommandsTest {
 
     runCommand(ExitCode.SUCCESS, "state", "import", file);
 
+    assertThat(cluster.runForJson("state", "list").get(0).get("copy_count").asInt()).isEqualTo(2);
     cluster.stopNode("worker-0");
     cluster.stopNode("worker-1");
     for (String worker : List.of("worker-0", "worker-1")) {

@@ -136,9 +136,8 @@ public final class StateClient {
     Duration timeout =
         MIN_COPY_TIMEOUT.plusSeconds(stateImport.sizeBytes() / MIN_COPY_BYTES_PER_SECOND);
     long startNs = System.nanoTime();
-    String path = "/state-imports/" + stateImport.id() + "/copies";
     while (true) {
-      ImportCopies copies = connections.getJson(path, RELAY_TIME, ImportCopies.class);
+      ImportCopies copies = countImportCopies(stateImport.id());
       if (copies.copyCount() >= copies.requiredCopyCount()) {
         return;
       }
@@ -150,6 +149,11 @@ public final class StateClient {
       }
       ManagerConnections.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** Counts the workers that are up and have the import. */
+  public ImportCopies countImportCopies(long id) throws IOException {
+    return connections.getJson("/state-imports/" + id + "/copies", RELAY_TIME, ImportCopies.class);
   }
 
   public List<StateImport> listImports() throws IOException {

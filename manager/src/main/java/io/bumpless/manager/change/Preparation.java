@@ -55,7 +55,17 @@ public final class Preparation {
         }
       }
     }
-    return findFirst(differingStreamIds, streamId -> collectDigests(streamId).findFailure());
+    return findFirst(differingStreamIds, streamId -> collectDigests(streamId).findFailure())
+        .or(() -> findFirst(getTargetsByStream().keySet(), this::findLostOrigin));
+  }
+
+  private Optional<String> findLostOrigin(int streamId) {
+    TransferMessage.Selector origin = layout.getSavedStates().findOrigin(streamId);
+    return origin != null
+            && layout.getOverlap().getComponent(streamId).creationEpoch() == transition.epoch()
+            && layout.getSavedStates().isLost(SavedStateId.ofSelector(origin), observation)
+        ? Optional.of("the saved state of " + getName(streamId) + " is lost: no worker has a copy")
+        : Optional.empty();
   }
 
   /** Returns what prevents the commit, if anything. */

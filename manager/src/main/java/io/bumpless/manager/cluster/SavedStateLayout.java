@@ -84,6 +84,18 @@ public final class SavedStateLayout {
     return holdersById.getOrDefault(id, Set.of());
   }
 
+  /**
+   * Returns true if a once complete image cannot be computed again, and all holders report no copy.
+   */
+  public boolean isLost(SavedStateId id, Observation observation) {
+    Entry entry = entriesById.get(id);
+    return entry != null
+        && entry.source() == null
+        && entry.image().digest() != null
+        && observation.currentNodes().containsAll(getHolders(id))
+        && observation.listDigests(getHolders(id), id.createSelector(null)).isEmpty();
+  }
+
   List<WorkerAssignment.StoredImage> listStates(String worker) {
     List<WorkerAssignment.StoredImage> states = new ArrayList<>();
     holdersById.forEach(
