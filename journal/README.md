@@ -344,3 +344,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 246: A replica that recomputes alone overrides its own recording](bug-246-lone-replica-ignores-contradiction.md)
 - [Bug 244: a replay merges distant steps into one fragment](bug-244-replay-merges-distant-steps.md)
 - [Bug 245: a consumer never learns that outputs have expired](bug-245-closed-log-hides-expired-outputs.md)
+- [Bug 247: An archived snapshot keeps a single copy](bug-247-archived-snapshot-has-one-copy.md)

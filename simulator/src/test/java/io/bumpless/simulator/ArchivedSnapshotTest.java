@@ -108,6 +108,24 @@ class ArchivedSnapshotTest {
   }
 
   @Test
+  void otherHostsCopyASnapshotThatOnlyOneHasArchived() throws IOException {
+    List<TransferMessage.Image> images = List.of();
+    for (int index = 0; images.isEmpty(); index++) {
+      String worker = workers.get(index);
+      waitUntilSafeToStop(worker);
+      archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
+      fixture.restartNodes(List.of(worker));
+      images = listImages(worker);
+    }
+
+    fixture.runSeconds(310);
+
+    for (TransferMessage.Image image : images) {
+      assertThat(countCopies(image)).as("copies of %s", image).isBetween(2, 3);
+    }
+  }
+
+  @Test
   void skipsACorruptSnapshot() throws IOException {
     List<TransferMessage.Image> images = createImages(3);
     writeArchive(workers.get(1), images);

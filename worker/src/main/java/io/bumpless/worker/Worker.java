@@ -39,6 +39,7 @@ public final class Worker implements Role {
   /** No multiple of a usual period, so the checks do not keep meeting the same point of a cycle. */
   private static final long CHECK_INTERVAL_NS = 213_000_000;
 
+  private static final long ARCHIVE_CHECK_INTERVAL_NS = 300_000_000_000L;
   private static final long DISK_CHECK_INTERVAL_NS = 1_000_000_000;
 
   /** Unmapping gigabytes at once takes longer than a period. */
@@ -103,6 +104,7 @@ public final class Worker implements Role {
     scheduleCheck(DISK_CHECK_INTERVAL_NS, disk::reconcileSnapshots);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
+    scheduleCheck(ARCHIVE_CHECK_INTERVAL_NS, archiveRepair::startPeriodicPass);
     if (AssignmentStore.readOutdated(services.environment().storage()).isPresent()) {
       disk.markUpgrade();
     }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps about one snapshot of each component per 85 minutes for 8 days, from which operators replay
  * past ticks. No recovery reads it. It also serves the snapshots that are still in use, and keeps
- * those that an operator is reading. Apart from {@link #setRateHz}, it is confined to {@link
- * Scheduler.Lane#DISK}.
+ * those that an operator is reading. Apart from {@link #setRateHz} and the getters of tick counts,
+ * it is confined to {@link Scheduler.Lane#DISK}.
  */
 public final class CheckpointArchive {
   /**
@@ -72,6 +72,14 @@ public final class CheckpointArchive {
     rateHz = newRateHz;
   }
 
+  public long getIntervalTicks() {
+    return ARCHIVE_INTERVAL_SECONDS * rateHz;
+  }
+
+  public long getRetentionTicks() {
+    return RETENTION.toSeconds() * rateHz;
+  }
+
   void addLiveFile(CheckpointFile.Index index) {
     liveFiles.put(index.name(), selectComponents(index.name(), index));
   }
@@ -97,7 +105,7 @@ public final class CheckpointArchive {
     loadIndexes();
     environment.storage().rename(name, NAME_PREFIX + name);
     archivedFiles.add(selectComponents(NAME_PREFIX + name, index));
-    deleteExpiredFiles(getNewestTick(index) - RETENTION.toSeconds() * rateHz);
+    deleteExpiredFiles(getNewestTick(index) - getRetentionTicks());
   }
 
   List<StoredSnapshot> findSnapshots(SnapshotQuery query) throws IOException {

@@ -1,5 +1,7 @@
 package io.bumpless.worker.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A source is pending until one pass has covered its whole archive. The managers do not let a
  * pending source stop.
+ *
+ * <p>Without a pending source, a periodic pass copies the snapshots of this worker's components
+ * that only one worker has, such as those that were taken while this one was down.
  */
 public final class ArchiveRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
@@ -51,6 +56,12 @@ public final class ArchiveRepair {
 
   private @Nullable Set<Integer> assignedStreamIds;
   private boolean isPassRunning;
+
+  /** The newest tick that any worker has listed. */
+  private long newestTick;
+
+  /** The value of {@link #newestTick} after the last periodic pass that all workers answered. */
+  private long coveredTick;
 
   public ArchiveRepair(
       Environment environment,
@@ -90,6 +101,12 @@ public final class ArchiveRepair {
     }
   }
 
+  public void startPeriodicPass() {
+    if (!isPassRunning && pendingSources.isEmpty() && assignedStreamIds != null) {
+      startPass();
+    }
+  }
+
   private void startPass() {
     isPassRunning = true;
     cursor = null;
@@ -105,10 +122,16 @@ public final class ArchiveRepair {
   private void handlePages(Map<String, TransferMessage.ArchivePage> pagesByWorker) {
     passWorkers.retainAll(pagesByWorker.keySet());
     if (!passWorkers.contains(environment.nodeName())
-        || passWorkers.stream().noneMatch(pendingSources::contains)) {
+        || (!pendingSources.isEmpty()
+            && passWorkers.stream().noneMatch(pendingSources::contains))) {
       isPassRunning = false;
       return;
     }
+    newestTick =
+        pagesByWorker.values().stream()
+            .flatMap(page -> page.images().stream().limit(1))
+            .mapToLong(TransferMessage.Image::tick)
+            .reduce(newestTick, Math::max);
     // Beyond the shortest page that continues, the holders of an image are not all known.
     TransferMessage.Image lastImage =
         pagesByWorker.values().stream()
@@ -134,7 +157,8 @@ public final class ArchiveRepair {
 
   /** {@code lastImage} is null after the last page. */
   private void finishPage(TransferMessage.@Nullable Image lastImage) {
-    if (lastImage == null) {
+    if (lastImage == null
+        || (pendingSources.isEmpty() && lastImage.tick() < getFirstPeriodicTick())) {
       completePass();
     } else {
       cursor = lastImage;
@@ -158,7 +182,19 @@ public final class ArchiveRepair {
     return lastImage == null ? holdersByImage : holdersByImage.headMap(lastImage, true);
   }
 
+  /** A snapshot is archived at the next cut, so one can appear that is older than the newest. */
+  private long getFirstPeriodicTick() {
+    return Math.max(
+        coveredTick - archive.getIntervalTicks(), newestTick - archive.getRetentionTicks());
+  }
+
   private boolean isCopyNeeded(TransferMessage.Image image, List<String> holders) {
+    if (pendingSources.isEmpty()) {
+      return holders.size() == 1
+          && !holders.contains(environment.nodeName())
+          && requireNonNull(assignedStreamIds).contains(image.streamId())
+          && image.tick() >= getFirstPeriodicTick();
+    }
     return !holders.contains(environment.nodeName())
         && (holders.size() == 1
             || assignedStreamIds == null
@@ -198,6 +234,10 @@ public final class ArchiveRepair {
 
   private void completePass() {
     isPassRunning = false;
+    if (pendingSources.isEmpty()) {
+      coveredTick = passWorkers.containsAll(workers) ? newestTick : coveredTick;
+      return;
+    }
     pendingSources.removeAll(passWorkers);
     if (pendingSources.isEmpty()) {
       environment.scheduler().execute(Scheduler.Lane.DISK, this::writeMarker, () -> {});
