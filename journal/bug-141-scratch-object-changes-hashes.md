@@ -5,14 +5,7 @@ steps.
 
 **Cause.** An identity hash counts the earlier allocations of its class in the step.
 
-**Fix.** The formula stays, because an upgrade replays delivered ticks. Instead, a step that has read such a hash is undone and repeated if its counts of allocated objects are new for this
-component object. The repetition finds the scratch object in its field, so it computes what the later steps of every release do. It writes no log line or metric.
-
-**Still open.** A pooled object keeps the hash from the step that allocated it, which differs on a replica that has restarted. An earlier release delivered results that depend on this history, so
-no formula without it can reproduce them. A lazy allocation is also missed if its counts equal those of an earlier step, or after 32 repetitions that changed nothing.
-
-**Cost.** In a component that hashes such objects, the first step takes twice as long, as do at most 31 others, and each one that allocates scratch objects. A `replay` of the one step in which an earlier release
-allocated a scratch object can differ.
+**Open.** An earlier release delivered results that depend on this formula, and an upgrade replays them, so the formula must stay. A pooled object also keeps the hash from the step that allocated it.
 
 **Failed attempts.** Counting objects for each chain of constructor and factory calls cured all but growing pools. It was undone, because a model that tested it found two
 worse bugs: the upgrade moved 96 delivered increments to another record, and steps that allocate small objects took 2 to 9 times as long.
@@ -20,5 +13,7 @@ worse bugs: the upgrade moved 96 delivered increments to another record, and ste
 One hash for all objects of a class makes each lookup linear, and would exhaust the budget of components that run today. Numbering
 objects at their first `hashCode` call makes the hashes of a reused array of objects depend on which of them earlier steps looked up.
 
-**Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOtherHash` and `scratchObjectOfARareBranchChangesNoOutputStateOrMetric`. `identityHashesEqualThoseOfTheLastRelease` pins the formula.
-`growthOfAScratchPoolChangesNoHash` is expected to fail.
+Undoing and repeating a step whose allocation counts were new kept the formula, and cured a single lazy allocation. It was undone too: a model that tested it found that the first 32 steps after each
+activation took twice their admitted time (16 late cycles), and that a component with a memo repeated every step, and was never on time.
+
+**Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOtherHash` and `growthOfAScratchPoolChangesNoHash` are expected to fail. `identityHashesEqualThoseOfTheLastRelease` pins the formula.

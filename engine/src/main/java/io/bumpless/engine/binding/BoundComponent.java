@@ -1,12 +1,10 @@
 package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.loader.ExecutionBudget;
-import io.bumpless.engine.loader.IdentityHashes;
 import io.bumpless.engine.loader.PooledClasses;
 import io.bumpless.engine.loader.RetainedMemory;
 import io.bumpless.engine.state.StateLayout;
@@ -55,8 +53,6 @@ public final class BoundComponent {
   private Component component;
   private volatile Declarations declarations;
   private LeakDetector leakDetector = new LeakDetector();
-  private @Nullable AllocationHistory allocationHistory;
-  private boolean isRepeatingStep;
   private @Nullable SpareObjects spareObjects;
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
@@ -259,8 +255,7 @@ public final class BoundComponent {
 
   private void switchCopy(PooledClasses source, PooledClasses target) {
     ComponentObject spare = getSpareObjects().removeObject(target);
-    ComponentObject previous =
-        new ComponentObject(type, component, declarations, leakDetector, allocationHistory);
+    ComponentObject previous = new ComponentObject(type, component, declarations, leakDetector);
     setObject(spare != null ? spare : createObject(target.copyType(type)));
     getSpareObjects().addObject(source, previous);
   }
@@ -283,33 +278,7 @@ public final class BoundComponent {
     if (leakDetector.isCheckDue()) {
       releaseLeak();
     }
-    Throwable failure = callStepOnce(context, tables, tick, inputs, output);
-    if (scope == ClassScope.REHEARSAL && pooledClasses != null && Failures.isExhaustion(failure)) {
-      // The abort may have left a static cache half filled, which no later change must inherit.
-      pooledClasses.removeFromPool();
-    }
-    long digest = IdentityHashes.computeAllocationDigest();
-    if (digest == IdentityHashes.NO_DIGEST || Failures.isExhaustion(failure)) {
-      return failure;
-    }
-    AllocationHistory history = requireNonNullElseGet(allocationHistory, AllocationHistory::new);
-    allocationHistory = history;
-    if (history.isRepetitionDue(digest)) {
-      tables.restartStep();
-      isRepeatingStep = true;
-      try {
-        failure = callStepOnce(context, tables, tick, inputs, output);
-      } finally {
-        isRepeatingStep = false;
-      }
-      history.recordRepetition(digest, IdentityHashes.computeAllocationDigest());
-    }
-    return failure;
-  }
-
-  private @Nullable Throwable callStepOnce(
-      StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
-    context.reset(tick, inputs, inputCount, isRepeatingStep ? null : log);
+    context.reset(tick, inputs, inputCount, log);
     boundTables = tables;
     stepTick = tick;
     ExecutionBudget.armStep(wcetUs, seed, timing, context);
@@ -317,6 +286,10 @@ public final class BoundComponent {
       component.step(context);
     } catch (Throwable e) {
       Failures.rethrowIfFatal(e);
+      if (scope == ClassScope.REHEARSAL && pooledClasses != null && Failures.isExhaustion(e)) {
+        // The abort may have left a static cache half filled, which no later change must inherit.
+        pooledClasses.removeFromPool();
+      }
       output.setMarker(ValueKind.FAILED);
       return e;
     } finally {
@@ -367,7 +340,7 @@ public final class BoundComponent {
           Component created = callWithSetupBudget("", () -> newType.create(repeated));
           repeated.finish();
           RetainedMemory.assignJvmHashes(newType, listRoots(created, repeated));
-          return new ComponentObject(newType, created, repeated, new LeakDetector(), null);
+          return new ComponentObject(newType, created, repeated, new LeakDetector());
         });
   }
 
@@ -377,13 +350,7 @@ public final class BoundComponent {
     component = object.component();
     declarations = object.declarations();
     leakDetector = object.leakDetector();
-    allocationHistory = object.allocationHistory();
     pooledClasses = PooledClasses.findClasses(type);
-  }
-
-  /** Returns true if the running step has already written its log lines and metrics. */
-  boolean isRepeatingStep() {
-    return isRepeatingStep;
   }
 
   long getStepTick() {

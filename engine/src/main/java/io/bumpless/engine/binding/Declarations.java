@@ -46,14 +46,12 @@ final class Declarations implements Setup {
   private boolean isFinished;
 
   /** Only the stepping thread writes the value. */
-  private final class Gauge implements Metric {
+  private static final class Gauge implements Metric {
     private volatile double value;
 
     @Override
     public void set(double value) {
-      if (!owner.isRepeatingStep()) {
-        this.value = value;
-      }
+      this.value = value;
     }
 
     @Override

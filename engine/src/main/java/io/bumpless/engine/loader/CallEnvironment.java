@@ -20,7 +20,6 @@ final class CallEnvironment {
   private @Nullable Timing timing;
   private @Nullable Step step;
   private long randomState;
-  private boolean hasReadHash;
   private boolean isStopwatchRunning;
   private long stopwatchStartNs;
 
@@ -30,7 +29,6 @@ final class CallEnvironment {
     this.step = step;
     randomState = seed;
     objectCounts = null;
-    hasReadHash = false;
     isStopwatchRunning = false;
   }
 
@@ -67,25 +65,6 @@ final class CallEnvironment {
     }
     long count = ++objectCounts[classHash & (CLASS_BUCKET_COUNT - 1)];
     return (int) mixBits(((long) classHash << Integer.SIZE) + (timing == null ? -count : count));
-  }
-
-  void recordHashRead() {
-    hasReadHash = true;
-  }
-
-  /** See {@link IdentityHashes#computeAllocationDigest}. */
-  long computeAllocationDigest() {
-    if (!hasReadHash || objectCounts == null) {
-      return IdentityHashes.NO_DIGEST;
-    }
-    long digest = 0;
-    for (int bucket = 0; bucket < CLASS_BUCKET_COUNT; bucket++) {
-      digest +=
-          objectCounts[bucket] == 0
-              ? 0
-              : mixBits(((long) bucket << Integer.SIZE) + objectCounts[bucket]);
-    }
-    return digest;
   }
 
   private static long mixBits(long input) {

@@ -81,11 +81,8 @@ final class IdentityHashTransform implements ClassTransform {
           getterName,
           MethodTypeDesc.of(CD_int),
           METHOD_FLAGS,
-          code -> {
-            code.aload(0).getfield(model.thisClass().asSymbol(), FIELD_NAME, CD_int);
-            MethodReference.emitStaticCall(code, IdentityHashes.class, "readHash");
-            code.ireturn();
-          });
+          code ->
+              code.aload(0).getfield(model.thisClass().asSymbol(), FIELD_NAME, CD_int).ireturn());
     }
     builder.withMethodBody(
         "assignIdentityHash", MTD_void, METHOD_FLAGS, code -> emitAssignment(code).return_());

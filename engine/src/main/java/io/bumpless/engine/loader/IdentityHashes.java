@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the identity hashes of component objects, which the JVM draws at random, and which order
- * the keys of a {@code HashMap}. It is public for instrumented code.
+ * the keys of a {@code HashMap}. It is public only for instrumented code.
  */
 public final class IdentityHashes {
   /** Implemented by the classes to which {@link IdentityHashTransform} adds a hash. */
@@ -18,8 +18,6 @@ public final class IdentityHashes {
     void assignIdentityHash();
   }
 
-  public static final long NO_DIGEST = 0;
-
   /** {@code Enum.hashCode} is final, but returns this field once it is not 0. */
   private static final Field ENUM_HASH = JdkFields.findField(Enum.class, "hash");
 
@@ -27,20 +25,6 @@ public final class IdentityHashes {
 
   public static int drawHash(int classHash) {
     return Meter.getCurrent().getEnvironment().drawIdentityHash(classHash);
-  }
-
-  /** Returns {@code hash}, which was assigned to an object. */
-  public static int readHash(int hash) {
-    Meter.getCurrent().getEnvironment().recordHashRead();
-    return hash;
-  }
-
-  /**
-   * Returns a digest of how many hashes this thread's last step has drawn for each class, or {@link
-   * #NO_DIGEST} if it has drawn none or read none.
-   */
-  public static long computeAllocationDigest() {
-    return Meter.getCurrent().getEnvironment().computeAllocationDigest();
   }
 
   /** Replaces {@link System#identityHashCode}. Objects without an assigned hash share one value. */

@@ -364,34 +364,6 @@ final class DeterminismFixtures {
     }
   }
 
-  /** Allocates a scratch object at tick 10. It outputs its steps, a hash, and its calls. */
-  public static final class RareScratchType implements ComponentType {
-    private Bus scratch;
-    private long callCount;
-
-    @Override
-    public String getName() {
-      return "rare-scratch";
-    }
-
-    @Override
-    public Component create(Setup setup) {
-      Table count = setup.declareTable("count", Long.BYTES, 1);
-      Metric steps = setup.declareMetric("steps");
-      return step -> {
-        if (step.getTick() >= 10 && scratch == null) {
-          scratch = new Bus();
-        }
-        steps.add(1);
-        count.setLong(0, 0, count.getLong(0, 0) + 1);
-        WritableBytes output = step.getOutput().allocate(3 * Long.BYTES);
-        output.setLong(0, count.getLong(0, 0));
-        output.setLong(Long.BYTES, List.of(new Bus(), new Bus()).getLast().hashCode());
-        output.setLong(2 * Long.BYTES, ++callCount);
-      };
-    }
-  }
-
   /** Outputs the order of keys with equal hash codes. Each tick inserts them in another order. */
   public static final class CollidingKeyType implements ComponentType {
     private record Branch(int from, int to) {}
