@@ -345,3 +345,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 244: a replay merges distant steps into one fragment](bug-244-replay-merges-distant-steps.md)
 - [Bug 245: a consumer never learns that outputs have expired](bug-245-closed-log-hides-expired-outputs.md)
 - [Bug 247: An archived snapshot keeps a single copy](bug-247-archived-snapshot-has-one-copy.md)
+- [Bug 248: a relay state from a cluster with a higher rate never trips](bug-248-relay-from-higher-rate-never-trips.md)

@@ -65,7 +65,9 @@ final class Relay implements Component {
       return condition.isUnknown(frame, Condition.ANY) ? RelayState.UNKNOWN : RelayState.NORMAL;
     }
     long gapTicks = tick - timer.getLastTick() - 1;
-    previous.removeIf(pickup -> countMissingTicks(pickup, gapTicks, frame) > maxGapTicks);
+    // A state that was imported from a cluster with a higher rate_hz has ticks in the future.
+    previous.removeIf(
+        pickup -> gapTicks < 0 || countMissingTicks(pickup, gapTicks, frame) > maxGapTicks);
     long pickupTick = previous.isEmpty() ? tick : timer.getPickupTick();
     timer.writeState(mergePickups(previous, pickupIds, gapTicks + 1, frame), pickupTick, tick);
     return tick - pickupTick >= delayTicks ? RelayState.TRIPPED : RelayState.PICKED_UP;

@@ -7,6 +7,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.SwitchCase;
@@ -59,19 +60,23 @@ final class ControlFlow {
   /** Returns the handlers that only release the lock of a synchronized block, and rethrow. */
   static Set<Label> findMonitorHandlers(CodeModel code) {
     Set<Label> handlers = new HashSet<>();
-    if (code.exceptionHandlers().isEmpty()) {
-      return handlers;
-    }
-    List<CodeElement> elements = code.elementList();
-    for (int index = 0; index < elements.size(); index++) {
-      if (elements.get(index) instanceof LabelTarget target) {
-        // The handler stores the exception, and loads the lock.
-        elements.subList(index, elements.size()).stream()
-            .filter(Instruction.class::isInstance)
-            .skip(2)
-            .findFirst()
-            .filter(third -> ((Instruction) third).opcode() == Opcode.MONITOREXIT)
-            .ifPresent(_ -> handlers.add(target.label()));
+    for (ExceptionCatch entry : code.exceptionHandlers()) {
+      List<Opcode> opcodes =
+          code.elementStream()
+              .dropWhile(
+                  element ->
+                      !(element instanceof LabelTarget target
+                          && target.label().equals(entry.handler())))
+              .filter(Instruction.class::isInstance)
+              .map(element -> ((Instruction) element).opcode())
+              .limit(5)
+              .toList();
+      // It stores the exception, loads and releases the lock, and loads and throws the exception.
+      if (entry.catchType().isEmpty()
+          && opcodes.size() == 5
+          && opcodes.get(2) == Opcode.MONITOREXIT
+          && opcodes.get(4) == Opcode.ATHROW) {
+        handlers.add(entry.handler());
       }
     }
     return handlers;

@@ -12,6 +12,7 @@ import org.apache.commons.math3.analysis.polynomials.PolynomialsUtils;
 import org.apache.commons.math3.linear.SingularMatrixException;
 import org.apache.commons.math3.util.FastMath;
 import org.ejml.simple.SimpleMatrix;
+import org.example.library.LockedSamples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,7 @@ class LibraryTest {
         case "mathMessage" -> new SingularMatrixException().getMessage();
         case "simpleMatrix" ->
             SimpleMatrix.ones(60, 60).mult(SimpleMatrix.identity(60).invert()).elementSum();
+        case "catchUnderLock" -> LockedSamples.countValidSamples(3000);
         case "slf4j" -> {
           LOGGER.info("{}", argument);
           LOGGER.debug("{}", argument);
@@ -70,6 +72,7 @@ class LibraryTest {
     "fastMath, 3000",
     "mathMessage, matrix is singular",
     "simpleMatrix, 3600.0",
+    "catchUnderLock, 1500",
     "slf4j, 1",
     "jdkLogging, 1"
   })

@@ -124,6 +124,23 @@ class ProtectionTest {
     assertThat(runGap(200, 1, 2, 2)).isEqualTo(TRIPPED);
   }
 
+  @Test
+  void restartsATimerWhoseTicksAreInTheFuture() {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("under-voltage")
+            .setParameter("phasors", List.of(0))
+            .setParameter("delay_ticks", 2);
+    byte[] frame = createFrame(1, 1, 0.5, 0.5);
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      harness.setNextTick(2_500);
+      harness.step(frame);
+      harness.setNextTick(2_000);
+
+      assertThat(List.of(harness.step(frame), harness.step(frame), harness.step(frame)))
+          .containsExactly(PICKED_UP, PICKED_UP, TRIPPED);
+    }
+  }
+
   /** Returns the stage's state when the last phasor is back. Its delay has elapsed by then. */
   private static byte[] runGap(int phasorCount, int indexStep, int maxGapTicks, int gapTicks) {
     TestDefinition definition =
