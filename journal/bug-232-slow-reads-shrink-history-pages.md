@@ -7,8 +7,9 @@ A model that tested the core found it. Beside four busy processes, a gateway cop
 **Fix.** The server reports its read time. The page size follows only the rest of the elapsed time, and the timeout allows for the read.
 
 A timeout of twice the last read time still reset the pages: beside six busy processes, that copied about 15,000 ticks in a minute. With eight times, the pages kept growing, and it was 32,600.
-The finder's script still fails, because it expects all 60,000 within that minute. Each page still scans whole segments at a low priority.
 
-**Cost.** One field in node protocol 3.
+So the first scan of a segment now notes the ticks in each 128 KiB, and later pages read only their own blocks. The finder's script then copied all 61,572 ticks in 53 s, in one run. The reads keep their low priority.
 
-**Test.** `DeliveryTest.historyPagesGrowAlthoughEachReadIsSlow`.
+**Cost.** One field in node protocol 3, and about 4 KiB of memory per segment that has been read.
+
+**Tests.** `DeliveryTest.historyPagesGrowAlthoughEachReadIsSlow` and `InputArchiveTest.pagesAfterTheFirstReadOnlyTheirPartOfAFile`.

@@ -60,8 +60,15 @@ class UnrecordedOutputTest {
 
   /** The other replicas have recorded nothing at the tick that the replay contradicts. */
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "3, false"})
-  void loneReplicaThatContradictsItsRecordingIsFailedAfterIt(int replicaCount, boolean losesDisks) {
+  @CsvSource({
+    "2, false, false",
+    "2, true, false",
+    "3, false, false",
+    "2, false, true",
+    "3, false, true"
+  })
+  void loneReplicaThatContradictsItsRecordingIsFailedAfterIt(
+      int replicaCount, boolean losesDisks, boolean staysAlone) {
     testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
     List<String> hosts = testbed.getNames(NodeRole.WORKER).subList(0, replicaCount);
     List<String> peers = hosts.subList(1, replicaCount);
@@ -87,13 +94,14 @@ class UnrecordedOutputTest {
 
     fixture.restartProcesses(hosts.subList(0, 1));
     fixture.runSeconds(3);
-    for (String peer : peers) {
+    for (String peer : staysAlone ? List.<String>of() : peers) {
       if (losesDisks) {
         fixture.simulation.getNode(peer).setStorage(new MemoryStorage());
       }
       fixture.simulation.getNode(peer).start();
     }
-    fixture.runSeconds(5);
+    // Workers that fail together count as lost only after three repair delays.
+    fixture.runSeconds(staysAlone ? 90 : 5);
 
     assertThat(listSums()).isSorted();
     fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
