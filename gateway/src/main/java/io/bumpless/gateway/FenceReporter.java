@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reports up to which tick this gateway may have passed on the values of fenced streams, so that a
@@ -39,16 +40,34 @@ final class FenceReporter {
       return report;
     }
     List<StreamReport.Position> ends = new ArrayList<>();
+    List<StreamReport.Position> commandEnds = new ArrayList<>();
     List<StreamReport.Position> linkEnds = new ArrayList<>();
     for (GatewayAssignment.GroupPlan group : groups) {
       linkEnds.addAll(sealer.listLinkEnds(group.groupId()));
       ends.addAll(sealer.listAcceptedEnds(group.groupId()));
       ends.addAll(delivery.listAcceptedEnds(group.groupId()));
+      commandEnds.addAll(listCommandEnds(group));
     }
+    commandEnds.removeIf(end -> !fencedStreamIds.contains(end.streamId()));
     ends.removeIf(end -> !fencedStreamIds.contains(end.streamId()));
     linkEnds.removeIf(end -> !fencedStreamIds.contains(end.streamId()));
     ends.addAll(linkEnds);
     return new StreamReport(
-        report.disputes(), ends, linkEnds, report.suspects(), report.silentPublishers());
+        report.disputes(),
+        ends,
+        commandEnds,
+        linkEnds,
+        report.suspects(),
+        report.silentPublishers());
+  }
+
+  private List<StreamReport.Position> listCommandEnds(GatewayAssignment.GroupPlan group) {
+    long loggedEndTick = delivery.getResultTick(group.groupId()) + 1;
+    return Stream.concat(
+            delivery.listAcceptedEnds(group.groupId()).stream(),
+            group.revisions().stream()
+                .flatMap(revision -> revision.substations().stream())
+                .map(plan -> new StreamReport.Position(plan.commandStreamId(), loggedEndTick)))
+        .toList();
   }
 }

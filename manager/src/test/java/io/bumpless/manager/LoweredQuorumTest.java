@@ -19,6 +19,7 @@ class LoweredQuorumTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             isOutvoted ? List.of("worker-0") : List.of(),
             List.of("worker-1", "worker-2"));
     fixture.gateways.forEach(gateway -> gateway.streams = report);

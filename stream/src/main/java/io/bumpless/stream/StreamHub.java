@@ -80,7 +80,12 @@ public final class StreamHub {
     routes = newRoutes;
     report =
         new StreamReport(
-            List.of(), List.of(), List.of(), report.suspects(), report.silentPublishers());
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            report.suspects(),
+            report.silentPublishers());
     for (Peer peer : peers.values()) {
       peer.subscribers.values().forEach(subscriber -> subscriber.updateRoute(this));
     }
@@ -298,7 +303,12 @@ public final class StreamHub {
     long totalBytes = 0;
     report =
         new StreamReport(
-            new ArrayList<>(), List.of(), List.of(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(),
+            List.of(),
+            List.of(),
+            List.of(),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (Subscription subscription : subscriptions.values()) {
       subscription.checkTimeouts(nowNs, isRenewalDue);
       subscription.addToReport(report, nowNs);

@@ -192,7 +192,14 @@ final class DisputeResolver {
       return false;
     }
     Deployment deployment = evidence.layout.getDesired().deployment();
-    long acceptedEndTick = listAcceptedEndTicks(component).max().orElse(0);
+    // The fenced ends alone prove no delivery, because a restarted gateway overestimates them.
+    long acceptedEndTick =
+        Math.min(
+            listAcceptedEndTicks(component).max().orElse(0),
+            findDependentIds(component).stream()
+                .mapToLong(evidence::getCommandEndTick)
+                .max()
+                .orElse(0));
     WorkerAssignment.Revision delivered = deployment.findRevisionAt(component, acceptedEndTick - 1);
     return dispute.tick() < acceptedEndTick
         && delivered != null
@@ -349,10 +356,15 @@ final class DisputeResolver {
             Math.min(dispute.tick(), acceptedEndTick),
             acceptedEndTick,
             tick -> !readers.isRead(component, tick));
+    // A replay can differ at ticks whose recorded outputs agree. Those need not be replaced.
+    long unsettledTick =
+        agreed != null && agreed.firstTick() <= dispute.tick()
+            ? Math.max(dispute.tick(), agreed.getEndTick())
+            : dispute.tick();
     long differingTick;
     if (outputs != null && outputs.getEndTick() >= acceptedEndTick) {
       differingTick = agreed == null ? outputs.firstTick() : agreed.getEndTick();
-    } else if (!dispute.isOverSnapshots() && !readers.isRead(component, dispute.tick())) {
+    } else if (!dispute.isOverSnapshots() && !readers.isRead(component, unsettledTick)) {
       // No running worker has recorded these outputs, but the state must keep their steps.
       differingTick = dispute.tick();
       outputs =
@@ -417,6 +429,13 @@ final class DisputeResolver {
    * cause}.
    */
   private LongStream listAcceptedEndTicks(DeployedComponent cause) {
+    return findDependentIds(cause).stream()
+        .flatMap(id -> evidence.getFencedEndTicks(id).stream())
+        .mapToLong(tick -> tick);
+  }
+
+  /** Returns the streams of {@code cause} and of the components downstream of it. */
+  private Set<Integer> findDependentIds(DeployedComponent cause) {
     Set<Integer> dependentIds = new HashSet<>(List.of(cause.streamId()));
     for (boolean hasGrown = true; hasGrown; ) {
       hasGrown =
@@ -426,9 +445,7 @@ final class DisputeResolver {
                   .map(DeployedComponent::streamId)
                   .toList());
     }
-    return dependentIds.stream()
-        .flatMap(id -> evidence.getFencedEndTicks(id).stream())
-        .mapToLong(tick -> tick);
+    return dependentIds;
   }
 
   private void restartFromCut(ComponentTrust.@Nullable Dispute dispute) {

@@ -28,6 +28,7 @@ final class Evidence {
 
   private final Map<Integer, Map<String, Long>> disputedTicks = new HashMap<>();
   private final Map<Integer, Set<Long>> fencedEndTicks = new HashMap<>();
+  private final Map<Integer, Long> commandEndTicks = new HashMap<>();
   private final Map<Integer, Long> linkEndTicks = new HashMap<>();
   private final Map<Integer, Map<String, Long>> crashTicks = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaReport.Checksum>> haltChecksums = new HashMap<>();
@@ -59,6 +60,11 @@ final class Evidence {
   /** Returns the ticks before which gateways have accepted the values of a fenced component. */
   Set<Long> getFencedEndTicks(int streamId) {
     return fencedEndTicks.getOrDefault(streamId, Set.of());
+  }
+
+  /** Returns the highest of the {@link StreamReport#commandEnds} of {@code streamId}, or 0. */
+  long getCommandEndTick(int streamId) {
+    return commandEndTicks.getOrDefault(streamId, 0L);
   }
 
   /** Returns the highest of the {@link StreamReport#linkEnds} of {@code streamId}, or 0. */
@@ -177,6 +183,9 @@ final class Evidence {
                   fencedEndTicks
                       .computeIfAbsent(end.streamId(), _ -> new HashSet<>())
                       .add(end.tick()));
+      report
+          .commandEnds()
+          .forEach(end -> commandEndTicks.merge(end.streamId(), end.tick(), Math::max));
       report.linkEnds().forEach(end -> linkEndTicks.merge(end.streamId(), end.tick(), Math::max));
     }
   }
