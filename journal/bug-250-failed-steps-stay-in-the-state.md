@@ -8,4 +8,10 @@ all steps up to the restarted gateway's fenced end, and logged failures for thos
 
 **Fix.** `DisputeResolver` asks whether the first tick without an agreed recording was skipped, if that follows the disputed one.
 
-**Test.** `GatewayRestartInDisputeTest`, with `DIVERGE_IN_FIELD`.
+A directed test of that fix found the same result where the delayed input had really skipped the differing ticks: the ticks between the last recorded output and the gateway's restart were logged as failed.
+If the recordings cover all skipped ticks, the later outputs are now computed and voted on as usual.
+
+**Limit.** If no worker has recorded a skipped output, all outputs up to the fenced end are still logged as failed while their steps are kept, as in [bug 184](bug-184-delayed-input-skips-disputed-tick.md).
+Eighteen timings of a gateway restart in that case kept no step beyond the value that the delayed input had read.
+
+**Tests.** `GatewayRestartInDisputeTest`, with `DIVERGE_IN_FIELD`, and `SkippedDisputeTest.gatewayRestartLeavesNoFailedStepInTheState`.

@@ -66,6 +66,23 @@ class SkippedDisputeTest {
     checkStepCounts("a-relay");
   }
 
+  /** A restarted gateway reports a fenced end beyond the ticks that the replicas have stepped. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10, 20, 40})
+  void gatewayRestartLeavesNoFailedStepInTheState(int downtimeTicks) {
+    List<String> gateways = testbed.getNames(NodeRole.GATEWAY);
+    skipDisputedTicks("a-relay", gateways);
+    fixture.runUntilJustBefore(testbed.getCurrentTick() + 3);
+    fixture.simulation.getNode(gateways.getFirst()).crash();
+    fixture.runUntilJustBefore(testbed.getCurrentTick() + downtimeTicks);
+    fixture.simulation.getNode(gateways.getFirst()).start();
+
+    checkStepCounts("a-relay");
+    testbed.feed.drainCycles();
+    List<Long> counts = listCommandValues("a");
+    assertThat(counts.getLast()).isEqualTo(counts.size());
+  }
+
   private void skipDisputedTicks(String producer, List<String> gateways) {
     testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
     long defectTick = testbed.getCurrentTick() + 120;
@@ -90,15 +107,18 @@ class SkippedDisputeTest {
     fixture.applyNetwork(createNetwork("2", 1L << 60, producer));
     fixture.runSeconds(2);
 
-    List<Long> counts =
-        testbed.feed.getResults().values().stream()
-            .filter(result -> result.substation().equals("b") && result.command() != null)
-            .sorted(Comparator.comparingLong(CycleResult::tick))
-            .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
-            .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong())
-            .toList();
+    List<Long> counts = listCommandValues("b");
     assertThat(counts).hasSizeGreaterThan(100).isSorted();
     assertThat(counts.getLast()).isGreaterThan(counts.get(counts.size() - 20));
+  }
+
+  private List<Long> listCommandValues(String substation) {
+    return testbed.feed.getResults().values().stream()
+        .filter(result -> result.substation().equals(substation) && result.command() != null)
+        .sorted(Comparator.comparingLong(CycleResult::tick))
+        .map(result -> ByteBuffer.wrap(requireNonNull(result.command()).payload()))
+        .map(payload -> payload.order(ByteOrder.LITTLE_ENDIAN).getLong())
+        .toList();
   }
 
   private static Network createNetwork(String version, long defectTick, String producer) {

@@ -365,15 +365,17 @@ final class DisputeResolver {
     if (outputs != null && outputs.getEndTick() >= acceptedEndTick) {
       differingTick = agreed == null ? outputs.firstTick() : agreed.getEndTick();
     } else if (!dispute.isOverSnapshots() && !readers.isRead(component, unsettledTick)) {
-      // No running worker has recorded these outputs, but the state must keep their steps.
       differingTick = dispute.tick();
-      outputs =
-          (outputs != null
-                      && outputs.firstTick() <= differingTick
-                      && outputs.getEndTick() >= differingTick
-                  ? outputs
-                  : new RecordedOutputs(component.streamId(), differingTick, List.of(), List.of()))
-              .appendFailures(acceptedEndTick);
+      if (outputs == null
+          || outputs.firstTick() > differingTick
+          || outputs.getEndTick() < differingTick) {
+        outputs = new RecordedOutputs(component.streamId(), differingTick, List.of(), List.of());
+      }
+      // Outputs that gateways read are voted on, so only unread ones need a replacement.
+      if (!readers.isRead(component, outputs.getEndTick())) {
+        // No running worker has recorded these outputs, but the state must keep their steps.
+        outputs = outputs.appendFailures(acceptedEndTick);
+      }
     } else {
       return false;
     }
