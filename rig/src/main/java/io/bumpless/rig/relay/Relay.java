@@ -102,18 +102,21 @@ public final class Relay implements AutoCloseable {
             .option(ChannelOption.AUTO_READ, false)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(route.serverAddress);
+    Channel server = connection.channel();
+    // A close makes Netty read the remaining data even without AUTO_READ, and drop it if no handler
+    // takes it.
+    Forwarder upstream = startForwarder(route.client, client, route.server, server, route.delayUs);
     connection.addListener(
         _ -> {
-          Channel server = connection.channel();
           if (!connection.isSuccess()) {
             server.close();
           }
-          startForwarder(route.client, client, route.server, server, route.delayUs);
           startForwarder(route.server, server, route.client, client, route.delayUs);
+          upstream.forwardData();
         });
   }
 
-  private void startForwarder(
+  private Forwarder startForwarder(
       String sender, Channel source, String receiver, Channel destination, long delayUs) {
     Forwarder forwarder = new Forwarder(conditions, sender, source, receiver, destination, delayUs);
     source.pipeline().addLast(forwarder);
@@ -126,5 +129,6 @@ public final class Relay implements AutoCloseable {
               forwarder.forwardData();
             });
     forwarder.forwardData();
+    return forwarder;
   }
 }

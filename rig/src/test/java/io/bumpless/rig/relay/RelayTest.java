@@ -57,6 +57,30 @@ class RelayTest {
   }
 
   @Test
+  void forwardsTheDataOfAClientThatClosesBeforeTheServerIsConnected() throws IOException {
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (ServerSocket listener = new ServerSocket()) {
+      listener.bind(anyPort);
+      InetSocketAddress address =
+          relay.addRoute(
+              new Relay.Route(
+                  "client",
+                  anyPort,
+                  "server",
+                  (InetSocketAddress) listener.getLocalSocketAddress(),
+                  0));
+      for (int index = 0; index < 100; index++) {
+        try (Socket sender = new Socket(address.getAddress(), address.getPort())) {
+          sender.getOutputStream().write(index);
+        }
+        try (Socket receiver = listener.accept()) {
+          assertThat(receiver.getInputStream().readAllBytes()).containsExactly(index);
+        }
+      }
+    }
+  }
+
+  @Test
   void routeDelaysBothDirections() throws IOException {
     long startNs = System.nanoTime();
     client.getOutputStream().write(7);
