@@ -343,8 +343,10 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 243: a dispatcher ignores a reset if it had no step in between](bug-243-reset-without-a-step.md)
 - [Bug 244: a replay merges distant steps into one fragment](bug-244-replay-merges-distant-steps.md)
 - [Bug 245: a consumer never learns that outputs have expired](bug-245-closed-log-hides-expired-outputs.md)
+- [Bug 246: A replica that recomputes alone overrides its own recording](bug-246-lone-replica-ignores-contradiction.md)
 - [Bug 247: An archived snapshot keeps a single copy](bug-247-archived-snapshot-has-one-copy.md)
 - [Bug 248: a relay state from a cluster with a higher rate never trips](bug-248-relay-from-higher-rate-never-trips.md)
-- [Bug 246: A replica that recomputes alone overrides its own recording](bug-246-lone-replica-ignores-contradiction.md)
 - [Bug 249: a gateway's restart makes a crashing step count as delivered](bug-249-gateway-restart-counts-as-delivery.md)
 - [Bug 250: steps that are reported as failed stay in the state](bug-250-failed-steps-stay-in-the-state.md)
+- [Bug 251: the rig's relay drops the data of a client that closes at once](bug-251-relay-drops-early-data.md)
+- [Bug 252: recorded outputs lengthen a worker's garbage collections](bug-252-recorded-outputs-lengthen-pauses.md)

@@ -14,6 +14,8 @@
 No command was wrong. The second run of a484ee3 exceeded the miss limit, with about one core stolen. In the other two, the p99.9 outside changes is about 4 ms
 higher than before.
 
+One run of f5eaecb6 missed no cycle, at 2,922 cycles/s per core and a p99.9 of 40 ms inside and 26 ms outside changes. Its virtual CPUs waited for 25 s.
+
 ## CPU time
 
 2,400 small components with two replicas ran on three cores, with every edge between two workers, and data in memory. Each figure is the CPU time over 30 s, in cores, of two runs.

@@ -15,10 +15,12 @@ import io.bumpless.stream.FrameLog;
 import io.bumpless.stream.RouteIndex;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two fragments of one worker read a stream at different ticks. */
 class OutputRecorderTest {
@@ -88,6 +90,27 @@ class OutputRecorderTest {
     new Reader(AHEAD_TICK).receiveFrames(Integer.MAX_VALUE);
 
     assertRecordedFrom(AHEAD_TICK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 252: each output beyond a stream's share of the memory becomes several objects")
+  void recordsSmallOutputsBeyondTheMemoryLimitWithoutAnObjectEach() {
+    // This many streams leave each a few bytes.
+    for (int streamId = 1_000; streamId < 101_000; streamId++) {
+      recorder.openWriter(streamId, false);
+    }
+    Reader reader = new Reader(CUT_TICK + 1);
+    reader.receiveFrames(200);
+    long firstTick = reader.nextTick;
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    reader.receiveFrames(Integer.MAX_VALUE);
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / (END_TICK - firstTick))
+        .as("bytes per output")
+        .isLessThan(200);
   }
 
   private void assertRecordedFrom(long firstTick) {
