@@ -110,7 +110,7 @@ class OutputRecorderTest {
 
     assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / (END_TICK - firstTick))
         .as("bytes per output")
-        .isLessThan(200);
+        .isLessThan(16);
   }
 
   private void assertRecordedFrom(long firstTick) {
