@@ -11,3 +11,5 @@ restart. The managers failed the component from that step, so its state lost inp
 **Cost.** The region has no commands meanwhile. `GrowthGuard` repeats a refusal for ten minutes, unless the worker restarts.
 
 **Test.** `ReplayCrashTest`, with an injected error of the JVM. Real workers with an emulated `/proc/meminfo` waited, and lost no step once restarted with free memory.
+
+**Still open.** A change that removes such a component times out if it has consumers. `ReplayCrashTest.resumesOnceAChangeRemovesAComponentWithAConsumer` is expected to fail.

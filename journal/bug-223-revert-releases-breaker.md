@@ -12,3 +12,5 @@ has delivered.
 **Cost.** The managers know one parameter of one built-in type. A revert of nothing but a decrease is refused.
 
 **Test.** `RevertTest.undoesAnIncreaseOfAResetCountButNoDecrease`.
+
+**Still open.** The rule applies only if both versions are built in. `RevertTest.increasesNoResetCountOfADispatcherFromAJar` is expected to fail.

@@ -13,3 +13,5 @@ still makes a change wait for its timeout, because the managers cannot tell it f
 **Cost.** An import takes about a second longer, plus the copy. It fails while only one of several workers is up.
 
 **Tests.** `OperatorCommandsTest.importReturnsOnceTwoDisksHaveTheImage` and `SavedStateTest.rollsBackAChangeWhoseImportIsLostWithThatCause`.
+
+**Still open.** A change that uses an upload that never completed waits for its timeout. `SavedStateTest.endsAChangeWhoseImportWasNeverUploadedBeforeItsTimeout` is expected to fail.

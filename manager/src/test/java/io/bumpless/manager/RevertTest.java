@@ -14,6 +14,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevertTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -61,6 +62,24 @@ class RevertTest {
 
     assertThat(cluster.getComponent("control-0").spec().definition().params()).isEmpty();
     assertThat(cluster.getComponent("filter-0").spec().definition().version()).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 223: only the reset_count of two built-in dispatchers is compared")
+  void increasesNoResetCountOfADispatcherFromAJar() {
+    String sha256 = Sha256.computeHex(new byte[1]);
+    cluster.awaitResult(cluster.service.storeArtifact(sha256, new byte[1]));
+    filter.type = "breaker-dispatcher";
+    filter.params.put("reset_count", "1");
+    cluster.applyChange("dispatcher");
+    filter.artifactSha256 = sha256;
+    filter.params.clear();
+    cluster.applyChange("jar");
+
+    cluster.submitRevert("undo", "jar", false);
+    cluster.awaitState("undo", ChangeState.APPLIED);
+
+    assertThat(cluster.getComponent("filter-0").spec().definition().params()).isEmpty();
   }
 
   @Test

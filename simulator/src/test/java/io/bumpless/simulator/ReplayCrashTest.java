@@ -9,7 +9,9 @@ import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restart, the workers lack the memory for a step that gateways have delivered. */
 class ReplayCrashTest {
@@ -51,12 +53,37 @@ class ReplayCrashTest {
     testbed.waitUntilHealthy();
   }
 
+  @Test
+  @ExpectedToFail("Bug 220: a consumer that waits for the repeated step is never prepared")
+  void resumesOnceAChangeRemovesAComponentWithAConsumer() {
+    restartAfterCrashTick(
+        Long.MAX_VALUE,
+        network ->
+            createNetwork(
+                network.components().getFirst(), Probes.createProbe("b-relay", 1, "a-relay")));
+    fixture.runSeconds(10);
+
+    fixture.applyNetwork(createNetwork(Probes.createProbe("b-relay", 1, "a")));
+  }
+
+  private static Network createNetwork(ComponentSpec... components) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("a", "b-relay", "a-group")),
+        List.of(components));
+  }
+
   private long restartAfterCrashTick(long crashCount) {
+    return restartAfterCrashTick(crashCount, UnaryOperator.identity());
+  }
+
+  private long restartAfterCrashTick(long crashCount, UnaryOperator<Network> editNetwork) {
     testbed.callLeader(service -> service.storeArtifact(Sha256.computeHex(JAR), JAR));
     long crashTick = testbed.getCurrentTick() + 200;
     Map<String, String> params =
         Map.of("crash_tick", Long.toString(crashTick), "crash_count", Long.toString(crashCount));
-    fixture.applyNetwork(StepCounts.createNetwork(JAR, ReplayCrashType.NAME, 1, 3, params));
+    fixture.applyNetwork(
+        editNetwork.apply(StepCounts.createNetwork(JAR, ReplayCrashType.NAME, 1, 3, params)));
     fixture.waitForCutAfter(0);
     fixture.runUntilJustBefore(crashTick);
     fixture.crashNodes(NodeRole.MANAGER);

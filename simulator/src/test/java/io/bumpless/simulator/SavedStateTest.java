@@ -14,6 +14,7 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.StateExport;
+import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
@@ -32,6 +33,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Exports, imports and restore points on the production roles, against the sequential interpreter.
@@ -150,6 +152,17 @@ class SavedStateTest {
     assertThat(change.state()).isEqualTo(ChangeState.ROLLED_BACK);
     assertThat(change.reason())
         .isEqualTo("the saved state of " + COMPONENT + " is lost: no worker has a copy");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 233: a change waits for an upload that has ended")
+  void endsAChangeWhoseImportWasNeverUploadedBeforeItsTimeout() {
+    StateImport request = new StateImport(1_000_000, startAndExport(NETWORK).length, 0);
+    fixture.callStateService(service -> service.startImport("operator", request));
+
+    ChangeStatus change = fixture.applyNetwork(NETWORK, Map.of(COMPONENT, request.id()), false);
+
+    assertThat(change.reason()).contains("saved state").doesNotContain("timed out");
   }
 
   @Test
