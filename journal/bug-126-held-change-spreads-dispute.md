@@ -14,3 +14,5 @@ With two entries it could be prepared again in between.
 That wait had no limit. It now ends at the change's preparation timeout, except for an automatic revert, which would not be submitted again.
 
 **Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`, `changeThatWaitsForADisputeNamesIt` and `DisputeWaitTest`.
+
+**Still open.** An automatic revert waits for the dispute without a limit. `DisputeWaitTest.connectingAutomaticRevertFinishesIfTheDisputeLasts` is expected to fail.

@@ -31,3 +31,5 @@ for it, and not at all for a worker that is down, since a region's fault must no
 
 A model that tested that check found that it rolled back a valid edit. The consumer got the new delayed value beside an input that was computed from the old one.
 A consumer with such an input is no longer checked (`appliesAnEditWhoseDelayedConsumerAlsoReadsADerivedValue`).
+
+**Still open.** The components behind a delayed consumer are not checked. `ConsumerRehearsalTest.checksAComponentDownstreamOfADelayedConsumer` is expected to fail.

@@ -11,3 +11,5 @@ A model that tested the operator's tools found it. One follower's certificate ha
 **Cost.** One message in node protocol 3, and one probe a second between any two managers. A filter on the Raft port alone is not detected.
 
 **Tests.** `RatisLogTest.followerWhoseCertificateHasExpiredIsNoActiveVoter` and `leaderLearnsOfABrokenLinkBetweenItsFollowers`, and `ManagerMajorityTest`.
+
+**Still open.** The followers do not probe the Raft port. `RatisLogTest.leaderLearnsOfAFilteredRaftPortBetweenItsFollowers` is expected to fail.

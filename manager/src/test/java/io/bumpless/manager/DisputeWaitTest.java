@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.protocol.StepStatistics.ProblemKind;
+import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DisputeWaitTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -27,5 +32,42 @@ class DisputeWaitTest {
 
     assertThat(cluster.getChange("connect").state()).isEqualTo(ChangeState.REFUSED);
     assertThat(cluster.getChange("connect").reason()).contains("timed out", "the dispute of");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 126: an automatic revert that connects regions waits without a timeout")
+  void connectingAutomaticRevertFinishesIfTheDisputeLasts() {
+    TestNetwork.Component control = cluster.network.getComponent("control-1");
+    control.inputs = List.of("filter-1", "filter-0");
+    cluster.applyChange("connect");
+    control.inputs = List.of("filter-1");
+    var request =
+        new ChangeRequest(
+            "split",
+            cluster.network.build(),
+            null,
+            false,
+            "",
+            new TreeMap<>(),
+            false,
+            null,
+            false,
+            30_000);
+    cluster.awaitResult(cluster.service.submitChange(ManagerFixture.USER, request));
+    cluster.awaitState("split", ChangeState.APPLIED);
+    // The regions separate at the next cut.
+    cluster.takeCheckpoint();
+    cluster.log.isLost =
+        entry -> entry instanceof LogEntry.Resolve resolve && !resolve.descriptions().isEmpty();
+    var dispute = new ComponentTrust.Dispute(cluster.getTick(), false, 0);
+    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, dispute));
+
+    cluster.reportProblem("control-1", ProblemKind.FAILING, 2);
+    cluster.runSeconds(10);
+    assertThat(cluster.getChange("split-revert-1").reason()).contains("the dispute of");
+    cluster.runSeconds(300);
+
+    ChangeStatus revert = cluster.getChange("split-revert-1");
+    assertThat(revert.state()).as(revert.reason()).isNotEqualTo(ChangeState.QUEUED);
   }
 }

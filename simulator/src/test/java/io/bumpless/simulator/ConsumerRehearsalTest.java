@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unchanged consumer is checked on the outputs of its changed producer. */
 class ConsumerRehearsalTest {
@@ -145,6 +146,38 @@ class ConsumerRehearsalTest {
     ChangeStatus change = fixture.applyNetwork(createDerivedNetwork(16));
 
     assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 146: the components downstream of a delayed consumer are not checked")
+  void checksAComponentDownstreamOfADelayedConsumer() {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    assertThat(fixture.applyNetwork(createDelayedChain(24)).state()).isEqualTo(ChangeState.APPLIED);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change = fixture.applyNetwork(createDelayedChain(16));
+
+    assertThat(change.state()).as("the edit to 16 bytes").isEqualTo(ChangeState.ROLLED_BACK);
+    assertThat(change.reason()).contains("consumer on worker-");
+  }
+
+  private static Network createDelayedChain(int producerBytes) {
+    ComponentDefinition relay =
+        createDelayedReader("relay", "north", "follows_size")
+            .definition()
+            .withParams(
+                new TreeMap<>(
+                    Map.of("input_bytes", "0", "output_bytes", "24", "follows_size", "true")));
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(
+            new SubstationSpec("north", "consumer", null),
+            new SubstationSpec("south", "producer", null)),
+        List.of(
+            new ComponentSpec(relay, 3, List.of()),
+            createComponent("consumer", "relay", 24, 8),
+            createComponent("producer", "south", 0, producerBytes)));
   }
 
   private static Network createDerivedNetwork(int producerBytes) {

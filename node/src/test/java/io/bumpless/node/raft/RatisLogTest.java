@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RatisLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -375,6 +376,30 @@ class RatisLogTest {
                     Map.of(first.name, List.of(second.name), second.name, List.of(first.name))));
   }
 
+  @Test
+  @ExpectedToFail("Bug 228: followers probe each other's node port, but not the Raft port")
+  void leaderLearnsOfAFilteredRaftPortBetweenItsFollowers() throws Exception {
+    startClusterBehindProxies();
+    commitEntries(1, 1);
+    TestManager leader = awaitLeader();
+    List<String> followers =
+        managers.keySet().stream().filter(name -> !name.equals(leader.name)).toList();
+    String first = followers.getFirst();
+    String second = followers.getLast();
+    waitUntil(
+        "no link is broken",
+        () -> leader.getBrokenLinks().equals(Map.of(first, List.of(), second, List.of())));
+
+    proxies.get(first + " to " + second).startPartition();
+    proxies.get(second + " to " + first).startPartition();
+
+    waitUntil(
+        "both followers report their Raft link",
+        PARTITION_DURATION,
+        () ->
+            leader.getBrokenLinks().equals(Map.of(first, List.of(second), second, List.of(first))));
+  }
+
   /** Only the leader and the faulty manager ever store the second batch of entries. */
   @ParameterizedTest
   @CsvSource({"EMPTY, 300", "OLD, 3", "CORRUPT, 3"})
@@ -545,7 +570,12 @@ class RatisLogTest {
 
   private void waitUntil(String description, BooleanSupplier condition)
       throws InterruptedException {
-    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    waitUntil(description, TIMEOUT, condition);
+  }
+
+  private void waitUntil(String description, Duration timeout, BooleanSupplier condition)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       managers.values().forEach(TestManager::assertRunning);
       assertThat(System.nanoTime()).as(description).isLessThan(deadlineNs);
