@@ -13,3 +13,4 @@ any parameter. Good frames are unchanged, and so are the results for any input t
 **Cost.** A flagged frame is 8 bytes longer per range. The adapter must be upgraded too. A component that copies a row as doubles erases the markers; an aggregator behind it needs `quality_column`.
 
 **Test.** `FramePayloadTest.flaggedValuesAreKeptAndMarked` and `ProtectionTest.aggregatorWithoutAQualityColumnFlagsAPmuInTestMode`.
+`ProtectionTest.aggregatorFlagsTheSecondPmuOfARowThatWasCopiedAsDoubles` is expected to fail: `quality_column` gives all PMUs of a copied row the quality of one.

@@ -14,3 +14,4 @@ The first version ignored the inputs. It had to exempt single replicas and regio
 **Cost.** One field in node protocol 3. A single replica is failed also if its first step was the wrong one.
 
 **Test.** `RecordingRetentionTest.agreedRecomputationThatDiffersFromTheDeliveredOutputs`.
+`differingRecomputationAfterEachReplicaHasCopiedItsState` shows the part that is not covered, and is expected to fail.

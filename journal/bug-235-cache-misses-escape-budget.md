@@ -14,3 +14,6 @@ failed steps that `3c718a5` had delivered.
 **Cost.** A step whose further keys together exceed its budget now fails. A step that reads a cache allocates a small map.
 
 **Test.** `InstanceTest.chargesRepeatedCacheMissesWhateverTheCachesHold` and `furtherKeysOfAStepDeriveNoOtherCacheWhoseKeyStays`.
+
+**Open.** If an earlier release delivered such a step after its last checkpoint, the replay after the upgrade undoes its writes. `BudgetChangeTest.keepsAStepThatTheEarlierReleaseDelivered`
+simulates the higher charge, and is expected to fail.

@@ -9,3 +9,6 @@
 **Cost.** A step that an earlier release failed for this reason succeeds in a `replay`, and when the ticks since the last checkpoint are recomputed after the upgrade.
 
 **Test.** `JdkCallCostTest.repeatsAConstantTimeCallOnALargeOperand`.
+
+**Open.** `BudgetChangeTest.appliesNoStepThatTheEarlierReleaseFailed` is expected to fail. It simulates the two charges with a component whose work changes at a restart.
+`ByteBuffer.put(int, ByteBuffer, int, int)` is still charged for its whole source, so `JdkCallCostTest.repeatsAPutOfASmallRangeOfALargeBuffer` is expected to fail too.

@@ -7,3 +7,4 @@
 **Fix.** It counts such cycles, and those of a backlog, and reports them once it is attached, as the Java client does. Both still lose the reports that they wrote to a dead connection before its timeout.
 
 **Test.** `test_reports_the_cycles_of_an_outage_once_it_is_attached_again` in `test_client.py`.
+`DeliveryTest.countsTheCyclesThatWereMissedOnADeadConnection` shows the lost reports for the Java client, and is expected to fail.

@@ -7,7 +7,8 @@ import io.bumpless.sdk.Table;
 
 /**
  * Counts its steps from {@code first_tick} on in a Java field, which the SDK forbids. Without that
- * parameter, it sums its inputs in a table.
+ * parameter, it sums its inputs in a table. Its outputs before {@code first_output_tick} omit the
+ * count.
  */
 public final class FieldCounterType implements ComponentType {
   @Override
@@ -18,6 +19,7 @@ public final class FieldCounterType implements ComponentType {
   @Override
   public Component create(Setup setup) {
     long firstTick = setup.getParameters().getLong("first_tick", 0, Long.MAX_VALUE, -1);
+    long firstOutputTick = setup.getParameters().getLong("first_output_tick", 0, Long.MAX_VALUE, 0);
     Table sum = setup.declareTable("sum", Long.BYTES, 1);
     long[] stepCount = {0};
     return step -> {
@@ -26,7 +28,8 @@ public final class FieldCounterType implements ComponentType {
       } else if (step.getTick() >= firstTick) {
         stepCount[0]++;
       }
-      step.getOutput().allocate(Long.BYTES).setLong(0, sum.getLong(0, 0) + stepCount[0]);
+      long outputCount = step.getTick() < firstOutputTick ? 0 : stepCount[0];
+      step.getOutput().allocate(Long.BYTES).setLong(0, sum.getLong(0, 0) + outputCount);
     };
   }
 }

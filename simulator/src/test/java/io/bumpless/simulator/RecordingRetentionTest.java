@@ -158,13 +158,51 @@ class RecordingRetentionTest {
   @CsvSource({"3, false", "1, false", "3, true"})
   void agreedRecomputationThatDiffersFromTheDeliveredOutputs(
       int replicaCount, boolean hasEarlierFailure) {
+    checkDifferingRecomputation(replicaCount, hasEarlierFailure, List.of());
+  }
+
+  @Test
+  void differingRecomputationAfterOneReplicaHasCopiedItsState() {
+    checkDifferingRecomputation(3, false, HOSTS.subList(0, 1));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 203: outputs that were recorded after a state copy are not compared")
+  void differingRecomputationAfterEachReplicaHasCopiedItsState() {
+    checkDifferingRecomputation(3, false, HOSTS);
+  }
+
+  /** Each of {@code hosts} in turn misses a second of ticks, and copies the state of its peers. */
+  private void restartAfterCut(List<String> hosts) {
+    fixture.waitForCutAfter(0);
+    for (String host : hosts) {
+      fixture.simulation.getNode(host).killProcess();
+      fixture.runSeconds(1);
+      fixture.simulation.getNode(host).start();
+      fixture.runSeconds(1);
+      testbed.waitUntilHealthy();
+    }
+  }
+
+  /** With {@code restartedHosts}, only the outputs after their restarts differ in the replay. */
+  private void checkDifferingRecomputation(
+      int replicaCount, boolean hasEarlierFailure, List<String> restartedHosts) {
+    boolean hasRestarts = !restartedHosts.isEmpty();
     byte[] jar = DefectiveArtifact.createJar(FieldCounterType.class);
     String sha256 = Sha256.computeHex(jar);
     testbed.callLeader(service -> service.storeArtifact(sha256, jar));
-    long firstTick = testbed.getCurrentTick() + 200;
+    long firstTick = testbed.getCurrentTick() + (hasRestarts ? 850 : 200);
     ComponentDefinition counter =
         Probes.createDefinition(
-            "a-relay", "1", "source", 200, Map.of("first_tick", Long.toString(firstTick)));
+            "a-relay",
+            "1",
+            "source",
+            200,
+            Map.of(
+                "first_tick",
+                Long.toString(firstTick),
+                "first_output_tick",
+                Long.toString(hasRestarts ? firstTick : 0)));
     DefectiveArtifact.uploadJar(testbed);
     ComponentDefinition monitor =
         DefectiveArtifact.createDefinition(
@@ -178,6 +216,10 @@ class RecordingRetentionTest {
             new ComponentSpec(monitor, 3, HOSTS),
             new ComponentSpec(
                 counter.withArtifact(sha256), replicaCount, HOSTS.subList(3 - replicaCount, 3))));
+    if (hasRestarts) {
+      restartAfterCut(restartedHosts);
+    }
+    assertThat(testbed.getCurrentTick()).isLessThan(firstTick);
     fixture.runUntilJustBefore(firstTick + 40);
     int earlierCount = hasEarlierFailure ? 1 : 0;
     assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED))

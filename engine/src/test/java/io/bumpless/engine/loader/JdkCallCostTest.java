@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JdkCallCostTest {
   private static final ClassLoader LOADER =
@@ -68,6 +69,15 @@ class JdkCallCostTest {
   void repeatsAConstantTimeCallOnALargeOperand(String fixture) throws Exception {
     assertThat(callWithBudget(fixture, 8_000))
         .isEqualTo(new JdkCallFixtures().apply(fixture, 8_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 237: put(int, ByteBuffer, int, int) is charged for its whole source",
+      withExceptions = ComponentAbortedError.class)
+  void repeatsAPutOfASmallRangeOfALargeBuffer() throws Exception {
+    assertThat(callWithBudget("bufferRange", 2_000))
+        .isEqualTo(new JdkCallFixtures().apply("bufferRange", 2_000));
   }
 
   /** A rule that selects an operand of the wrong type would otherwise fail only in a user's JAR. */

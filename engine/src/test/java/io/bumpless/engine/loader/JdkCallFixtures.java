@@ -129,6 +129,10 @@ public final class JdkCallFixtures implements BiFunction<String, Integer, Object
               size,
               ByteBuffer.allocate(16 * size),
               value -> value.put(new byte[8]).get(new byte[8]));
+      case "bufferRange" -> {
+        ByteBuffer source = ByteBuffer.allocate(1 << 20);
+        yield callRepeatedly(size, ByteBuffer.allocate(8), target -> target.put(0, source, 0, 8));
+      }
       case "shrinkLength" ->
           callRepeatedly(
               size,

@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveryTest {
   private DeliveryFixture fixture = new DeliveryFixture(1);
@@ -135,6 +136,35 @@ class DeliveryTest {
     fixture.runForSeconds(2);
 
     assertThat(getDelivery("gateway-0").getStatistics(GROUP_ID).lateCount()).isOne();
+  }
+
+  @Test
+  void countsTheCyclesThatWereMissedWhileRepliesWereLost() {
+    checkLateCountAfterOutage((_, receiver, _) -> !receiver.equals("client"));
+  }
+
+  /** The client's transport stays writable, as a dead connection does until its timeout. */
+  @Test
+  @ExpectedToFail("Bug 241: a late report that was written to a dead connection is not repeated")
+  void countsTheCyclesThatWereMissedOnADeadConnection() {
+    checkLateCountAfterOutage(
+        (sender, receiver, _) -> !sender.equals("client") && !receiver.equals("client"));
+  }
+
+  private void checkLateCountAfterOutage(SimulatedNetwork.Filter outage) {
+    fixture.runForSeconds(1);
+    Runnable removeFilter = fixture.simulation.getNetwork().addFilter(outage);
+    fixture.runForSeconds(2);
+    removeFilter.run();
+    fixture.runForSeconds(5);
+    long missedCount =
+        fixture.drainResults().stream()
+            .filter(result -> result.status() != CycleStatus.ON_TIME)
+            .count();
+    fixture.runForSeconds(10);
+
+    assertThat(missedCount).isPositive();
+    assertThat(getDelivery("gateway-0").getStatistics(GROUP_ID).lateCount()).isEqualTo(missedCount);
   }
 
   @Test

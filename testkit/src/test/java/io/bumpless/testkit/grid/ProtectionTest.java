@@ -7,6 +7,10 @@ import static io.bumpless.testkit.Payloads.encodeLongs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.WritableBytes;
 import io.bumpless.testkit.ComponentHarness;
 import io.bumpless.testkit.TestDefinition;
 import java.nio.ByteBuffer;
@@ -267,6 +271,49 @@ class ProtectionTest {
     try (ComponentHarness harness = new ComponentHarness(definition)) {
       assertThat(decodeDoubles(harness.step(payload)))
           .isEqualTo(new double[] {Double.NaN, 0.25, 0.5, 0, 1, 1, 0, 0, 0.25, 0, 2});
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 192: setDouble replaces a quality marker with the canonical NaN")
+  void aggregatorFlagsTheSecondPmuOfARowThatWasCopiedAsDoubles() {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("phasor-aggregator")
+            .setParameter("columns", List.of(3, 8))
+            .setParameter("bases", List.of(120, 120))
+            .setParameter("quality_column", 0);
+    // The adapter's payload for a good PMU and one in test mode.
+    byte[] payload =
+        ByteBuffer.allocate(11 * Double.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(encodeDoubles(0, 50, 0, 0, 120, 1, 50, 0, 0, 60))
+            .putLong(0x7ffb51000050000aL)
+            .array();
+    double[] expectedFrame = {Double.NaN, Double.NaN, 1, 0, 0, 0.5, 0, 1};
+    try (ComponentHarness copier = new ComponentHarness(TestDefinition.of(new RowCopierType()));
+        ComponentHarness aggregator = new ComponentHarness(definition)) {
+      assertThat(decodeDoubles(aggregator.step(payload))).as("original").isEqualTo(expectedFrame);
+      assertThat(decodeDoubles(aggregator.step(copier.step(payload))))
+          .as("copy")
+          .isEqualTo(expectedFrame);
+    }
+  }
+
+  private static final class RowCopierType implements ComponentType {
+    @Override
+    public String getName() {
+      return "row-copier";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      return step -> {
+        int sizeBytes = step.getInput(0).getSizeBytes();
+        WritableBytes copy = step.getOutput().allocate(sizeBytes);
+        for (int offset = 0; offset < sizeBytes; offset += Double.BYTES) {
+          copy.setDouble(offset, step.getInput(0).getDouble(offset));
+        }
+      };
     }
   }
 
