@@ -10,7 +10,6 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
-import io.bumpless.stream.FrameLog;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
 import java.io.IOException;
@@ -40,6 +39,7 @@ public final class OutputRecorder {
   private final StreamHub hub;
   private final Environment environment;
   private final OutputSpill spill;
+  private final Recording.Services services;
   private final OutputJournal journal;
   private final OutputJournal.Entry entry = new OutputJournal.Entry();
   private final Map<Integer, Recording> recordingsByStream = new HashMap<>();
@@ -51,13 +51,18 @@ public final class OutputRecorder {
   private final Map<Integer, List<Writer>> inputWritersByStream = new HashMap<>();
 
   private final Map<String, Boolean> isWorkerByNode = new HashMap<>();
-  private final FrameBuilder builder = new FrameBuilder();
   private final Frame view = new Frame();
 
   OutputRecorder(StreamHub hub, Environment environment) {
     this.hub = hub;
     this.environment = environment;
     spill = new OutputSpill(environment);
+    services =
+        new Recording.Services(
+            spill,
+            new OutputBuffer(OutputBuffer.MAX_CHUNK_COUNT),
+            new FrameBuilder(),
+            this::getMaxFrameBytes);
     journal = new OutputJournal(environment);
   }
 
@@ -117,11 +122,12 @@ public final class OutputRecorder {
 
   private Writer openWriter(int streamId, long generation, boolean isRecomputing) {
     Recording recording =
-        recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation));
+        recordingsByStream.computeIfAbsent(streamId, _ -> new Recording(services, generation));
     if (isRecomputing) {
       return new Writer(
           streamId,
-          recomputationsByStream.computeIfAbsent(streamId, _ -> new Recording(spill, generation)),
+          recomputationsByStream.computeIfAbsent(
+              streamId, _ -> new Recording(services, generation)),
           generation,
           recording);
     }
@@ -160,7 +166,7 @@ public final class OutputRecorder {
     return recorded == null || recorded.isEmpty() || recomputed == null
         ? ReplicaReport.Reproduction.NONE
         : new ReplicaReport.Reproduction(
-            recorded.frames.getEndTick(), recomputed.unreproducedTick, recomputed.unreproducedHash);
+            recorded.getEndTick(), recomputed.unreproducedTick, recomputed.unreproducedHash);
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchOutput request) {
@@ -185,36 +191,28 @@ public final class OutputRecorder {
     Recording recording =
         openWriter(loaded.streamId, loaded.generation, loaded.isRecomputed).recording;
     if (loaded.isFirst
-        || loaded.tick < recording.getFirstTick()
-        || (loaded.tick > recording.frames.getEndTick()
-            && loaded.generation != recording.generation)) {
+        || (loaded.tick < recording.getEndTick() && loaded.tick < recording.getFirstTick())
+        || (loaded.tick > recording.getEndTick() && loaded.generation != recording.generation)) {
       recording.isCollected = !loaded.isRecomputed && loaded.generation != recording.generation;
       recording.restartAt(loaded.generation, loaded.tick);
-    } else if (loaded.tick > recording.frames.getEndTick()) {
+    } else if (loaded.tick > recording.getEndTick()) {
       recording.continueAt(loaded.tick);
-    } else if (loaded.tick < recording.frames.getEndTick()) {
+    } else if (loaded.tick < recording.getEndTick()) {
       recording.discardFrom(loaded.tick);
     }
     recording.generation = loaded.generation;
-    appendOutput(recording, loaded);
+    recording.appendOutput(loaded);
   }
 
-  private void appendOutput(Recording recording, OutputJournal.Entry output) {
+  private int getMaxFrameBytes() {
     int recordingCount = recordingsByStream.size() + recomputationsByStream.size();
-    int maxBytes = Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingCount + 1));
-    while (recording.frames.getSizeBytes() > maxBytes) {
-      recording.spillOldestFrame();
-    }
-    builder.startFrame(output.tick, output.endTick, 0, 1);
-    builder.addValue(output.value, output.checksum, 0);
-    recording.frames.appendFrame(builder.getFrame());
+    return Math.min(MAX_STREAM_BYTES, MAX_TOTAL_BYTES / (recordingCount + 1));
   }
 
   /** Records one stream. Within a generation, the first output of each tick counts. */
   public final class Writer {
     private final int streamId;
     private final Recording recording;
-    private final FrameLog frames;
     private final long generation;
 
     /** What a recomputation is compared with; null outside one. */
@@ -228,7 +226,6 @@ public final class OutputRecorder {
       this.streamId = streamId;
       this.original = original;
       this.recording = recording;
-      this.frames = recording.frames;
       this.generation = generation;
     }
 
@@ -258,9 +255,9 @@ public final class OutputRecorder {
     /** Records this worker's own step. A replay after a gap is no evidence of the first run. */
     public void recordStep(
         Frame frame, int slot, int inputChecksum, boolean isLive, Replica replica) {
-      if ((isLive || original != null || frame.getTick() <= frames.getEndTick())
+      if ((isLive || original != null || frame.getTick() <= recording.getEndTick())
           && seekTo(frame.getTick())
-          && frame.getEndTick() > frames.getEndTick()) {
+          && frame.getEndTick() > recording.getEndTick()) {
         appendSlot(frame, slot, inputChecksum, replica.getPlan().cutTick());
         if (original != null
             && compareStep(original, frame, slot, inputChecksum, replica)
@@ -278,7 +275,7 @@ public final class OutputRecorder {
     public void recordInputs(Subscription subscription, int slot, long firstTick, long cutTick) {
       nextTick = firstTick;
       if (subscription.getEndTick() <= firstTick
-          || (firstTick > frames.getEndTick() && hasLaggingWriter())) {
+          || (firstTick > recording.getEndTick() && hasLaggingWriter())) {
         return;
       }
       if (generation == recording.generation
@@ -287,7 +284,7 @@ public final class OutputRecorder {
         recording.continueAt(firstTick);
       }
       if (seekTo(firstTick)) {
-        while (subscription.readFrame(frames.getEndTick(), view)) {
+        while (subscription.readFrame(recording.getEndTick(), view)) {
           appendSlot(view, slot, view.getChecksum(slot), cutTick);
         }
       }
@@ -302,7 +299,8 @@ public final class OutputRecorder {
     private boolean hasLaggingWriter() {
       return inputWritersByStream.getOrDefault(streamId, List.of()).stream()
           .anyMatch(
-              writer -> writer.generation == generation && writer.nextTick <= frames.getEndTick());
+              writer ->
+                  writer.generation == generation && writer.nextTick <= recording.getEndTick());
     }
 
     /** Returns null unless the replay has reproduced {@code recorded} from the cut to this step. */
@@ -335,7 +333,7 @@ public final class OutputRecorder {
       }
       if (generation > recording.generation) {
         recording.restartAt(generation, tick);
-      } else if (tick > frames.getEndTick()) {
+      } else if (tick > recording.getEndTick()) {
         recording.continueAt(tick);
       }
       return true;
@@ -346,13 +344,13 @@ public final class OutputRecorder {
       frame.readValue(slot, entry.value);
       entry.streamId = streamId;
       entry.generation = generation;
-      entry.tick = frames.getEndTick();
+      entry.tick = recording.getEndTick();
       entry.endTick = frame.getEndTick();
       entry.checksum = checksum;
       entry.isRecomputed = original != null;
       entry.isFirst = recording.isEmpty();
       journal.appendEntry(entry);
-      appendOutput(recording, entry);
+      recording.appendOutput(entry);
     }
   }
 }

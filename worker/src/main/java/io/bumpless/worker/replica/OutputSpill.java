@@ -24,8 +24,9 @@ final class OutputSpill {
   private static final String FILE_PREFIX = "spilled-outputs-";
   private static final int FILE_BYTES = 4 << 20;
 
-  /** Bounds the memory if the disk is slower than the outputs. */
-  private static final int MAX_UNWRITTEN_FILE_COUNT = 4;
+  /** Bounds the memory if the disk is slow. The whole {@link OutputBuffer} can arrive at once. */
+  private static final int MAX_UNWRITTEN_FILE_COUNT =
+      4 + OutputBuffer.MAX_CHUNK_COUNT * OutputBuffer.CHUNK_PAYLOAD_BYTES / FILE_BYTES;
 
   /** Bounds the disk use while no cut completes. */
   private static final int MAX_FILE_COUNT = 256;

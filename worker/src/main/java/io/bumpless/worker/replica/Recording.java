@@ -5,6 +5,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.RecordedOutputs.Output;
 import io.bumpless.stream.Frame;
+import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.FrameLog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,11 +16,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
- * The recorded outputs of one stream: the spilled ones, and then those in memory. In place of its
- * checksum, the frame of a worker's own step has that of the step's inputs. The spilled outputs
- * have a gap wherever the replica has copied a newer state.
+ * The recorded outputs of one stream: the spilled ones, those in its own frames, and then those in
+ * the {@link OutputBuffer}, which every read first moves to the frames. In place of its checksum,
+ * the frame of a worker's own step has that of the step's inputs. The spilled outputs have a gap
+ * wherever the replica has copied a newer state.
  */
 final class Recording {
   static final long NO_TICK = -1;
@@ -37,7 +40,10 @@ final class Recording {
     CONTRADICTED
   }
 
-  final FrameLog frames = new FrameLog();
+  /** What the recordings of a worker share. {@code maxFrameBytes} is the memory of each. */
+  record Services(
+      OutputSpill spill, OutputBuffer buffer, FrameBuilder builder, IntSupplier maxFrameBytes) {}
+
   long generation;
 
   /** The first tick since the last restart or gap, which may have been discarded since. */
@@ -58,7 +64,18 @@ final class Recording {
   /** True if a resolution may reference the outputs, so that they must outlast a restart. */
   boolean isCollected;
 
+  private long endTick;
+
+  /** The argument of the last {@link #discardBefore}, which applies to the buffered outputs too. */
+  private long discardTick;
+
+  /** The outputs in the buffer after the first position and up to the second are this one's. */
+  private long movedPosition = OutputBuffer.NO_POSITION;
+
+  private long newestPosition = OutputBuffer.NO_POSITION;
+  private final Services services;
   private final OutputSpill spill;
+  private final FrameLog frames = new FrameLog();
 
   /** By first tick. They end by the first tick of {@link #frames}. */
   private final NavigableMap<Long, Spilled> spilled = new TreeMap<>();
@@ -69,22 +86,32 @@ final class Recording {
   /** The last result of {@link #copyOutputs} since the restart. Each status repeats it. */
   private List<RecordedOutputs> report = List.of();
 
-  Recording(OutputSpill spill, long generation) {
-    this.spill = spill;
+  Recording(Services services, long generation) {
+    this.services = services;
+    this.spill = services.spill();
     this.generation = generation;
   }
 
+  long getEndTick() {
+    return endTick;
+  }
+
   long getFirstTick() {
+    moveBufferedOutputs();
     return spilled.isEmpty() ? frames.getFirstTick() : spilled.firstKey();
   }
 
   boolean isEmpty() {
-    return getFirstTick() == frames.getEndTick();
+    return hasBufferedOutputs() ? endTick <= discardTick : getFirstTick() == endTick;
   }
 
   boolean hasOutput(long tick) {
+    if (tick >= endTick) {
+      return false;
+    }
+    moveBufferedOutputs();
     if (tick >= frames.getFirstTick()) {
-      return tick < frames.getEndTick();
+      return true;
     }
     Map.Entry<Long, Spilled> floor = spilled.floorEntry(tick);
     return floor != null && tick < floor.getValue().entry().output().endTick();
@@ -98,6 +125,7 @@ final class Recording {
     if (isEmpty()) {
       return List.of();
     }
+    moveBufferedOutputs();
     isCollected = true;
     if (report.isEmpty() || report.getLast().getEndTick() != frames.getEndTick()) {
       NavigableMap<Long, List<Output>> runs = new TreeMap<>();
@@ -127,6 +155,7 @@ final class Recording {
 
   /** Passes the payload that {@code reference} stands for, or an empty one. */
   void readPayload(long tick, Output reference, Consumer<byte[]> onPayload) {
+    moveBufferedOutputs();
     for (NavigableMap<Long, Spilled> entries : List.of(collected, spilled)) {
       Map.Entry<Long, Spilled> floor = entries.floorEntry(tick);
       if (floor != null && floor.getValue().entry().output().hasSameValue(reference)) {
@@ -163,7 +192,56 @@ final class Recording {
         | 1;
   }
 
-  void spillOldestFrame() {
+  /** Appends {@code output}, which must start at the end tick. */
+  void appendOutput(OutputJournal.Entry output) {
+    if (output.value.length() <= OutputBuffer.MAX_PAYLOAD_BYTES && output.endTick > discardTick) {
+      services.buffer().reserveOutput(output.value.length());
+      newestPosition =
+          services
+              .buffer()
+              .appendOutput(
+                  this, hasBufferedOutputs() ? newestPosition : OutputBuffer.NO_POSITION, output);
+    } else {
+      moveBufferedOutputs();
+      storeOutput(output.tick, output.endTick, output.value, output.checksum);
+    }
+    endTick = output.endTick;
+  }
+
+  boolean needsBufferedOutput(long position, long outputEndTick) {
+    return position > movedPosition && outputEndTick > discardTick;
+  }
+
+  /** Appends to the frames. Only discarded outputs may lie between them and {@code tick}. */
+  void storeOutput(long tick, long outputEndTick, Value value, int checksum) {
+    if (tick > frames.getEndTick()) {
+      frames.restartAt(tick);
+    }
+    int maxBytes = services.maxFrameBytes().getAsInt();
+    while (frames.getSizeBytes() > maxBytes) {
+      spillOldestFrame();
+    }
+    FrameBuilder builder = services.builder();
+    builder.startFrame(tick, outputEndTick, 0, 1);
+    builder.addValue(value, checksum, 0);
+    frames.appendFrame(builder.getFrame());
+  }
+
+  private boolean hasBufferedOutputs() {
+    return newestPosition > movedPosition;
+  }
+
+  private void moveBufferedOutputs() {
+    if (hasBufferedOutputs()) {
+      services.buffer().moveOutputs(newestPosition);
+      movedPosition = newestPosition;
+      if (frames.getEndTick() < endTick) {
+        frames.restartAt(endTick);
+      }
+    }
+  }
+
+  private void spillOldestFrame() {
     long tick = frames.getFirstTick();
     spilled.put(tick, new Spilled(spill.addOutput(copyOutput(tick)), findChecksum(tick)));
     frames.discardOldestFrame();
@@ -174,6 +252,7 @@ final class Recording {
 
   /** Discards the outputs from {@code tick} on, which must precede the end. */
   void discardFrom(long tick) {
+    moveBufferedOutputs();
     while (!spilled.isEmpty() && spilled.lastKey() >= tick) {
       spill.releaseEntry(spilled.pollLastEntry().getValue().entry());
     }
@@ -184,12 +263,14 @@ final class Recording {
           new Spilled(last.getValue().entry().withEndTick(tick), last.getValue().checksum()));
     }
     frames.discardFrom(tick);
+    endTick = tick;
     startTick = Math.min(startTick, tick);
     report = List.of();
   }
 
   /** Discards the outputs beyond the first gap after {@code tick}. */
   void discardFromGap(long tick) {
+    moveBufferedOutputs();
     while (tick < frames.getFirstTick() && hasOutput(tick)) {
       tick = findOutput(tick).endTick();
     }
@@ -201,9 +282,16 @@ final class Recording {
 
   /** Discards the outputs that end at or before {@code tick}. */
   void discardBefore(long tick) {
-    frames.discardBefore(tick);
-    releaseEntries(spilled, tick);
-    releaseEntries(collected, tick);
+    if (tick < discardTick) {
+      // The buffered outputs that were discarded must stay so.
+      moveBufferedOutputs();
+    }
+    if (tick != discardTick || !hasBufferedOutputs()) {
+      discardTick = tick;
+      frames.discardBefore(tick);
+      releaseEntries(spilled, tick);
+      releaseEntries(collected, tick);
+    }
   }
 
   /** Continues at {@code tick}, and keeps the earlier outputs unless they may be wrong. */
@@ -221,6 +309,7 @@ final class Recording {
     }
     verifiedEndTick = NO_TICK;
     startTick = tick;
+    endTick = tick;
     frames.restartAt(tick);
   }
 
@@ -229,6 +318,7 @@ final class Recording {
     if (!isCollected) {
       return;
     }
+    moveBufferedOutputs();
     NavigableMap<Long, Spilled> tail = spilled.tailMap(firstTick, true);
     for (long tick = Math.max(firstTick, frames.getFirstTick()); tick < frames.getEndTick(); ) {
       Output output = copyOutput(tick);
@@ -244,6 +334,7 @@ final class Recording {
 
   void restartAt(long newGeneration, long tick) {
     keepCollectedOutputs(0);
+    movedPosition = newestPosition;
     releaseEntries(spilled, Long.MAX_VALUE);
     report = List.of();
     isCollected = false;
@@ -253,6 +344,7 @@ final class Recording {
     unreproducedTick = 0;
     generation = newGeneration;
     startTick = tick;
+    endTick = tick;
     frames.restartAt(tick);
   }
 
@@ -267,6 +359,9 @@ final class Recording {
   /** Frees all outputs, and makes every writer outdated. */
   void close() {
     discardBefore(Long.MAX_VALUE);
+    // The buffer refers to this recording until it reuses its chunks.
+    frames.trimCapacity();
+    report = List.of();
     generation = Long.MAX_VALUE;
   }
 
@@ -278,6 +373,7 @@ final class Recording {
   }
 
   private Output findOutput(long tick) {
+    moveBufferedOutputs();
     return tick >= frames.getFirstTick()
         ? copyOutput(tick)
         : spilled.floorEntry(tick).getValue().entry().output();

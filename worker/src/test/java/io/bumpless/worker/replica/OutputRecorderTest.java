@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.FrameLog;
@@ -16,11 +14,8 @@ import io.bumpless.stream.RouteIndex;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two fragments of one worker read a stream at different ticks. */
 class OutputRecorderTest {
@@ -29,25 +24,15 @@ class OutputRecorderTest {
   private static final long END_TICK = 500;
   private static final long AHEAD_TICK = 490;
 
-  private final Simulation simulation = new Simulation(1);
   private final StreamHub hub;
   private final OutputRecorder recorder;
 
   OutputRecorderTest() {
-    List<Environment> environments = new ArrayList<>();
-    simulation
-        .addNode(
-            "worker",
-            environment -> {
-              environments.add(environment);
-              return new IdleRole();
-            })
-        .start();
-    simulation.runFor(Duration.ofMillis(1));
-    hub = new StreamHub(environments.getFirst(), null);
+    Environment environment = IdleNode.startWorker(new Simulation(1));
+    hub = new StreamHub(environment, null);
     hub.setRoutes(
         new RouteIndex(List.of(StreamRoute.createUnvoted(List.of("worker"), List.of(STREAM_ID)))));
-    recorder = new OutputRecorder(hub, environments.getFirst());
+    recorder = new OutputRecorder(hub, environment);
     FrameLog frames = new FrameLog();
     frames.restartAt(CUT_TICK + 1);
     FrameBuilder builder = new FrameBuilder();
@@ -93,8 +78,6 @@ class OutputRecorderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 252: each output beyond a stream's share of the memory becomes several objects")
   void recordsSmallOutputsBeyondTheMemoryLimitWithoutAnObjectEach() {
     // This many streams leave each a few bytes.
     for (int streamId = 1_000; streamId < 101_000; streamId++) {
@@ -139,19 +122,6 @@ class OutputRecorderTest {
         writer.recordInputs(subscription, 0, nextTick, CUT_TICK);
         nextTick = Math.min(endTick, subscription.getEndTick());
       }
-    }
-  }
-
-  private static final class IdleRole implements Role {
-    @Override
-    public void start() {}
-
-    @Override
-    public void handleMessage(String sender, Message message) {}
-
-    @Override
-    public boolean finishTurn() {
-      return false;
     }
   }
 }
