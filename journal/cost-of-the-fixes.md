@@ -30,4 +30,5 @@ The variants of d38078ff were patched, and ran side by side on an otherwise idle
 | Without any recording | 1.72, 1.56 | 1.02, 0.95 |
 
 So the recorded outputs of [bugs 1](bug-1-delivered-ticks-failed.md) to [3](bug-3-state-lost-rewrites-ticks.md) are nearly the whole cost, about 6 µs per step, and no single part dominates. They were kept, because without them
-delivered ticks are lost. On two cores, this load is now late without any fault, where `3c718a5` is on time. One log for all streams of a worker would touch less memory per step; it was not tried.
+delivered ticks are lost. With the shared buffer of [bug 252](bug-252-recorded-outputs-lengthen-pauses.md), the same measurement gave 1.63 and 1.72 cores, against 1.24 and 1.28 for `3c718a5`: a third more. The thread that writes the journal takes 0.11 of that.
+Writing less often would lose more delivered ticks when all recording workers are killed at once, so it was not done. On two cores, this load is now late without any fault.
