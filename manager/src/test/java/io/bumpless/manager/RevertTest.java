@@ -14,7 +14,8 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RevertTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -64,22 +65,39 @@ class RevertTest {
     assertThat(cluster.getComponent("filter-0").spec().definition().version()).isEqualTo("1");
   }
 
-  @Test
-  @ExpectedToFail("Bug 223: only the reset_count of two built-in dispatchers is compared")
-  void increasesNoResetCountOfADispatcherFromAJar() {
+  /** A count that the JAR's version has and the built-in type rejects is not carried over. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, true, breaker-dispatcher, , ",
+    "false, true, custom-dispatcher, 1, 1",
+    "false, true, custom-dispatcher, none, 2",
+    "false, false, probe, , 2",
+    "true, false, breaker-dispatcher, , 0",
+    "true, true, breaker-dispatcher, 1, 1"
+  })
+  void increasesNoResetCountOfADispatcherFromAJar(
+      boolean isOldInJar,
+      boolean isNewInJar,
+      String newType,
+      String newCount,
+      String expectedCount) {
     String sha256 = Sha256.computeHex(new byte[1]);
     cluster.awaitResult(cluster.service.storeArtifact(sha256, new byte[1]));
     filter.type = "breaker-dispatcher";
-    filter.params.put("reset_count", "1");
+    filter.artifactSha256 = isOldInJar ? sha256 : null;
+    filter.params.put("reset_count", "2");
     cluster.applyChange("dispatcher");
-    filter.artifactSha256 = sha256;
-    filter.params.clear();
-    cluster.applyChange("jar");
+    filter.type = newType;
+    filter.version = "2";
+    filter.artifactSha256 = isNewInJar ? sha256 : null;
+    filter.params.compute("reset_count", (_, _) -> newCount);
+    cluster.applyChange("replacement");
 
-    cluster.submitRevert("undo", "jar", false);
+    cluster.submitRevert("undo", "replacement", false);
     cluster.awaitState("undo", ChangeState.APPLIED);
 
-    assertThat(cluster.getComponent("filter-0").spec().definition().params()).isEmpty();
+    assertThat(cluster.getComponent("filter-0").spec().definition().params().get("reset_count"))
+        .isEqualTo(expectedCount);
   }
 
   @Test

@@ -33,24 +33,38 @@ public final class ResetCounts {
 
   private static ComponentSpec removeIncrease(
       @Nullable ComponentSpec running, ComponentSpec reverted) {
-    if (running == null
-        || !isDispatcher(running.definition())
-        || !isDispatcher(reverted.definition())
-        || parseCount(reverted).compareTo(parseCount(running)) <= 0) {
+    if (running == null || !canShareLatch(running.definition(), reverted.definition())) {
+      return reverted;
+    }
+    Integer runningCount = parseCount(running);
+    Integer revertedCount = parseCount(reverted);
+    if (runningCount == null || revertedCount == null || revertedCount <= runningCount) {
       return reverted;
     }
     SortedMap<String, String> params = new TreeMap<>(reverted.definition().params());
-    params.compute(PARAMETER, (_, _) -> running.definition().params().get(PARAMETER));
+    // A type from a JAR may have no default, or another one.
+    String defaultCount = reverted.definition().artifactSha256() == null ? null : "0";
+    params.compute(
+        PARAMETER, (_, _) -> running.definition().params().getOrDefault(PARAMETER, defaultCount));
     return new ComponentSpec(
         reverted.definition().withParams(params), reverted.replicas(), reverted.nodes());
   }
 
-  private static boolean isDispatcher(ComponentDefinition definition) {
-    return definition.artifactSha256() == null && definition.type().equals(TYPE);
+  /** A type from a JAR can exchange its state with a dispatcher, whatever its name. */
+  private static boolean canShareLatch(ComponentDefinition first, ComponentDefinition second) {
+    return first.type().equals(TYPE)
+        ? second.type().equals(TYPE) || second.artifactSha256() != null
+        : second.type().equals(TYPE) && first.artifactSha256() != null;
   }
 
-  /** Both counts come from applied networks, whose components have accepted them. */
-  private static BigDecimal parseCount(ComponentSpec spec) {
-    return new BigDecimal(spec.definition().params().getOrDefault(PARAMETER, "0"));
+  /** Returns null for a value that only a type from a JAR can have accepted. */
+  private static @Nullable Integer parseCount(ComponentSpec spec) {
+    try {
+      int count =
+          new BigDecimal(spec.definition().params().getOrDefault(PARAMETER, "0")).intValueExact();
+      return count < 0 ? null : count;
+    } catch (NumberFormatException | ArithmeticException _) {
+      return null;
+    }
   }
 }
