@@ -13,10 +13,9 @@ record ManagerMajority(
         activeManagers.stream().filter(manager -> !manager.equals(node)).toList();
     boolean hasCandidate =
         remaining.stream()
-            .map(candidate -> brokenLinks.getOrDefault(candidate, List.of()))
             .anyMatch(
-                unreachable ->
-                    remaining.stream().filter(voter -> !unreachable.contains(voter)).count()
+                candidate ->
+                    remaining.stream().filter(voter -> areLinked(candidate, voter)).count()
                         > managers.size() / 2);
     if (hasCandidate || !managers.contains(node)) {
       return Optional.empty();
@@ -26,5 +25,11 @@ record ManagerMajority(
             + (remaining.size() > managers.size() / 2
                 ? ": " + String.join(", ", remaining) + " cannot reach each other"
                 : ""));
+  }
+
+  /** Either may have the more recent log, and then has to request the other's vote. */
+  private boolean areLinked(String first, String second) {
+    return !brokenLinks.getOrDefault(first, List.of()).contains(second)
+        && !brokenLinks.getOrDefault(second, List.of()).contains(first);
   }
 }

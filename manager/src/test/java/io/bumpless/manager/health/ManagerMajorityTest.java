@@ -22,6 +22,14 @@ class ManagerMajorityTest {
   }
 
   @Test
+  void leaderMayNotStopIfOneFollowerCannotRequestTheVoteOfTheOther() {
+    var majority = new ManagerMajority(MANAGERS, MANAGERS, Map.of("b", List.of("c")));
+
+    assertThat(majority.findStopRefusal("a")).isPresent();
+    assertThat(majority.findStopRefusal("b")).isEmpty();
+  }
+
+  @Test
   void onlyAnInactiveManagerMayStopWhileItIsInactive() {
     var majority = new ManagerMajority(MANAGERS, List.of("a", "b"), Map.of());
 

@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Detects the end of a partition. gRPC keeps a connection whose packets are dropped, and TCP then
- * waits up to two minutes between retransmissions. The kernel of a peer that is merely slow still
- * accepts a probe, so its connections are left alone.
+ * Detects the start and the end of a partition on the Raft port. gRPC keeps a connection whose
+ * packets are dropped, and TCP then waits up to two minutes between retransmissions. The kernel of
+ * a peer that is merely slow still accepts a probe, so its connections are left alone.
  */
 final class PeerProber implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 500;
@@ -22,6 +22,7 @@ final class PeerProber implements AutoCloseable {
   private final Function<String, InetSocketAddress> addressResolver;
   private final Consumer<String> onReachableAgain;
   private final Set<String> probedPeers = ConcurrentHashMap.newKeySet();
+  private final Set<String> unreachablePeers = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
   /** Both functions may block. */
@@ -38,18 +39,22 @@ final class PeerProber implements AutoCloseable {
     }
   }
 
+  /** Returns true if the last probe of {@code peer} has failed. */
+  boolean isUnreachable(String peer) {
+    return unreachablePeers.contains(peer);
+  }
+
   @Override
   public void close() {
     isClosed = true;
   }
 
   private void probePeer(String peer) {
-    boolean wasUnreachable = false;
     while (!isClosed && !isReachable(peer)) {
-      wasUnreachable = true;
+      unreachablePeers.add(peer);
       LockSupport.parkNanos(RETRY_INTERVAL_NS);
     }
-    if (wasUnreachable && !isClosed) {
+    if (unreachablePeers.remove(peer) && !isClosed) {
       onReachableAgain.accept(peer);
     }
     LockSupport.parkNanos(REACHABLE_INTERVAL_NS);

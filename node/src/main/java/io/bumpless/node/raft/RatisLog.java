@@ -88,12 +88,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     imageServer = new ImageServer(environment);
     transfer =
         new LeadershipTransfer(environment.transport(), getPeerNames(), this::transferLeadership);
-    links = new ManagerLinks(environment.transport(), getPeerNames());
     peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
     prober =
         new PeerProber(
             peerResolver::resolvePeer,
             name -> reconnectPeers(List.of(this.cluster.getMember(name))));
+    links = new ManagerLinks(environment.transport(), prober, getPeerNames());
   }
 
   @Override
@@ -379,13 +379,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
+  /** A follower hears only from its leader, so it probes all other managers continuously. */
   private void probeSilentPeers() {
-    String leader = reportedLeadership.leader();
-    if (server != null && !isClosed && (leader == null || leader.equals(environment.nodeName()))) {
+    if (server != null && !isClosed) {
       List<String> activeVoters = getActiveVoters();
-      cluster.getMembers(NodeRole.MANAGER).stream()
-          .map(Member::name)
-          .filter(name -> !activeVoters.contains(name))
+      getPeerNames().stream()
+          .filter(name -> !activeVoters.contains(name) && !name.equals(reportedLeadership.leader()))
           .forEach(prober::startProbing);
     }
   }
