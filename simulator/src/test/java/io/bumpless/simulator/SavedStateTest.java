@@ -33,7 +33,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Exports, imports and restore points on the production roles, against the sequential interpreter.
@@ -155,14 +154,16 @@ class SavedStateTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 233: a change waits for an upload that has ended")
   void endsAChangeWhoseImportWasNeverUploadedBeforeItsTimeout() {
     StateImport request = new StateImport(1_000_000, startAndExport(NETWORK).length, 0);
     fixture.callStateService(service -> service.startImport("operator", request));
 
     ChangeStatus change = fixture.applyNetwork(NETWORK, Map.of(COMPONENT, request.id()), false);
 
-    assertThat(change.reason()).contains("saved state").doesNotContain("timed out");
+    assertThat(change.state()).isEqualTo(ChangeState.ROLLED_BACK);
+    assertThat(change.reason())
+        .isEqualTo(
+            "the saved state of " + COMPONENT + " is on no worker: its upload has not completed");
   }
 
   @Test

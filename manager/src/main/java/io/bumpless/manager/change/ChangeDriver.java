@@ -326,7 +326,8 @@ final class ChangeDriver {
   private void checkPreparation(Layout layout) {
     Transition transition = getTransition();
     Preparation preparation = new Preparation(layout, transition, context.monitor().observe());
-    Optional<String> failure = preparation.findFailure();
+    Optional<String> failure =
+        preparation.findFailure(worker -> context.monitor().hasReportedSince(worker, stateStartNs));
 
     if (failure.isPresent()) {
       abort(failure.get());

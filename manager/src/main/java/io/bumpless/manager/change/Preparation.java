@@ -2,6 +2,7 @@ package io.bumpless.manager.change;
 
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.SavedStateLayout;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,8 +47,12 @@ public final class Preparation {
     differingStreamIds.retainAll(rehearsedStreamIds);
   }
 
-  /** Returns why the change must be rolled back, if it must. */
-  Optional<String> findFailure() {
+  /**
+   * Returns why the change must be rolled back, if it must.
+   *
+   * @param hasRecentStatus accepts the workers whose status is later than the change's submission
+   */
+  Optional<String> findFailure(Predicate<String> hasRecentStatus) {
     for (Map.Entry<String, WorkerReport.Status> worker : observation.workers().entrySet()) {
       for (WorkerReport.Failure failure : worker.getValue().failures()) {
         if (failure.epoch() == transition.epoch()) {
@@ -56,15 +62,28 @@ public final class Preparation {
       }
     }
     return findFirst(differingStreamIds, streamId -> collectDigests(streamId).findFailure())
-        .or(() -> findFirst(getTargetsByStream().keySet(), this::findLostOrigin));
+        .or(
+            () ->
+                findFirst(
+                    getTargetsByStream().keySet(),
+                    streamId -> findMissingOrigin(streamId, hasRecentStatus)));
   }
 
-  private Optional<String> findLostOrigin(int streamId) {
-    TransferMessage.Selector origin = layout.getSavedStates().findOrigin(streamId);
-    return origin != null
-            && layout.getOverlap().getComponent(streamId).creationEpoch() == transition.epoch()
-            && layout.getSavedStates().isLost(SavedStateId.ofSelector(origin), observation)
-        ? Optional.of("the saved state of " + getName(streamId) + " is lost: no worker has a copy")
+  private Optional<String> findMissingOrigin(int streamId, Predicate<String> hasRecentStatus) {
+    SavedStateLayout saved = layout.getSavedStates();
+    TransferMessage.Selector origin = saved.findOrigin(streamId);
+    if (origin == null
+        || layout.getOverlap().getComponent(streamId).creationEpoch() != transition.epoch()) {
+      return Optional.empty();
+    }
+    SavedStateId id = SavedStateId.ofSelector(origin);
+    String subject = "the saved state of " + getName(streamId);
+    if (saved.isLost(id, observation)) {
+      return Optional.of(subject + " is lost: no worker has a copy");
+    }
+    return saved.isIncompleteImport(id, observation)
+            && saved.getHolders(id).stream().allMatch(hasRecentStatus)
+        ? Optional.of(subject + " is on no worker: its upload has not completed")
         : Optional.empty();
   }
 

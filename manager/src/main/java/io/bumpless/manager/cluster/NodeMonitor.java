@@ -172,6 +172,12 @@ public final class NodeMonitor {
     return state != null && failures.isUp(state) ? state.clusterRevision : -1;
   }
 
+  /** Returns true if the status of {@code node} answers a poll sent after {@code monotonicNs}. */
+  public boolean hasReportedSince(String node, long monotonicNs) {
+    NodeState state = nodes.get(node);
+    return state != null && state.answeredPollNs > monotonicNs;
+  }
+
   /** Returns a node's wall clock minus this one's, at the middle of its last poll. */
   public long getClockOffsetUs(String node) {
     NodeState state = nodes.get(node);

@@ -92,7 +92,16 @@ public final class SavedStateLayout {
     return entry != null
         && entry.source() == null
         && entry.image().digest() != null
-        && observation.currentNodes().containsAll(getHolders(id))
+        && hasNoCopy(id, observation);
+  }
+
+  /** Returns true if no holder has ever reported the import {@code id}, and all report no copy. */
+  public boolean isIncompleteImport(SavedStateId id, Observation observation) {
+    return !id.isRestorePoint() && findDigest(id) == null && hasNoCopy(id, observation);
+  }
+
+  private boolean hasNoCopy(SavedStateId id, Observation observation) {
+    return observation.currentNodes().containsAll(getHolders(id))
         && observation.listDigests(getHolders(id), id.createSelector(null)).isEmpty();
   }
 
