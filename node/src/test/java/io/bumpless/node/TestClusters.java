@@ -3,26 +3,25 @@ package io.bumpless.node;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.LoopbackAddresses;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 
 /** Creates cluster directories whose managers have free loopback ports. */
 public final class TestClusters {
+  private static final LoopbackAddresses ADDRESSES = new LoopbackAddresses();
+
   private TestClusters() {}
 
+  /** Returns a port on the managers' host that stays free while its listener is closed. */
+  public static synchronized int allocatePort() throws IOException {
+    return ADDRESSES.allocatePort();
+  }
+
   public static ClusterDirectory createCluster(Path path, int managerCount) throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < 3 * managerCount; index++) {
-      sockets.add(new ServerSocket(0, 1, loopback));
-    }
-    Iterator<Integer> ports = sockets.stream().map(ServerSocket::getLocalPort).iterator();
     List<Member> members = new ArrayList<>();
     for (int index = 0; index < managerCount; index++) {
       members.add(
@@ -31,16 +30,13 @@ public final class TestClusters {
               NodeRole.MANAGER,
               "zone-" + index,
               0,
-              loopback.getHostAddress(),
-              ports.next(),
-              ports.next(),
-              ports.next()));
+              ADDRESSES.getNodeHost(),
+              allocatePort(),
+              allocatePort(),
+              allocatePort()));
     }
     ClusterDirectory directory = new ClusterDirectory(path);
     directory.createCluster(new Cluster(members, List.of()));
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
     return directory;
   }
 }

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.bumpless.model.NodeRole;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.LoopbackAddresses;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

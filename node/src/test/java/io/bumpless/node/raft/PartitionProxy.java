@@ -1,8 +1,8 @@
 package io.bumpless.node.raft;
 
+import io.bumpless.node.TestClusters;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -15,16 +15,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * carries data again, which models a TCP retransmission timeout that has backed off to minutes.
  */
 final class PartitionProxy implements Closeable {
-  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
-
+  private final String host;
   private final int targetPort;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private ServerSocket listener;
   private volatile Duration replyDelay = Duration.ZERO;
 
-  PartitionProxy(int targetPort) throws IOException {
+  PartitionProxy(String host, int targetPort) throws IOException {
+    this.host = host;
     this.targetPort = targetPort;
-    listener = startListener(0);
+    listener = startListener(TestClusters.allocatePort());
   }
 
   int getPort() {
@@ -53,7 +53,7 @@ final class PartitionProxy implements Closeable {
 
   private ServerSocket startListener(int port) throws IOException {
     ServerSocket server = new ServerSocket();
-    server.bind(new InetSocketAddress(LOOPBACK, port));
+    server.bind(new InetSocketAddress(host, port));
     Thread.startVirtualThread(() -> acceptConnections(server));
     return server;
   }
@@ -64,7 +64,7 @@ final class PartitionProxy implements Closeable {
         Socket client = server.accept();
         sockets.add(client);
         try {
-          Socket target = new Socket(LOOPBACK, targetPort);
+          Socket target = new Socket(host, targetPort);
           sockets.add(target);
           Thread.startVirtualThread(() -> forwardBytes(client, target, server, false));
           Thread.startVirtualThread(() -> forwardBytes(target, client, server, true));

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RatisLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -377,7 +376,6 @@ class RatisLogTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 228: followers probe each other's node port, but not the Raft port")
   void leaderLearnsOfAFilteredRaftPortBetweenItsFollowers() throws Exception {
     startClusterBehindProxies();
     commitEntries(1, 1);
@@ -398,6 +396,12 @@ class RatisLogTest {
         PARTITION_DURATION,
         () ->
             leader.getBrokenLinks().equals(Map.of(first, List.of(second), second, List.of(first))));
+
+    proxies.get(first + " to " + second).endPartition();
+
+    waitUntil(
+        "only the second follower reports its Raft link",
+        () -> leader.getBrokenLinks().equals(Map.of(first, List.of(), second, List.of(first))));
   }
 
   /** Only the leader and the faulty manager ever store the second batch of entries. */
@@ -506,7 +510,7 @@ class RatisLogTest {
   }
 
   private Member routeThroughProxy(Member self, Member peer) throws IOException {
-    PartitionProxy proxy = new PartitionProxy(peer.raftPort());
+    PartitionProxy proxy = new PartitionProxy(peer.host(), peer.raftPort());
     proxies.put(self.name() + " to " + peer.name(), proxy);
     return new Member(
         peer.name(),

@@ -1,11 +1,11 @@
 package io.bumpless.rig.cluster;
 
-import io.bumpless.node.launch.LoopbackAddresses;
 import io.bumpless.rig.relay.Relay;
 import io.bumpless.rig.scenario.FaultEffect;
 import io.bumpless.rig.scenario.Scenario;
 import io.bumpless.rig.scenario.Zones;
 import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.LoopbackAddresses;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;

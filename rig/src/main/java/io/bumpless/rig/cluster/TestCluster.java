@@ -3,7 +3,6 @@ package io.bumpless.rig.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.node.launch.LocalCluster;
-import io.bumpless.node.launch.LoopbackAddresses;
 import io.bumpless.node.launch.NodeJvm;
 import io.bumpless.node.launch.NodeLog;
 import io.bumpless.rig.process.NodeProcess;
@@ -13,6 +12,7 @@ import io.bumpless.rig.scenario.FaultEffect;
 import io.bumpless.rig.scenario.Scenario;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.LoopbackAddresses;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.host.SystemClock;
 import java.io.Closeable;

@@ -15,12 +15,11 @@ import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.LoopbackAddresses;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,6 +89,7 @@ class RoleHostTest {
 
   private static final Message NODE_MESSAGE = new StreamMessage.Controls(List.of(), 0);
 
+  private final LoopbackAddresses addresses = new LoopbackAddresses();
   private final List<Peer> peers = new ArrayList<>();
   private ClusterDirectory directory;
 
@@ -223,17 +223,8 @@ class RoleHostTest {
     return peers.getLast();
   }
 
-  private static Member createMember(String name, NodeRole role) throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Member(
-          name,
-          role,
-          "zone",
-          0,
-          socket.getInetAddress().getHostAddress(),
-          socket.getLocalPort(),
-          0,
-          0);
-    }
+  private Member createMember(String name, NodeRole role) throws IOException {
+    return new Member(
+        name, role, "zone", 0, addresses.getNodeHost(), addresses.allocatePort(), 0, 0);
   }
 }

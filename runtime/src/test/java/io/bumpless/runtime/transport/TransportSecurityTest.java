@@ -13,6 +13,7 @@ import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.LoopbackAddresses;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.CertificateAuthority;
@@ -20,8 +21,6 @@ import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
 import io.bumpless.runtime.security.Identity.Kind;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -71,20 +70,11 @@ class TransportSecurityTest {
   @BeforeEach
   void createCluster(@TempDir Path path) throws IOException {
     List<Member> members = new ArrayList<>();
+    LoopbackAddresses addresses = new LoopbackAddresses();
     for (NodeRole role : NodeRole.values()) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        int port = socket.getLocalPort();
-        members.add(
-            new Member(
-                role.name(),
-                role,
-                "zone",
-                0,
-                socket.getInetAddress().getHostAddress(),
-                port,
-                port,
-                port));
-      }
+      int port = addresses.allocatePort();
+      members.add(
+          new Member(role.name(), role, "zone", 0, addresses.getNodeHost(), port, port, port));
     }
     directory = new ClusterDirectory(path);
     directory.createCluster(new Cluster(members, List.of()));

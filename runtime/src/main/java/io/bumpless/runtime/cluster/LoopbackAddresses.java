@@ -1,4 +1,4 @@
-package io.bumpless.node.launch;
+package io.bumpless.runtime.cluster;
 
 import java.io.IOException;
 import java.net.BindException;
@@ -31,7 +31,8 @@ public final class LoopbackAddresses {
     return prefix + (1 + clientIndex / 250) + "." + (1 + clientIndex % 250);
   }
 
-  int allocatePort() throws IOException {
+  /** Returns a port that is free on {@link #getNodeHost}, and that no earlier call returned. */
+  public int allocatePort() throws IOException {
     while (nextPort < FIRST_EPHEMERAL_PORT) {
       int port = nextPort++;
       try (ServerSocketChannel socket = ServerSocketChannel.open()) {
