@@ -9,8 +9,9 @@ an unrelated component of that change failed. The automatic revert put the count
 the same to it. Keeping the highest count ever seen would ignore such a reset, against the documents, and would change steps that an earlier release
 has delivered.
 
-**Cost.** The managers know one parameter of one built-in type. A revert of nothing but a decrease is refused.
+At first the rule required two built-in versions, so a revert from a dispatcher in a JAR still released the breaker. It now applies if one version is a
+`breaker-dispatcher`, and the other is one too or comes from a JAR. Between two other types, the parameter is an ordinary setting.
 
-**Test.** `RevertTest.undoesAnIncreaseOfAResetCountButNoDecrease`.
+**Cost.** The managers know one parameter of one type. A revert of nothing but a decrease is refused.
 
-**Still open.** The rule applies only if both versions are built in. `RevertTest.increasesNoResetCountOfADispatcherFromAJar` is expected to fail.
+**Tests.** `RevertTest.undoesAnIncreaseOfAResetCountButNoDecrease` and `increasesNoResetCountOfADispatcherFromAJar`.

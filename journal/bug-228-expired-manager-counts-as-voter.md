@@ -6,10 +6,11 @@ A model that tested the operator's tools found it. One follower's certificate ha
 
 **Fix.** The receiver checks its own certificate too. The leader then gets no answer, and shows it as down.
 
-`safe-to-stop` also missed any other broken link between followers. Each now reports the managers that it cannot reach on their node ports, and one of the remaining must reach a majority.
+`safe-to-stop` also missed any other broken link between followers. Each now reports the managers that it cannot reach on their node port or Raft port, and one of the
+remaining must be linked to a majority. A link counts only if it works in both directions, because the manager with the more recent log has to request the votes.
+The first version probed only the node port, and so missed a filter on the Raft port.
 
-**Cost.** One message in node protocol 3, and one probe a second between any two managers. A filter on the Raft port alone is not detected.
+**Cost.** One message in node protocol 3, one probe a second between any two managers, and one TCP connection a second from each follower to each other.
 
-**Tests.** `RatisLogTest.followerWhoseCertificateHasExpiredIsNoActiveVoter` and `leaderLearnsOfABrokenLinkBetweenItsFollowers`, and `ManagerMajorityTest`.
-
-**Still open.** The followers do not probe the Raft port. `RatisLogTest.leaderLearnsOfAFilteredRaftPortBetweenItsFollowers` is expected to fail.
+**Tests.** `RatisLogTest.followerWhoseCertificateHasExpiredIsNoActiveVoter`, `leaderLearnsOfABrokenLinkBetweenItsFollowers` and
+`leaderLearnsOfAFilteredRaftPortBetweenItsFollowers`, and `ManagerMajorityTest`.

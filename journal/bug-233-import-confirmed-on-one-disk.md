@@ -7,11 +7,10 @@ Found by a model that tested the core. `state import` exited 0, the worker that 
 **Fix.** The command waits until two disks have it, as a change does. After 60 s plus 1 s per 4 MiB it fails, and deletes the import.
 The API reports the count of copies, because the copy of a large image takes longer than one request.
 
-If all holders later lose their disks, `state list` shows 0 copies, and a change with that import is rolled back at once with that cause. An upload that was never complete
-still makes a change wait for its timeout, because the managers cannot tell it from one in progress.
+If all holders later lose their disks, `state list` shows 0 copies, and a change with that import is rolled back at once with that cause. So is a change whose
+import was never complete, which used to wait for its timeout. Only reports that are later than the change count for that, because an earlier one may precede the last chunk.
 
-**Cost.** An import takes about a second longer, plus the copy. It fails while only one of several workers is up.
+**Cost.** An import takes about a second longer, plus the copy. It fails while only one of several workers is up. A change cannot be submitted ahead of its upload.
 
-**Tests.** `OperatorCommandsTest.importReturnsOnceTwoDisksHaveTheImage` and `SavedStateTest.rollsBackAChangeWhoseImportIsLostWithThatCause`.
-
-**Still open.** A change that uses an upload that never completed waits for its timeout. `SavedStateTest.endsAChangeWhoseImportWasNeverUploadedBeforeItsTimeout` is expected to fail.
+**Tests.** `OperatorCommandsTest.importReturnsOnceTwoDisksHaveTheImage`, `SavedStateTest.rollsBackAChangeWhoseImportIsLostWithThatCause` and
+`endsAChangeWhoseImportWasNeverUploadedBeforeItsTimeout`.
