@@ -47,7 +47,7 @@ public final class BackupCommand extends OperatorCommand {
     try {
       BackupManifest manifest = writeBackup(client, partial);
       partial.publishAs(target);
-      manifest.describeFailures().ifPresent(output::printProgress);
+      manifest.describeFailures().forEach(output::printProgress);
       long oldestTick = Collections.min(manifest.ticksByRegion().values());
       output.printResult(
           new Summary(

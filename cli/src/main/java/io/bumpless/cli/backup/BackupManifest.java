@@ -1,18 +1,20 @@
 package io.bumpless.cli.backup;
 
 import io.bumpless.cli.Text;
+import io.bumpless.manager.state.AuditRecord;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.StateImport;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in a backup but its JARs and state images.
@@ -31,12 +33,8 @@ record BackupManifest(
     long statesCrc32c,
     List<Safeguard> safeguards,
     byte[] auditRecord,
-    List<String> failedComponents) {
+    @Nullable List<String> failedComponents) {
   static final int FORMAT_VERSION = 1;
-
-  BackupManifest {
-    failedComponents = Objects.requireNonNullElse(failedComponents, List.of());
-  }
 
   /**
    * Returns {@code states} with distinct names. Earlier releases could copy a region twice, and
@@ -64,12 +62,36 @@ record BackupManifest(
         .toList();
   }
 
-  Optional<String> describeFailures() {
-    return failedComponents.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "warning: failed components, whose true state may be lost: %s. After a restore, every step fails until a change replaces, resets or removes the component"
-                .formatted(Text.formatNames(failedComponents)));
+  List<String> listFailedComponents() throws IOException {
+    return failedComponents == null
+        ? listLoggedFailures(AuditRecord.Failure.CERTAIN)
+        : failedComponents;
+  }
+
+  List<String> describeFailures() throws IOException {
+    List<String> warnings = new ArrayList<>();
+    List<String> failedNames = listFailedComponents();
+    if (!failedNames.isEmpty()) {
+      warnings.add(
+          "warning: failed components, whose true state may be lost: %s. After a restore, every step fails until a change replaces, resets or removes the component"
+              .formatted(Text.formatNames(failedNames)));
+    }
+    List<String> uncertainNames =
+        failedComponents == null ? listLoggedFailures(AuditRecord.Failure.POSSIBLE) : List.of();
+    if (!uncertainNames.isEmpty()) {
+      warnings.add(
+          "warning: this backup of an earlier release does not tell whether these components were still failed: %s. They run from the state in the backup, which is the initial one if theirs was lost"
+              .formatted(Text.formatNames(uncertainNames)));
+    }
+    return warnings;
+  }
+
+  private List<String> listLoggedFailures(AuditRecord.Failure failure) throws IOException {
+    AuditRecord record = VersionedCodec.AUDIT_RECORD.decode(auditRecord);
+    return network.components().stream()
+        .map(ComponentSpec::name)
+        .filter(name -> record.findFailure(name) == failure)
+        .toList();
   }
 
   long sumStateBytes() {

@@ -45,7 +45,7 @@ public final class RestoreCommand extends OperatorCommand {
     BackupDirectory directory = new BackupDirectory(source);
     BackupManifest manifest = directory.verifyFiles();
     StateClient states = client.getStateClient();
-    manifest.describeFailures().ifPresent(output::printProgress);
+    manifest.describeFailures().forEach(output::printProgress);
     String comment =
         "restored from a backup of epoch %d with manifest SHA-256 %s"
             .formatted(manifest.epoch(), directory.computeManifestSha256());
@@ -105,7 +105,7 @@ public final class RestoreCommand extends OperatorCommand {
     long importId = uploadStates(states, directory, manifest);
     states.startRestore(
         new RestoreRequest(
-            getChangeId(importId), manifest.safeguards(), manifest.failedComponents()));
+            getChangeId(importId), manifest.safeguards(), manifest.listFailedComponents()));
     client.submitChange(createRequest(manifest, importId, comment));
     return importId;
   }

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CutDownloadTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
-  private static final Network NETWORK =
+  static final Network NETWORK =
       new Network(
           new Timing(20, 100_000, 40_000),
           List.of(),

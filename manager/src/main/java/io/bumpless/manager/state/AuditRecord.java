@@ -12,6 +12,16 @@ import java.util.stream.Stream;
 public record AuditRecord(List<Change> changes, List<Administration.Action> actions) {
   private static final int MAX_PART_BYTES = 2 << 20;
 
+  /** What a record tells of a component's failure. It does not tell what a change has edited. */
+  public enum Failure {
+    NONE,
+
+    /** A later change may have replaced the component, or a failure omits some names. */
+    POSSIBLE,
+
+    CERTAIN
+  }
+
   public AuditRecord {
     if (!changes.stream()
         .allMatch(change -> change.state().isFinal() && change.result().details() == null)) {
@@ -26,6 +36,11 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
             .map(Change::withoutDetails)
             .toList(),
         snapshot.administration().actions());
+  }
+
+  /** For the backups of 3c718a5, which have no other trace of a failed component. */
+  public Failure findFailure(String componentName) {
+    return FormatTwoStateLosses.findFailure(componentName, this);
   }
 
   /** Returns false also if {@code queue} has the applied changes of a later backup. */

@@ -2,6 +2,7 @@ package io.bumpless.manager.state;
 
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -127,14 +128,41 @@ final class FormatTwoStateLosses {
         && isLoggedAsLost(name, snapshot.administration().actions());
   }
 
+  /** Tells whether a resolution of format 2 had failed the component when it was backed up. */
+  static AuditRecord.Failure findFailure(String name, AuditRecord record) {
+    long lastChangeUs =
+        record.changes().stream()
+            .filter(change -> change.state() == ChangeState.APPLIED)
+            .mapToLong(change -> change.result().finishedUs())
+            .max()
+            .orElse(0);
+    AuditRecord.Failure failure = AuditRecord.Failure.NONE;
+    for (Administration.Action action : record.actions()) {
+      Matcher line = FAILURE_LINE.matcher(action.description());
+      if (!line.matches()) {
+        continue;
+      }
+      boolean isNamed = isNamed(name, line);
+      if (isNamed && action.unixUs() > lastChangeUs) {
+        return AuditRecord.Failure.CERTAIN;
+      }
+      if (isNamed || line.group(2) != null) {
+        failure = AuditRecord.Failure.POSSIBLE;
+      }
+    }
+    return failure;
+  }
+
+  private static boolean isNamed(String name, Matcher line) {
+    return List.of(line.group(1).split(", ")).contains(name);
+  }
+
   /** Returns true if the last failure that names the component, or may omit it, is a loss. */
   private static boolean isLoggedAsLost(String name, List<Administration.Action> actions) {
     for (Administration.Action action : actions.reversed()) {
       Matcher line = FAILURE_LINE.matcher(action.description());
       boolean isLoss = action.description().startsWith(LOSS_PREFIX);
-      if (line.matches()
-          && (List.of(line.group(1).split(", ")).contains(name)
-              || (isLoss && line.group(2) != null))) {
+      if (line.matches() && (isNamed(name, line) || (isLoss && line.group(2) != null))) {
         return isLoss;
       }
     }
