@@ -4,6 +4,11 @@
 
 **Cause.** The dispatcher compares the counts in its steps, and has none while all its inputs are absent.
 
-**Fix.** None was tried. Stepping without inputs by default would change the commands that an earlier release has delivered. The breaker stays open, and a further increase resets it.
+**Fix.** A component can declare an action that runs instead of a step that absent or failed inputs prevent. The dispatcher compares the counts there too. A worker covers a range
+of empty ticks with one call, so the action must be idempotent, and its failure starts no back-off.
 
-**Test.** `ProtectionTest.increaseOfResetCountWithoutAStepSinceTheDecreaseClearsTheLatch` is expected to fail.
+Stepping without inputs was rejected: it would change the commands that an earlier release has delivered, and end the skipping of empty ticks.
+
+**Cost.** One method of `Setup`, and one table write for each skipped step of a dispatcher.
+
+**Test.** `ProtectionTest.increaseOfResetCountWhileInputsAreAbsentClearsTheLatch`.

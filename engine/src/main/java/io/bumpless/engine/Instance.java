@@ -228,6 +228,9 @@ public final class Instance {
     ValueKind kind = component.classifyInputs(inputs);
     hasFailedInput = kind == ValueKind.FAILED;
     if (kind != ValueKind.PRESENT) {
+      if (component.hasSkippedStepAction() && canRunOn(state)) {
+        runSkippedStep(context, state.getTables(), tick, inputs, output);
+      }
       output.setMarker(kind);
     } else if (state != lastSteppedState && !canRunOn(state)) {
       refusedLayout = state.getTables().getLayout();
@@ -284,6 +287,18 @@ public final class Instance {
       state.setBackoff(state.getBackoff().addExhaustion(definitionHash, tick));
     } else if (state.getBackoff().isActive()) {
       state.setBackoff(Backoff.NONE);
+    }
+  }
+
+  /** The count of these calls differs between replicas, so a failure must not start a back-off. */
+  private void runSkippedStep(
+      StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+    boolean isCommitted = false;
+    tables.beginStep();
+    try {
+      isCommitted = component.trySkippedStep(context, tables, tick, inputs, output) == null;
+    } finally {
+      tables.endStep(isCommitted);
     }
   }
 

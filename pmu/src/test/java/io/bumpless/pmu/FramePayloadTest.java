@@ -69,7 +69,8 @@ class FramePayloadTest {
         new FramePayload(FramePayload.getLayout(decodeFrame("North", "Vbus", 0, 50, 1)));
 
     assertThat(decodeValues(payload.encodeFrame(decodeFrame("South", "Vbus", 0, 50, 1))))
-        .isEqualTo(parseNumbers("1 NaN NaN NaN NaN NaN"));
+        .isEqualTo(
+            parseNumbers("1 NaN NaN NaN NaN " + Double.longBitsToDouble(0x01ab510000000005L)));
   }
 
   @ParameterizedTest
@@ -84,10 +85,10 @@ class FramePayloadTest {
   @ParameterizedTest
   @CsvSource({
     "0, 0 50 0 0 0, ''",
-    "0x8000, 1 50 0 0 0, 7ffb510000000005",
-    "0 0x8000, 0 50 0 0 0 1 50 0 0 0, 7ffb51000050000a",
-    "0x2000 0x2000 0x8000, 2 50 0 0 0 2 50 0 0 0 1 50 0 0 0, 7ffb52000000000a 7ffb510000a0000f",
-    "0x8000 0 0x8000, 1 50 0 0 0 0 50 0 0 0 1 50 0 0 0, 7ffb510000000005 7ffb510000a0000f"
+    "0x8000, 1 50 0 0 0, 01ab510000000005",
+    "0 0x8000, 0 50 0 0 0 1 50 0 0 0, 01ab51000050000a",
+    "0x2000 0x2000 0x8000, 2 50 0 0 0 2 50 0 0 0 1 50 0 0 0, 01ab52000000000a 01ab510000a0000f",
+    "0x8000 0 0x8000, 1 50 0 0 0 0 50 0 0 0 1 50 0 0 0, 01ab510000000005 01ab510000a0000f"
   })
   void flaggedValuesAreKeptAndMarked(
       String statuses, String expectedValues, String expectedMarkers) {
@@ -113,8 +114,7 @@ class FramePayloadTest {
     assertThat(values).startsWith(parseNumbers(expectedValues));
     assertThat(
             Arrays.stream(values, parseNumbers(expectedValues).length, values.length)
-                .filter(Double::isNaN)
-                .mapToObj(marker -> Long.toHexString(Double.doubleToRawLongBits(marker)))
+                .mapToObj(marker -> "%016x".formatted(Double.doubleToLongBits(marker)))
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expectedMarkers);
   }

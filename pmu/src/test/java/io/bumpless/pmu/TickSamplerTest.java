@@ -74,10 +74,11 @@ class TickSamplerTest {
     double[] values = new double[payload.length / Double.BYTES];
     ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().get(values);
 
+    double marker = Double.longBitsToDouble(0x01ab500000000007L | (long) expectedQuality << 40);
     assertThat(values).startsWith(expectedQuality, 50, 0.5, 30, 230, 4, 9);
     assertThat(Arrays.copyOfRange(values, 7, values.length))
         .as("quality markers")
-        .isEqualTo(expectedQuality == 0 ? new double[0] : new double[] {Double.NaN});
+        .isEqualTo(expectedQuality == 0 ? new double[0] : new double[] {marker});
   }
 
   @ParameterizedTest

@@ -55,4 +55,11 @@ public interface Setup {
    * content. Otherwise such a change is rolled back.
    */
   default void resetWhenShrunk(String tableName) {}
+
+  /**
+   * Runs {@code action} instead of a step that absent or failed inputs prevent, so that the tables
+   * follow a change of parameters. One call may stand for several consecutive ticks, so the action
+   * must be idempotent, and depend only on the tables and the parameters.
+   */
+  default void setSkippedStepAction(Runnable action) {}
 }

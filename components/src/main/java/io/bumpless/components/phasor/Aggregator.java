@@ -101,6 +101,8 @@ final class Aggregator implements Component {
 
   private static double readColumn(Input row, int column) {
     boolean exists = column != NO_COLUMN && column < row.getSizeBytes() / Double.BYTES;
-    return exists ? row.getDouble(column * Double.BYTES) : Double.NaN;
+    return exists && !QualityMarkers.isMarker(row.getLong(column * Long.BYTES), column)
+        ? row.getDouble(column * Double.BYTES)
+        : Double.NaN;
   }
 }

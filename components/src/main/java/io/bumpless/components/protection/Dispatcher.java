@@ -34,6 +34,7 @@ final class Dispatcher implements Component {
     latchToken = 1 + setup.getParameters().getLong("reset_count", 0, Integer.MAX_VALUE, 0);
     latch = setup.declareTable("latch", Long.BYTES, 1);
     setup.setStateFormat("dispatcher/1");
+    setup.setSkippedStepAction(() -> setLatched(isLatched()));
     setup.setOutputType(OUTPUT_TYPE);
     for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
       setup.setInputType(inputIndex, RelayState.TYPE);
@@ -42,15 +43,23 @@ final class Dispatcher implements Component {
 
   @Override
   public void step(Step step) {
-    // The latch follows a decrease of reset_count, so that any later increase clears it.
-    Action action = latch.getLong(0, 0) >= latchToken ? Action.OPEN : chooseAction(step);
-    latch.setLong(0, 0, action == Action.OPEN ? latchToken : 0);
+    Action action = isLatched() ? Action.OPEN : chooseAction(step);
+    setLatched(action == Action.OPEN);
     step.getOutput().allocate(Long.BYTES).setLong(0, action.ordinal());
   }
 
   @Override
   public void writeSampleInput(int inputIndex, long tick, Output sample) {
     RelayState.NORMAL.writeTo(sample);
+  }
+
+  private boolean isLatched() {
+    return latch.getLong(0, 0) >= latchToken;
+  }
+
+  /** The latch follows a decrease of reset_count, so that any later increase clears it. */
+  private void setLatched(boolean isLatched) {
+    latch.setLong(0, 0, isLatched ? latchToken : 0);
   }
 
   private Action chooseAction(Step step) {

@@ -217,17 +217,37 @@ public final class BoundComponent {
    */
   public @Nullable Throwable tryStep(
       StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+    return tryCall(context, tables, tick, inputs, output, false);
+  }
+
+  public boolean hasSkippedStepAction() {
+    return declarations.getSkippedStepAction() != null;
+  }
+
+  /** Like {@link #tryStep}, for a component that {@link #hasSkippedStepAction}. */
+  public @Nullable Throwable trySkippedStep(
+      StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+    return tryCall(context, tables, tick, inputs, output, true);
+  }
+
+  private @Nullable Throwable tryCall(
+      StepContext context,
+      TableSet tables,
+      long tick,
+      Value[] inputs,
+      Value output,
+      boolean isSkipped) {
     PooledClasses acquired = acquireClasses();
     try {
-      return callStep(context, tables, tick, inputs, output);
+      return callStep(context, tables, tick, inputs, output, isSkipped);
     } catch (StackOverflowError _) {
       tables.restartStep();
       return LargeStack.<@Nullable Throwable>repeatCall(
-          () -> callStep(context, tables, tick, inputs, output));
+          () -> callStep(context, tables, tick, inputs, output, isSkipped));
     } catch (OutOfMemoryError _) {
       recreateComponent(type);
       tables.restartStep();
-      return callStep(context, tables, tick, inputs, output);
+      return callStep(context, tables, tick, inputs, output, isSkipped);
     } finally {
       releaseClasses(acquired);
     }
@@ -274,7 +294,12 @@ public final class BoundComponent {
   }
 
   private @Nullable Throwable callStep(
-      StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
+      StepContext context,
+      TableSet tables,
+      long tick,
+      Value[] inputs,
+      Value output,
+      boolean isSkipped) {
     if (leakDetector.isCheckDue()) {
       releaseLeak();
     }
@@ -283,7 +308,11 @@ public final class BoundComponent {
     stepTick = tick;
     ExecutionBudget.armStep(wcetUs, seed, timing, context);
     try {
-      component.step(context);
+      if (isSkipped) {
+        requireNonNull(declarations.getSkippedStepAction()).run();
+      } else {
+        component.step(context);
+      }
     } catch (Throwable e) {
       Failures.rethrowIfFatal(e);
       if (scope == ClassScope.REHEARSAL && pooledClasses != null && Failures.isExhaustion(e)) {

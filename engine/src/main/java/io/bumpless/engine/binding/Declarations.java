@@ -43,6 +43,7 @@ final class Declarations implements Setup {
   private final List<LatestValueCache<?>> caches = new ArrayList<>();
   private String stateFormat = "";
   private String outputType = "";
+  private @Nullable Runnable skippedStepAction;
   private boolean isFinished;
 
   /** Only the stepping thread writes the value. */
@@ -140,6 +141,16 @@ final class Declarations implements Setup {
 
   boolean isResetWhenShrunk(String tableName) {
     return shrinkableNames.contains(tableName);
+  }
+
+  @Override
+  public void setSkippedStepAction(Runnable action) {
+    checkNotFinished();
+    skippedStepAction = requireNonNull(action, "action");
+  }
+
+  @Nullable Runnable getSkippedStepAction() {
+    return skippedStepAction;
   }
 
   @Override

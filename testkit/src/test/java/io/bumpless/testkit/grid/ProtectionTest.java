@@ -187,17 +187,20 @@ class ProtectionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("Bug 243: a dispatcher sees only the values of reset_count with which it steps")
-  void increaseOfResetCountWithoutAStepSinceTheDecreaseClearsTheLatch() {
+  /** The breaker opens at reset_count=1. Each of {@code resetCounts} lasts for an absent tick. */
+  @ParameterizedTest
+  @CsvSource({"0 1, 0", "2 1, 0", "2 0, 0", "1 0, 2", "1 1, 2"})
+  void increaseOfResetCountWhileInputsAreAbsentClearsTheLatch(String resetCounts, long expected) {
     TestDefinition definition = TestDefinition.ofBuiltIn("breaker-dispatcher");
     try (ComponentHarness harness =
         new ComponentHarness(definition.setParameter("reset_count", 1))) {
       harness.step(TRIPPED);
-      harness.swapTo(definition.setParameter("reset_count", 0));
-      harness.swapTo(definition.setParameter("reset_count", 1));
+      for (String resetCount : resetCounts.split(" ", -1)) {
+        harness.swapTo(definition.setParameter("reset_count", resetCount));
+        assertThat(harness.step((byte[]) null)).isNull();
+      }
 
-      assertThat(decodeLongs(harness.step(NORMAL))).containsExactly(0);
+      assertThat(decodeLongs(harness.step(NORMAL))).containsExactly(expected);
     }
   }
 
@@ -265,8 +268,8 @@ class ProtectionTest {
         ByteBuffer.allocate(17 * Double.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN)
             .put(encodeDoubles(1, 45, 0, 0, 60, 0, 50, 0.25, 0, 120, 2, 50, 0, 0, 30))
-            .putLong(0x7ffb510000000005L)
-            .putLong(0x7ffb520000a0000fL)
+            .putLong(0x01ab510000000005L)
+            .putLong(0x01ab520000a0000fL)
             .array();
     try (ComponentHarness harness = new ComponentHarness(definition)) {
       assertThat(decodeDoubles(harness.step(payload)))
@@ -275,7 +278,6 @@ class ProtectionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 192: setDouble replaces a quality marker with the canonical NaN")
   void aggregatorFlagsTheSecondPmuOfARowThatWasCopiedAsDoubles() {
     TestDefinition definition =
         TestDefinition.ofBuiltIn("phasor-aggregator")
@@ -287,7 +289,7 @@ class ProtectionTest {
         ByteBuffer.allocate(11 * Double.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN)
             .put(encodeDoubles(0, 50, 0, 0, 120, 1, 50, 0, 0, 60))
-            .putLong(0x7ffb51000050000aL)
+            .putLong(0x01ab51000050000aL)
             .array();
     double[] expectedFrame = {Double.NaN, Double.NaN, 1, 0, 0, 0.5, 0, 1};
     try (ComponentHarness copier = new ComponentHarness(TestDefinition.of(new RowCopierType()));
@@ -296,6 +298,20 @@ class ProtectionTest {
       assertThat(decodeDoubles(aggregator.step(copier.step(payload))))
           .as("copy")
           .isEqualTo(expectedFrame);
+    }
+  }
+
+  @Test
+  void aggregatorReadsNoMarkerAsAMagnitude() {
+    TestDefinition definition =
+        TestDefinition.ofBuiltIn("phasor-aggregator")
+            .setParameter("columns", List.of(9))
+            .setParameter("bases", List.of(120));
+    double marker = Double.longBitsToDouble(0x01ab510000000005L);
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      byte[] frame = harness.step(encodeDoubles(1, 50, 0, 0, 60, 0, 50, 0, 0, 120, marker));
+
+      assertThat(decodeDoubles(frame)).endsWith(0, 0, 1);
     }
   }
 
