@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /** The charges for each JDK method, as the resource {@code jdk-call-costs.txt} lists them. */
 final class CallCosts {
   /**
-   * A call of {@link CallMeter} before a JDK call.
+   * A call of {@link CallMeter} before or after a JDK call.
    *
    * @param operands in the notation of the resource
    */

@@ -21,6 +21,10 @@ public final class CallMeter {
   private static final int ENTRY_BYTES = 16;
   private static final int SQUARED_WORDS_PER_ITERATION = 2;
   private static final int FORMAT_ITERATIONS_PER_CHARACTER = 64;
+
+  /** A search for such a key is linear in the text, so it may be charged afterwards. */
+  private static final int MAX_SHORT_KEY_LENGTH = 16;
+
   private static final Pattern FORMAT_WIDTH = Pattern.compile("%[^a-zA-Z%]*?(\\d{4,10})");
 
   private CallMeter() {}
@@ -45,6 +49,67 @@ public final class CallMeter {
 
   public static void chargeRange(int fromIndex, int toIndex) {
     Meter.chargeCopy(toIndex - fromIndex);
+  }
+
+  /** Reads a range of {@code value}. Indexes beyond {@code value} cost nothing. */
+  public static void chargeSlice(@Nullable Object value, int fromIndex, int toIndex) {
+    chargeSlicePasses(value, fromIndex, toIndex, 1);
+  }
+
+  /** Reads {@code elementCount} elements of {@code value}, backwards if it is negative. */
+  public static void chargePart(@Nullable Object value, int elementCount) {
+    chargeSlicePasses(value, 0, Math.abs((long) elementCount), 1);
+  }
+
+  public static void chargeSegmentSlice(@Nullable Object segment, long fromOffset, long toOffset) {
+    chargeSlicePasses(segment, fromOffset, toOffset, 1);
+  }
+
+  public static void chargeSegmentPart(@Nullable Object segment, long elementCount) {
+    chargeSlicePasses(segment, 0, elementCount, 1);
+  }
+
+  public static void chargeSliceDuplicate(@Nullable Object value, int fromIndex, int toIndex) {
+    chargeElements(value, 0, OperandSizes.countSliceElements(value, fromIndex, toIndex));
+  }
+
+  public static void chargePartDuplicate(@Nullable Object value, int elementCount) {
+    chargeSliceDuplicate(value, 0, elementCount);
+  }
+
+  public static void chargeSliceSearch(
+      @Nullable Object text, int fromIndex, int toIndex, @Nullable Object key) {
+    chargeSlicePasses(text, fromIndex, toIndex, OperandSizes.countElements(key));
+  }
+
+  /** Follows a search from {@code fromIndex}. A negative {@code foundIndex} means no match. */
+  public static void chargeScanForward(int foundIndex, @Nullable Object value, int fromIndex) {
+    chargeSlice(value, fromIndex, foundIndex < 0 ? Integer.MAX_VALUE : foundIndex);
+  }
+
+  public static void chargeScanBackward(int foundIndex, @Nullable Object value, int fromIndex) {
+    chargeSlice(value, foundIndex, fromIndex);
+  }
+
+  /** Precedes a search from an index, which takes too long to be charged afterwards. */
+  public static void chargeLongKeySearch(@Nullable Object text, @Nullable Object key) {
+    if (!isShortKey(key)) {
+      chargeSearch(text, key);
+    }
+  }
+
+  public static void chargeSearchForward(
+      int foundIndex, @Nullable Object text, int fromIndex, @Nullable Object key) {
+    if (isShortKey(key)) {
+      chargeSliceSearch(text, fromIndex, foundIndex < 0 ? Integer.MAX_VALUE : foundIndex, key);
+    }
+  }
+
+  public static void chargeSearchBackward(
+      int foundIndex, @Nullable Object text, int fromIndex, @Nullable Object key) {
+    if (isShortKey(key)) {
+      chargeSliceSearch(text, foundIndex, fromIndex, key);
+    }
   }
 
   /** Decodes, hashes or copies {@code elementCount} elements of a primitive array. */
@@ -205,6 +270,11 @@ public final class CallMeter {
     chargeSquaredWords(OperandSizes.countWords(number));
   }
 
+  /** Parses {@code elementCount} elements of {@code array} as a big number. */
+  public static void chargeSquarePart(@Nullable Object array, int elementCount) {
+    chargeDigits(OperandSizes.countSliceElements(array, 0, elementCount));
+  }
+
   /** Scales a decimal number by a power of ten. */
   public static void chargeDigits(int digitCount) {
     chargeSquaredWords((double) digitCount / OperandSizes.DIGITS_PER_WORD);
@@ -212,6 +282,16 @@ public final class CallMeter {
 
   public static void chargePower(@Nullable Object base, int exponent) {
     chargeSquaredWords(OperandSizes.countWords(base) * exponent);
+  }
+
+  private static boolean isShortKey(@Nullable Object key) {
+    return OperandSizes.countElements(key) <= MAX_SHORT_KEY_LENGTH;
+  }
+
+  private static void chargeSlicePasses(
+      @Nullable Object value, long fromIndex, long toIndex, int passCount) {
+    double elementCount = OperandSizes.countSliceElements(value, fromIndex, toIndex);
+    Meter.chargeWork(elementCount * passCount / Meter.COPIED_ELEMENTS_PER_ITERATION);
   }
 
   private static void chargeSquaredWords(double wordCount) {

@@ -22,6 +22,7 @@ final class JdkCallEmitter {
   private static final ClassDesc METERED_STREAMS = ClassDesc.of(MeteredStreams.class.getName());
 
   private static final ClassDesc CHAR_SEQUENCE = ClassDesc.of(CharSequence.class.getName());
+  private static final String RESULT_OPERAND = "result";
   private static final Pattern STREAM_DESCRIPTOR =
       Pattern.compile("Ljava/util/stream/(Int|Long|Double)?Stream;$");
 
@@ -67,10 +68,11 @@ final class JdkCallEmitter {
     List<CallCosts.Charge> charges = CallCosts.getCharges(callee);
     if (!charges.isEmpty()) {
       storeOperands();
-      charges.forEach(charge -> emitCharge(charge, List.of()));
+      emitCharges(charges, false);
       loadOperands();
     }
     JdkSubstitutions.findSubstitution(callee).orElse(CodeBuilder::with).emit(code, call);
+    emitCharges(charges, true);
     ClassDesc result = call.typeSymbol().returnType();
     if (returnsStream(callee)) {
       code.invokestatic(METERED_STREAMS, "wrap", MethodTypeDesc.of(result, result));
@@ -101,6 +103,12 @@ final class JdkCallEmitter {
     }
   }
 
+  private void emitCharges(List<CallCosts.Charge> charges, boolean hasResult) {
+    charges.stream()
+        .filter(charge -> charge.operands().contains(RESULT_OPERAND) == hasResult)
+        .forEach(charge -> emitCharge(charge, List.of()));
+  }
+
   /** Emits {@code charge} once for each choice of the operands that follow {@code loads}. */
   private void emitCharge(CallCosts.Charge charge, List<Runnable> loads) {
     if (loads.size() == charge.operands().size()) {
@@ -114,6 +122,9 @@ final class JdkCallEmitter {
   }
 
   private List<Runnable> selectOperands(String selector) {
+    if (selector.equals(RESULT_OPERAND)) {
+      return List.of(code::dup);
+    }
     if (selector.startsWith("#")) {
       return List.of(() -> code.loadConstant(Integer.parseInt(selector.substring(1))));
     }

@@ -152,10 +152,9 @@ final class JdkSubstitutions {
           new Rule(
               "util.logging.Logger.get(Logger|Global|AnonymousLogger)",
               dropOperands(ComponentLoggers.class, "createJdkLogger")),
-          // Searches from an index, and regular expressions that take their input as a String
+          // Regular expressions that take their input as a String
           new Rule(
               "lang.String.(matches|replaceAll|replaceFirst|split|splitWithDelimiters)\\("
-                  + "|lang.String.indexOf\\((I|Ljava/lang/String;)I\\)"
                   + "|util.regex.(Pattern.as(Match)?Predicate\\(|Matcher.replaceAll\\(Ljava/lang)",
               (code, call) ->
                   code.invokestatic(

@@ -10,15 +10,11 @@ import java.util.regex.Pattern;
  * The input of a regular expression. Backtracking has no bound in terms of sizes, so each character
  * is charged when it is read. It is public only for the code that {@link JdkCallEmitter} inserts.
  *
- * <p>The static methods that take a {@code regex} or {@code fromIndex} replace those of {@link
- * String}.
+ * <p>The static methods that take a {@code regex} replace those of {@link String}.
  */
 public final class MeteredText implements CharSequence {
   private static final int ITERATIONS_PER_READ = 4;
   private static final int COMPILATION_ITERATIONS_PER_CHARACTER = 32;
-
-  /** A search for such a key is linear in the text, so it may be charged afterwards. */
-  private static final int MAX_SHORT_KEY_LENGTH = 16;
 
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.DROP_METHOD_INFO);
@@ -40,25 +36,6 @@ public final class MeteredText implements CharSequence {
 
   public static boolean matches(String text, String regex) {
     return compilePattern(regex).matcher(wrap(text)).matches();
-  }
-
-  public static int indexOf(String text, int character, int fromIndex) {
-    return chargeDistance(text, fromIndex, text.indexOf(character, fromIndex), 1);
-  }
-
-  public static int indexOf(String text, String key, int fromIndex) {
-    if (key.length() <= MAX_SHORT_KEY_LENGTH) {
-      return chargeDistance(text, fromIndex, text.indexOf(key, fromIndex), key.length());
-    }
-    CallMeter.chargeSearch(text, key);
-    return text.indexOf(key, fromIndex);
-  }
-
-  /** Charges a search that has run, and returns {@code foundIndex}. */
-  private static int chargeDistance(String text, int fromIndex, int foundIndex, int keyLength) {
-    double distance = (foundIndex < 0 ? text.length() : foundIndex) - Math.max(fromIndex, 0);
-    Meter.chargeWork(distance * keyLength / Meter.COPIED_ELEMENTS_PER_ITERATION);
-    return foundIndex;
   }
 
   public static String replaceFirst(String text, String regex, String replacement) {

@@ -54,6 +54,14 @@ final class OperandSizes {
     }
   }
 
+  /** Returns the elements of {@code value} within a range. A bit set has one for 32 indexes. */
+  static int countSliceElements(@Nullable Object value, long fromIndex, long toIndex) {
+    int indexesPerElement = value instanceof BitSet ? Integer.SIZE : 1;
+    int size = value instanceof Buffer buffer ? buffer.limit() : countElements(value);
+    int firstIndex = Math.clamp(fromIndex / indexesPerElement, 0, Math.max(size, 0));
+    return Math.clamp(toIndex / indexesPerElement, firstIndex, Math.max(size, 0)) - firstIndex;
+  }
+
   private static int readElementCount(@Nullable Object value) {
     // A pattern switch is several times slower under the baseline compiler.
     if (value == null) {

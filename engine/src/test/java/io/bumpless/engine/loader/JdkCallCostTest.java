@@ -21,12 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JdkCallCostTest {
   private static final ClassLoader LOADER =
@@ -64,20 +65,30 @@ class JdkCallCostTest {
         "deleteLast",
         "reversed",
         "nextCharacter",
-        "nextText"
+        "nextText",
+        "bufferMark",
+        "codePoint",
+        "vectorElement",
+        "invalidRange"
       })
   void repeatsAConstantTimeCallOnALargeOperand(String fixture) throws Exception {
     assertThat(callWithBudget(fixture, 8_000))
         .isEqualTo(new JdkCallFixtures().apply(fixture, 8_000));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 237: put(int, ByteBuffer, int, int) is charged for its whole source",
-      withExceptions = ComponentAbortedError.class)
-  void repeatsAPutOfASmallRangeOfALargeBuffer() throws Exception {
-    assertThat(callWithBudget("bufferRange", 2_000))
-        .isEqualTo(new JdkCallFixtures().apply("bufferRange", 2_000));
+  @ParameterizedTest
+  @MethodSource("listRangeFixtures")
+  void chargesACallForItsRangeOfALargeOperand(String fixture) throws Exception {
+    assertThat(callWithBudget(RangeCallFixtures.class, fixture, 8))
+        .isEqualTo(new RangeCallFixtures().apply(fixture, 8));
+    assertThatThrownBy(
+            () ->
+                callWithBudget(RangeCallFixtures.class, fixture, RangeCallFixtures.MAX_RANGE_SIZE))
+        .isInstanceOf(ComponentAbortedError.class);
+  }
+
+  private static Set<String> listRangeFixtures() {
+    return RangeCallFixtures.createCalls(1).keySet();
   }
 
   /** A rule that selects an operand of the wrong type would otherwise fail only in a user's JAR. */
@@ -158,11 +169,15 @@ class JdkCallCostTest {
         });
   }
 
-  @SuppressWarnings("unchecked")
   private static Object callWithBudget(String fixture, int size) throws Exception {
+    return callWithBudget(JdkCallFixtures.class, fixture, size);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object callWithBudget(Class<?> type, String fixture, int size) throws Exception {
     var fixtures =
         (BiFunction<String, Integer, Object>)
-            LOADER.loadClass(JdkCallFixtures.class.getName()).getConstructor().newInstance();
+            LOADER.loadClass(type.getName()).getConstructor().newInstance();
     return ExecutionBudget.callWithOwnBudget(1, () -> fixtures.apply(fixture, size));
   }
 }

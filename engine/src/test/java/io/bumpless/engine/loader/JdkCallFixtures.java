@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.Vector;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -129,10 +130,6 @@ public final class JdkCallFixtures implements BiFunction<String, Integer, Object
               size,
               ByteBuffer.allocate(16 * size),
               value -> value.put(new byte[8]).get(new byte[8]));
-      case "bufferRange" -> {
-        ByteBuffer source = ByteBuffer.allocate(1 << 20);
-        yield callRepeatedly(size, ByteBuffer.allocate(8), target -> target.put(0, source, 0, 8));
-      }
       case "shrinkLength" ->
           callRepeatedly(
               size,
@@ -152,6 +149,18 @@ public final class JdkCallFixtures implements BiFunction<String, Integer, Object
         String fields = "1.25, ".repeat(size);
         yield applyRepeatedly(size, 0, index -> fields.indexOf(", ", index) + 1);
       }
+      case "bufferMark" ->
+          callRepeatedly(size, ByteBuffer.allocate(50_000), value -> value.mark().reset());
+      case "codePoint" ->
+          sumRepeatedly(size, new char[50_000], value -> Character.codePointAt(value, 1));
+      case "vectorElement" -> readVectorRepeatedly(size);
+      case "invalidRange" -> {
+        try {
+          yield ByteBuffer.allocate(8).put(0, ByteBuffer.allocate(8), 0, Integer.MAX_VALUE);
+        } catch (IndexOutOfBoundsException _) {
+          yield "caught";
+        }
+      }
       default -> throw new IllegalArgumentException("unknown fixture " + name);
     };
   }
@@ -162,6 +171,11 @@ public final class JdkCallFixtures implements BiFunction<String, Integer, Object
       list.add(index);
     }
     return list;
+  }
+
+  @SuppressWarnings("JdkObsolete")
+  private static int readVectorRepeatedly(int count) {
+    return sumRepeatedly(count, new Vector<>(createList()), value -> value.elementAt(1));
   }
 
   private static List<Integer> doubleList(List<Integer> list) {
