@@ -9,7 +9,8 @@ later.
 lower version from one gateway is no sufficient sign: a gateway with a stale disk reports one too, and a cluster that went back may report none.
 
 **Failed attempt.** At first the losses could be any time apart. A gateway that restarted on an old disk then ended a route, and cycles were refused in 9 of 6,800
-simulator seeds, such as 131212. Now any gateway that has kept its session resets the count.
+simulator seeds, such as 131212. Now any gateway that has kept its session resets the count. The majority was also one of all gateways that the client had ever known, so
+it was never reached once half of them had left. Now it is one of those that are reachable, and at least two.
 
 **Cost.** One more `Locate` after most gateways have restarted.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The Java client reported a whole backlog in one turn.
 
-**Fix.** A cycle that is found over 1 s after its deadline is reported with the deferred ones, 200 with each status of a gateway.
+**Fix.** Reports are deferred, and at most 200 are sent with each status of a gateway.
 
 **Cost.** Such a backlog is counted over several seconds. The inputs of a backlog are still sent at once, so the gateways' rate limits apply to them.
 

@@ -32,9 +32,16 @@ class CredentialTest(unittest.TestCase):
 
 class LocationTest(unittest.TestCase):
     def test_accepts_a_lower_version_only_after_most_gateways_have_reconnected_at_once(self) -> None:
+        self.check_location_reset(removed_gateway_count=0)
+
+    def test_counts_no_unreachable_gateway(self) -> None:
+        self.check_location_reset(removed_gateway_count=3)
+
+    def check_location_reset(self, removed_gateway_count: int) -> None:
         self.enterContext(mock.patch("bumpless.client.Credential"))
         gateways = {f"gateway-{index}": ("", 0) for index in range(3)}
-        client = SubstationClient("sub-1", gateways, Path(), Listener(), rate_hz=RATE_HZ, deadline_ms=100)
+        removed = {f"removed-{index}": ("", 0) for index in range(removed_gateway_count)}
+        client = SubstationClient("sub-1", gateways | removed, Path(), Listener(), rate_hz=RATE_HZ, deadline_ms=100)
         connections = [client._connections[gateway, CYCLE] for gateway in gateways]
 
         def receive_reply(index: int, *fields: object) -> None:
@@ -48,6 +55,7 @@ class LocationTest(unittest.TestCase):
 
         for connection in connections:
             connection.connection_count = 1
+            self.enterContext(mock.patch.object(connection, "is_open", return_value=True))
         receive_reply(0, wire.LOCATIONS, 50, [], ["sub-1"])
         reconnect_with_lower_version(0)
         receive_reply(2, wire.SESSION_STATUS, client._session_id, 0, 50, RATE_HZ)
@@ -56,6 +64,8 @@ class LocationTest(unittest.TestCase):
 
         reconnect_with_lower_version(2)
         self.assertEqual(client._group_id, GROUP_ID)
+
+
 class ConnectionTest(unittest.IsolatedAsyncioTestCase):
     async def test_drops_no_request_while_it_adopts_new_credential_files(self) -> None:
         writers, handshakes = [], asyncio.Queue()
@@ -227,9 +237,8 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
     async def test_reports_the_cycles_of_an_outage_once_it_is_attached_again(self) -> None:
         connection = mock.Mock(gateway="gateway-0")
         self.enterContext(mock.patch.object(self.client, "_get_connections", return_value=[connection]))
-        connection.is_open.return_value = False
         self.receive_answers(150, accepted_first=[], refused=list(range(150)), accepted_last=[])
-        connection.reset_mock()
+        self.assertNotIn(wire.REPORT_LATE, [call.args[0] for call in connection.send_request.call_args_list])
 
         for _ in range(3):
             status = (wire.REPLY, wire.SESSION_STATUS, self.client._session_id, self.client._generation, 1, RATE_HZ)

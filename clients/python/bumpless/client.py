@@ -22,8 +22,6 @@ RELOAD_INTERVAL_S = 0.5
 COMPARISON_WINDOW_US = 1_000_000
 RESOLUTION_TIMEOUT_US = 24 * 3_600_000_000
 TICKS_PER_BITMAP = 1 << 16
-# A cycle that is found this long after its deadline may be one of thousands, after a pause.
-BACKLOG_AGE_US = 1_000_000
 # Keeps deferred reports within a gateway's rate limit.
 MAX_REPORTS_PER_BATCH = 100
 MAX_TICKS_PER_READ = 128
@@ -173,7 +171,7 @@ class SubstationClient:
             fail_safe_miss_count, self._listener.enter_fail_safe, self._listener.leave_fail_safe
         )
         self._has_sent_input = False
-        # Those of a backlog, or from while no gateway of the group was connected.
+        # Reports wait for a gateway's status, because a dead connection accepts writes until its timeout.
         self._unreported_late_count = 0
 
     def get_current_tick(self) -> int:
@@ -291,7 +289,7 @@ class SubstationClient:
         if connection in self._get_connections(self._group_id, CYCLE):
             if generation == self._generation:
                 self._attached.set()
-                if count := min(self._unreported_late_count, MAX_REPORTS_PER_BATCH):
+                if count := min(self._unreported_late_count, max(MAX_REPORTS_PER_BATCH, self._rate_hz // 2)):
                     self._unreported_late_count -= count
                     self._report_late_cycles(self._group_id, count)
             else:
@@ -301,7 +299,10 @@ class SubstationClient:
     def _reset_location_version_after_restart(self, sender: str) -> None:
         """If most gateways have reconnected at once, the cluster may have restarted from data with lower versions."""
         counts = {gateway: self._connections[gateway, CYCLE].connection_count for gateway in self._initial_connection_counts}
-        if 2 * sum(counts[gateway] > count for gateway, count in self._initial_connection_counts.items()) > len(counts):
+        reconnected_count = sum(counts[gateway] > count for gateway, count in self._initial_connection_counts.items())
+        # Gateways that are unreachable do not count, because they may have left the cluster.
+        open_count = sum(self._connections[gateway, CYCLE].is_open() for gateway in counts)
+        if reconnected_count >= min(2, len(counts)) and 2 * reconnected_count > open_count:
             self._initial_connection_counts = counts
             self._location_version = 0
         elif counts.get(sender) == self._initial_connection_counts.get(sender):
@@ -396,13 +397,8 @@ class SubstationClient:
             cycle.status = "late"
         else:
             return
-        if cycle.status in ("late", "refused"):
-            is_backlog = self.get_elapsed_us(tick) > cycle.deadline_us + BACKLOG_AGE_US
-            connections = self._get_connections(cycle.group_id, CYCLE)
-            if connections and (is_backlog or not any(connection.is_open() for connection in connections)):
-                self._unreported_late_count += 1
-            else:
-                self._report_late_cycles(cycle.group_id, 1)
+        if cycle.status in ("late", "refused") and cycle.group_id is not None:
+            self._unreported_late_count += 1
         if not cycle.is_resolved():
             self._unresolved_ticks.setdefault((cycle.group_id, tick // MAX_TICKS_PER_READ), set()).add(tick)
         self._listener.handle_status(tick, cycle.status)

@@ -141,7 +141,7 @@ final class Cycle {
     }
     // Gateways cannot tell a refused input from one that was never sent.
     if (route != null && (status == CycleStatus.LATE || status == CycleStatus.REFUSED)) {
-      substation.reportLateCycle(route, elapsedUs - deadlineUs);
+      substation.reportLateCycle(route);
     }
     reportedUs = elapsedUs;
     substation.guard.reportStatus(tick, status);

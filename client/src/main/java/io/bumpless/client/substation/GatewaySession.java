@@ -18,6 +18,8 @@ final class GatewaySession {
   /** A gateway without the session says so once per batch, but one attach repairs it. */
   private static final long ATTACH_INTERVAL_NS = 200_000_000;
 
+  private static final long STATUS_REQUEST_INTERVAL_NS = 100_000_000;
+
   /** Without inputs, an attach is repeated once a second. A gateway confirms one much sooner. */
   private static final int MAX_UNCONFIRMED_ATTACH_COUNT = 5;
 
@@ -32,6 +34,8 @@ final class GatewaySession {
   private boolean isAttachDue = true;
   private long nextAttachNs;
   private boolean hasAttachParts;
+  private boolean isStatusRequestDue;
+  private long nextStatusRequestNs = Long.MIN_VALUE;
 
   /** How often the attach was repeated since the gateway last confirmed one. */
   private int unconfirmedAttachCount;
@@ -93,6 +97,11 @@ final class GatewaySession {
     }
   }
 
+  /** Sends a further heartbeat at the end of a turn, at most one in each interval. */
+  void requestStatus() {
+    isStatusRequestDue = true;
+  }
+
   void sendHeartbeat() {
     sendRequest(new SubstationRequest.Heartbeat(sessionId));
   }
@@ -121,6 +130,11 @@ final class GatewaySession {
     if (!lateHandles.isEmpty()) {
       sendRequest(new SubstationRequest.ReportLate(sessionId, lateHandles.toIntArray()));
       lateHandles.clear();
+    }
+    if (isStatusRequestDue && environment.clock().getMonotonicNs() >= nextStatusRequestNs) {
+      isStatusRequestDue = false;
+      nextStatusRequestNs = environment.clock().getMonotonicNs() + STATUS_REQUEST_INTERVAL_NS;
+      sendHeartbeat();
     }
   }
 

@@ -117,10 +117,14 @@ final class RouteTable {
   }
 
   void sendDeferredReports(GatewaySession attached) {
-    substations.values().forEach(substation -> substation.sendDeferredReports(attached));
+    substations
+        .values()
+        .forEach(substation -> substation.sendDeferredReports(attached, options.timing().rateHz()));
   }
 
+  /** Call it once a second. */
   void sendHeartbeats() {
+    substations.values().forEach(Substation::startNextSecond);
     sessions.values().forEach(GatewaySession::sendHeartbeat);
   }
 
@@ -147,10 +151,17 @@ final class RouteTable {
       }
     } else if (confirmedSessions.remove(session)
         && lostSessions.add(session)
-        && 2 * lostSessions.size() > sessions.size()) {
+        && haveMostGatewaysLostSessions()) {
       lostSessions.clear();
       substations.values().forEach(substation -> substation.locationVersion = 0);
     }
+  }
+
+  /** Gateways that are unreachable do not count, because they may have left the cluster. */
+  private boolean haveMostGatewaysLostSessions() {
+    long connectedCount = sessions.values().stream().filter(GatewaySession::isConnected).count();
+    return lostSessions.size() >= Math.min(2, sessions.size())
+        && 2L * lostSessions.size() > connectedCount;
   }
 
   private void setLocation(

@@ -19,11 +19,11 @@ final class Substation {
     }
   }
 
-  /** Keeps deferred reports within a gateway's rate limit. */
+  /** Keeps a request within a gateway's size limit. */
   private static final int MAX_REPORTS_PER_BATCH = 200;
 
-  /** A cycle that is found this long after its deadline may be one of thousands, after a pause. */
-  private static final long BACKLOG_AGE_US = 1_000_000;
+  /** The reports per second for a backlog, besides one for each tick. */
+  private static final int MAX_BACKLOG_REPORTS_PER_SECOND = 600;
 
   final String name;
 
@@ -41,8 +41,10 @@ final class Substation {
   /** The version of the locations that {@link #route} comes from. */
   long locationVersion;
 
-  /** Late cycles of a backlog, or from while no gateway of the group was connected. */
   private long unreportedLateCount;
+
+  /** The reports that were sent in this second. */
+  private int sentReportCount;
 
   Substation(String name, int index, ActuatorGuard guard) {
     this.name = name;
@@ -50,26 +52,33 @@ final class Substation {
     this.guard = guard;
   }
 
-  void reportLateCycle(Route cycleRoute, long overdueUs) {
-    for (GatewaySession session : cycleRoute.group().sessions()) {
-      if (session.isConnected() && overdueUs < BACKLOG_AGE_US) {
-        addLateCycle(cycleRoute);
-        return;
-      }
-    }
+  /**
+   * Defers the report until a gateway answers a heartbeat. No report is confirmed, and a dead
+   * connection accepts writes until its timeout.
+   */
+  void reportLateCycle(Route cycleRoute) {
     unreportedLateCount++;
+    cycleRoute.group().sessions().forEach(GatewaySession::requestStatus);
   }
 
   /**
    * Sends a batch of deferred reports, if {@code attached} is a session of this substation's group.
    */
-  void sendDeferredReports(GatewaySession attached) {
+  void sendDeferredReports(GatewaySession attached, int rateHz) {
     if (unreportedLateCount > 0 && route != null && route.group().sessions().contains(attached)) {
-      for (int count = 0; count < MAX_REPORTS_PER_BATCH && unreportedLateCount > 0; count++) {
+      int maxCount =
+          Math.min(
+              MAX_REPORTS_PER_BATCH, rateHz + MAX_BACKLOG_REPORTS_PER_SECOND - sentReportCount);
+      for (int count = 0; count < maxCount && unreportedLateCount > 0; count++) {
         unreportedLateCount--;
+        sentReportCount++;
         addLateCycle(route);
       }
     }
+  }
+
+  void startNextSecond() {
+    sentReportCount = 0;
   }
 
   private static void addLateCycle(Route route) {

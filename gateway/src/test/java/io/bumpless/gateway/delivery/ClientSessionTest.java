@@ -7,6 +7,7 @@ import io.bumpless.client.substation.Command;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.client.substation.SensorInput;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import java.time.Duration;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientSessionTest {
   private final DeliveryFixture fixture = new DeliveryFixture(1);
@@ -68,13 +71,21 @@ class ClientSessionTest {
     assertThat(delivery.getStatistics(GROUP_ID).lateCount()).isOne();
   }
 
-  @Test
-  void locatesASubstationAfterTheClusterHasRestartedWithLowerVersions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void locatesASubstationAfterTheClusterHasRestartedWithLowerVersions(boolean hasRemovedGateways) {
     DeliveryFixture restarted = new DeliveryFixture(1);
     restarted.version = 50;
     restarted.addRevision(DeliveryFixture.TIMING, Map.of("a", 0, "b", 1));
     restarted.fedSubstations.add("c");
     restarted.runForSeconds(2);
+    if (hasRemovedGateways) {
+      var group =
+          new GroupLocation(6, List.of("removed-0", "removed-1", "removed-2"), List.of("c"));
+      var locations = new SubstationReply.Locations(60, List.of(group), List.of());
+      restarted.executeOnClient(client -> client.handleMessage("gateway-0", locations));
+      restarted.runForSeconds(1);
+    }
 
     restarted.version = 20;
     for (String gateway : DeliveryFixture.GATEWAYS) {

@@ -145,10 +145,27 @@ class DeliveryTest {
 
   /** The client's transport stays writable, as a dead connection does until its timeout. */
   @Test
-  @ExpectedToFail("Bug 241: a late report that was written to a dead connection is not repeated")
   void countsTheCyclesThatWereMissedOnADeadConnection() {
     checkLateCountAfterOutage(
         (sender, receiver, _) -> !sender.equals("client") && !receiver.equals("client"));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 241: no gateway confirms a late report, so a lost one is not repeated")
+  void countsACycleWhoseReportWasInFlightWhenTheConnectionFailed() {
+    fixture.runForSeconds(2);
+    Runnable removeFilter =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter((_, _, message) -> !(message instanceof SubstationRequest.ReportLate));
+    SensorInput unsealed = new SensorInput("a", fixture.sealer.endTick - 1, new byte[9]);
+    fixture.executeOnClient(client -> client.sendInput(unsealed));
+    fixture.runForSeconds(2);
+    removeFilter.run();
+    fixture.runForSeconds(5);
+
+    assertThat(getDelivery("gateway-0").getStatistics(GROUP_ID).lateCount()).isOne();
   }
 
   private void checkLateCountAfterOutage(SimulatedNetwork.Filter outage) {
