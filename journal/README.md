@@ -351,3 +351,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 251: the rig's relay drops the data of a client that closes at once](bug-251-relay-drops-early-data.md)
 - [Bug 252: recorded outputs lengthen a worker's garbage collections](bug-252-recorded-outputs-lengthen-pauses.md)
 - [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
+- [Bug 259: copied classes were initialized early, and had other constants](bug-259-early-class-initialization.md)

@@ -14,7 +14,7 @@ unless `ReadOnlyCalls` lists it, and so does storing the value in an array or co
 **Failed attempts.** The first version looked only at how a field is initialized, so an overwritten array literal stayed shared, as did a library's scratch space,
 which a model that audited the promises found. A model that tested it found two regressions. An empty constant array counted as scratch space, and each copy then ran its static
 initializers in its first live step, which took 0.5 s for 20 components. Those initializers also ran repeatedly against one shared library, whose counter
-changed a command. So copies are initialized when they are loaded, and include the libraries whose static fields they write. Copying a library for a cache that it locks
+changed a command. So copies are initialized when they are loaded, as far as bug 259 allows, and include the libraries whose static fields they write. Copying a library for a cache that it locks
 made each activation of 20 components a second late.
 
 A further model that tested it found that a copy for each component ran cold, which made 2 s of cycles late, and that 40 copies of a 16 MiB constant exhausted the heap.

@@ -143,12 +143,13 @@ public final class ComponentCode {
       return new CheckedType(type, _ -> loader, code.hasViolations());
     }
     Predicate<String> isShared = code.createSharingPredicate();
-    List<String> copiedNames = classNames.stream().filter(isShared.negate()).toList();
+    List<String> independentNames =
+        code.findIndependentClasses(classNames.stream().filter(isShared.negate()).toList());
     Supplier<InstrumentingClassLoader> loaderFactory =
         () -> {
           InstrumentingClassLoader copy = loader.createCopy(isShared);
           loadClasses(copy, classNames);
-          initializeClasses(copy, copiedNames);
+          initializeClasses(copy, independentNames);
           return copy;
         };
     // Creating a component acquires no classes, and its steps may read what it wrote.

@@ -92,6 +92,11 @@ final class ReachableCode {
     return new LinkedHashSet<>(classes.keySet());
   }
 
+  /** Returns those of {@code classNames} whose initialization may precede their first use. */
+  List<String> findIndependentClasses(List<String> classNames) {
+    return classNames.stream().filter(new InitializationOrder(classes)::isIndependent).toList();
+  }
+
   private boolean isOwnClass(String className) {
     return getDomain(className).equals(authorDomain);
   }

@@ -1,0 +1,114 @@
+package io.bumpless.engine.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.sdk.Component;
+import io.bumpless.sdk.ComponentType;
+import io.bumpless.sdk.Setup;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The copies of a type's classes must have the constants that lazy initialization computes. */
+class InitializationOrderTest {
+  /** Its static scratch space makes the loader copy the classes. */
+  public static final class ConstantsType implements ComponentType {
+    private static final int[] SCRATCH = new int[1];
+    private static int windowSize;
+
+    @Override
+    public String getName() {
+      return "constants";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      windowSize = 20;
+      String version = setup.getVersion();
+      return step -> {
+        SCRATCH[0] =
+            switch (version) {
+              case "cycleFromLimits" -> Limits.TRIP_HZ + Bands.LOWER_HZ;
+              case "cycleFromBands" -> Bands.LOWER_HZ + Limits.TRIP_HZ;
+              case "holder" -> Holder.SIZE;
+              case "indirectHolder" -> IndirectHolder.SIZE;
+              case "registry" -> Registry.NAMES.size();
+              case "plugin" -> Plugin.INDEX;
+              default -> Squares.VALUES[2];
+            };
+        byte[] text = Integer.toString(SCRATCH[0]).getBytes(StandardCharsets.UTF_8);
+        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+      };
+    }
+  }
+
+  static final class Limits {
+    static final int NOMINAL_HZ = Integer.parseInt("50");
+    static final int TRIP_HZ = Bands.LOWER_HZ - 1;
+  }
+
+  static final class Bands {
+    static final int LOWER_HZ = Limits.NOMINAL_HZ - 1;
+  }
+
+  static final class Holder {
+    static final int SIZE = callSupplier(() -> ConstantsType.windowSize);
+
+    private static int callSupplier(IntSupplier supplier) {
+      return supplier.getAsInt();
+    }
+  }
+
+  static final class IndirectHolder {
+    static final int SIZE = Holder.SIZE + 1;
+  }
+
+  static final class Registry {
+    static final List<String> NAMES = new ArrayList<>();
+  }
+
+  static final class Plugin {
+    static final int INDEX = Registry.NAMES.size();
+
+    static {
+      Registry.NAMES.add("plugin");
+    }
+  }
+
+  static final class Squares {
+    static final int[] VALUES = {0, 1, Integer.parseInt("4")};
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cycleFromLimits, 97",
+    "cycleFromBands, 48",
+    "holder, 20",
+    "indirectHolder, 21",
+    "registry, 0"
+  })
+  void computesTheConstantsOfAPlainJvm(String version, String expectedOutput) {
+    assertThat(
+            TestJars.runTextStep(
+                TestJars.loadInstance(ConstantsType.class, "constants", version), 0))
+        .isEqualTo(expectedOutput);
+  }
+
+  @Test
+  void initializesAnIndependentClassBeforeItsFirstUse() {
+    ReachableCode code =
+        ReachableCode.analyzeClass(
+            CodeArchive.openClassPath(), getInternalName(ConstantsType.class));
+
+    assertThat(code.findIndependentClasses(List.copyOf(code.getClassNames())))
+        .contains(getInternalName(Squares.class), getInternalName(Registry.class));
+  }
+
+  private static String getInternalName(Class<?> type) {
+    return type.getName().replace('.', '/');
+  }
+}

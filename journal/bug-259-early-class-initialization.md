@@ -1,0 +1,13 @@
+# Bug 259: copied classes were initialized early, and had other constants
+
+**Found by** a model that tested the clients. After the upgrade, a component with static scratch space computed a threshold of -0.5 Hz instead of 48.5 Hz, and no longer tripped.
+
+**Cause.** The fix of bug 58 initialized all classes of a copy when it was loaded, in the order in which they are reachable. That entered a cycle of initializers at another class,
+and ran a lazy holder before `create` had assigned its setting.
+
+**Fix.** `InitializationOrder` selects the classes whose early initialization no code can observe. Their initializers, and those that they trigger, are in no cycle, and access
+only immutable static fields of other classes. The JVM initializes the rest at their first use, as in the last release.
+
+**Cost.** Such an initializer can run in a live step, once for each copy.
+
+**Test.** `InitializationOrderTest`.
