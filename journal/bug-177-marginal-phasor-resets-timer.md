@@ -6,11 +6,15 @@ opened.
 **Cause.** The stage remembered one phasor. The marginal one replaced the missing one, and its next normal value reset the timer.
 
 **Fix.** The state holds each phasor that picked up, with the age of its last low value, in a variable-length code. It uses the 104 bits that the two ticks leave free.
-Those hold about 50 neighbouring phasors, or six that lie 100 apart, and an age of any length.
+Those hold about 50 neighbouring phasors, or six that lie 100 apart. Any of n low phasors can go missing next, so an exact timer needs n bits. A longer list is therefore in a second table.
+Only a change can migrate a state, so that table is optional: a stage of an earlier release runs without it, and its next change adds it.
 
 **Failed attempts.** Remembering only the first fails if that one recovers while another is missing. Three slots of a fixed size forgot a fourth phasor, and a gap of over 31 ticks.
+Keeping the timer running for any missing phasor would trip too early instead.
 
-**Still open:** if more phasors are low at once, a missing one can be forgotten, which restarts the timer. It then has priority. Any of n low phasors can go missing next, so an exact timer needs n bits.
-A larger table would change the state format of running stages, which only a change can migrate. Keeping the timer running for any missing phasor would trip too early instead.
+**Cost.** `Setup.declareOptionalTable`, and up to 32 KiB for each `under-voltage` stage. A change of such a stage to another type drops that table, which needs a confirmation.
 
-**Test.** In `ProtectionTest`, `missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup` and `missingPhasorKeepsTheTimerRunningBesideMarginalOnes`. `remembersEachOfHundredsOfLowPhasors` is expected to fail.
+**Still open:** until that change, a stage of an earlier release can forget a missing phasor if over 50 are low at once, which restarts the timer. It then has priority.
+
+**Test.** In `ProtectionTest`, `missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup`, `missingPhasorKeepsTheTimerRunningBesideMarginalOnes` and `remembersEachOfHundredsOfLowPhasors`.
+In `EarlierStageStateTest`, the last of these is expected to fail.

@@ -139,9 +139,15 @@ public final class Instance {
     component.checkSuccessorOf(previous);
   }
 
-  /** Returns true if {@code state} has this instance's format, and so needs no migration. */
+  /** Returns true if {@code state} has this instance's format, or lacks only an optional table. */
   public boolean canRunOn(State state) {
-    return component.getLayout().equals(state.getTables().getLayout());
+    StateLayout layout = state.getTables().getLayout();
+    return layout.equals(component.getLayout()) || layout.equals(component.getRequiredLayout());
+  }
+
+  /** Returns true if a change to this instance must convert {@code state}. */
+  public boolean needsMigration(State state) {
+    return !component.getLayout().equals(state.getTables().getLayout());
   }
 
   /**

@@ -55,7 +55,7 @@ public final class Interpreter implements AutoCloseable {
 
     void swapInstance(Instance successor) {
       instance = successor;
-      if (successor.canRunOn(state)) {
+      if (!successor.needsMigration(state)) {
         return;
       }
       try (Migration migration = successor.startMigration(state)) {

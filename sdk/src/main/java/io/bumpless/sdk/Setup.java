@@ -36,6 +36,15 @@ public interface Setup {
   Table declareGrowableTable(String name, int recordBytes, long maxRecordCount);
 
   /**
+   * Declares a growable table that a stored state of this definition may lack, because a later
+   * release of a built-in type has added it. It must be the last table. The component's next change
+   * adds it to such a state; until then, {@link Table#isPresent} returns false.
+   */
+  default Table declareOptionalTable(String name, int recordBytes, long maxRecordCount) {
+    return declareGrowableTable(name, recordBytes, maxRecordCount);
+  }
+
+  /**
    * Declares a cache of the latest result of {@code derivation}, which must be a pure function of
    * its key and the parameters. It cannot access tables.
    */

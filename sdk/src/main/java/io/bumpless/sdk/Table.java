@@ -14,6 +14,13 @@ public interface Table {
 
   int getRecordBytes();
 
+  /**
+   * Returns false if the state lacks this {@linkplain Setup#declareOptionalTable optional} table.
+   */
+  default boolean isPresent() {
+    return true;
+  }
+
   long getRecordCount();
 
   /**

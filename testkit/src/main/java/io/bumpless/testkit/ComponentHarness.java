@@ -83,7 +83,7 @@ public final class ComponentHarness implements AutoCloseable {
   public void swapTo(TestDefinition definition) {
     Instance successor = definition.loadInstance();
     successor.checkSuccessorOf(instance.getDefinition());
-    if (!successor.canRunOn(state)) {
+    if (successor.needsMigration(state)) {
       State converted = successor.startMigration(state).runToCompletion();
       try (State repeated = successor.startMigration(state).runToCompletion()) {
         if (!Arrays.equals(StateImages.copyImage(converted), StateImages.copyImage(repeated))) {

@@ -1,8 +1,10 @@
 package io.bumpless.components.protection;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -14,19 +16,27 @@ import java.util.List;
  */
 record Pickup(int id, long ageTicks) {
   /** Packs as many of the first {@code pickups} as fit into {@code maxBitCount} bits. */
-  static BitSet encodeList(List<Pickup> pickups, int maxBitCount) {
+  static BitSet encodeList(Collection<Pickup> pickups, int maxBitCount) {
     for (int count = Math.min(pickups.size(), maxBitCount / 2); ; count -= 1 + count / 8) {
-      List<Pickup> sorted = new ArrayList<>(pickups.subList(0, count));
-      sorted.sort(Comparator.comparingInt(Pickup::id));
+      // Sorting records would take a multiple of the execution budget.
+      long[] sortKeys = new long[count];
+      Iterator<Pickup> iterator = pickups.iterator();
+      for (int index = 0; index < count; index++) {
+        Pickup pickup = iterator.next();
+        sortKeys[index] = (long) pickup.id << Integer.SIZE | pickup.ageTicks;
+      }
+      Arrays.sort(sortKeys);
       Cursor cursor = new Cursor(new BitSet());
-      int previousId = 0;
-      for (Pickup pickup : sorted) {
-        cursor.writeNumber(pickup.id - previousId);
-        cursor.writeBit(pickup.ageTicks > 0);
-        if (pickup.ageTicks > 0) {
-          cursor.writeNumber(pickup.ageTicks);
+      long previousId = 0;
+      for (long sortKey : sortKeys) {
+        long id = sortKey >>> Integer.SIZE;
+        int ageTicks = (int) sortKey;
+        cursor.writeNumber(id - previousId);
+        cursor.writeBit(ageTicks > 0);
+        if (ageTicks > 0) {
+          cursor.writeNumber(ageTicks);
         }
-        previousId = pickup.id;
+        previousId = id;
       }
       if (cursor.bits.length() <= maxBitCount) {
         return cursor.bits;
@@ -37,7 +47,8 @@ record Pickup(int id, long ageTicks) {
   static List<Pickup> decodeList(BitSet bits) {
     List<Pickup> pickups = new ArrayList<>();
     Cursor cursor = new Cursor(bits);
-    for (int id = 0; cursor.index < bits.length(); ) {
+    int bitCount = bits.length();
+    for (int id = 0; cursor.index < bitCount; ) {
       id += (int) cursor.readNumber();
       pickups.add(new Pickup(id, cursor.readBit() ? cursor.readNumber() : 0));
     }
@@ -70,7 +81,7 @@ record Pickup(int id, long ageTicks) {
     }
 
     long readNumber() {
-      int zeroCount = Math.max(0, bits.nextSetBit(index) - index);
+      int zeroCount = bits.get(index) ? 0 : Math.max(0, bits.nextSetBit(index) - index);
       index += zeroCount;
       long number = 0;
       for (int count = 0; count <= zeroCount; count++) {

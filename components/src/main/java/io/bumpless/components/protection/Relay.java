@@ -7,8 +7,10 @@ import io.bumpless.sdk.Output;
 import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -36,7 +38,7 @@ final class Relay implements Component {
     this.samplePhasorCount = samplePhasorCount;
     delayTicks = setup.getParameters().getLong("delay_ticks", 0, Integer.MAX_VALUE);
     maxGapTicks = setup.getParameters().getLong("max_gap_ticks", 0, Integer.MAX_VALUE, 2);
-    timer = new RelayTimer(setup);
+    timer = new RelayTimer(setup, samplePhasorCount > 0);
     setup.setStateFormat("relay/1");
     setup.setInputType(0, PhasorFrame.TYPE);
     setup.setOutputType(RelayState.TYPE);
@@ -80,9 +82,9 @@ final class Relay implements Component {
   }
 
   /** Orders the pickups for storage: one that is current, then the earlier ones, then the rest. */
-  private List<Pickup> mergePickups(
+  private Collection<Pickup> mergePickups(
       List<Pickup> previous, BitSet pickupIds, long elapsedTicks, ReadableBytes frame) {
-    List<Pickup> merged = new ArrayList<>();
+    Deque<Pickup> merged = new ArrayDeque<>();
     for (Pickup pickup : previous) {
       long ageTicks = pickup.ageTicks() + elapsedTicks;
       if (pickupIds.get(pickup.id())) {
@@ -92,9 +94,14 @@ final class Relay implements Component {
         merged.add(new Pickup(pickup.id(), ageTicks));
       }
     }
+    boolean hasCurrent = !merged.isEmpty() && merged.getFirst().ageTicks() == 0;
     for (int id = pickupIds.nextSetBit(0); id >= 0; id = pickupIds.nextSetBit(id + 1)) {
-      boolean hasCurrent = !merged.isEmpty() && merged.getFirst().ageTicks() == 0;
-      merged.add(hasCurrent ? merged.size() : 0, new Pickup(id, 0));
+      if (hasCurrent) {
+        merged.addLast(new Pickup(id, 0));
+      } else {
+        merged.addFirst(new Pickup(id, 0));
+        hasCurrent = true;
+      }
     }
     return merged;
   }

@@ -3,12 +3,16 @@ package io.bumpless.components.protection;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a {@link Relay}. Running stages cannot change their tables, so the pickups take the
- * first word, and the bits of the other two that no tick needs.
+ * The state of a {@link Relay}. The stages of earlier releases have only the table "timer", so the
+ * pickups take its first word, and the bits of the other two that no tick needs. A longer list is
+ * in the table "pickups" instead.
  */
 final class RelayTimer {
   private static final int PICKUPS_OFFSET = 0;
@@ -21,11 +25,22 @@ final class RelayTimer {
 
   private static final long TICK_MASK = (1L << TICK_BITS) - 1;
   private static final int SPARE_BITS = Long.SIZE - TICK_BITS;
+  private static final int MAX_INLINE_BITS = Long.SIZE + 2 * SPARE_BITS;
+
+  /**
+   * Holds every phasor of the largest frame with an age of up to 3 ticks, or 3,000 with any age.
+   */
+  private static final int MAX_OVERFLOW_WORDS = 4096;
 
   private final Table table;
+  private final @Nullable Table overflow;
 
-  RelayTimer(Setup setup) {
+  RelayTimer(Setup setup, boolean hasSeveralMeasurements) {
     table = setup.declareTable("timer", RECORD_BYTES, 1);
+    overflow =
+        hasSeveralMeasurements
+            ? setup.declareOptionalTable("pickups", Long.BYTES, MAX_OVERFLOW_WORDS)
+            : null;
   }
 
   long getPickupTick() {
@@ -38,20 +53,44 @@ final class RelayTimer {
 
   List<Pickup> readPickups() {
     long lowBits = table.getLong(0, PICKUPS_OFFSET);
-    long highBits =
-        (table.getLong(0, PICKUP_TICK_OFFSET) >>> TICK_BITS)
-            | (table.getLong(0, LAST_TICK_OFFSET) >>> TICK_BITS << SPARE_BITS);
-    return lowBits == 0
-        ? new ArrayList<>()
-        : Pickup.decodeList(BitSet.valueOf(new long[] {lowBits, highBits}));
+    if (lowBits != 0) {
+      long highBits =
+          (table.getLong(0, PICKUP_TICK_OFFSET) >>> TICK_BITS)
+              | (table.getLong(0, LAST_TICK_OFFSET) >>> TICK_BITS << SPARE_BITS);
+      return Pickup.decodeList(BitSet.valueOf(new long[] {lowBits, highBits}));
+    }
+    if (overflow == null || !hasPickups(overflow)) {
+      return new ArrayList<>();
+    }
+    long[] words = new long[(int) overflow.getRecordCount()];
+    overflow.getLongs(0, 0, words, 0, words.length);
+    return Pickup.decodeList(BitSet.valueOf(words));
   }
 
   /** Omits the last of {@code pickups} if they do not all fit. */
-  void writeState(List<Pickup> pickups, long pickupTick, long lastTick) {
-    long[] words = Pickup.encodeList(pickups, Long.SIZE + 2 * SPARE_BITS).toLongArray();
+  void writeState(Collection<Pickup> pickups, long pickupTick, long lastTick) {
+    boolean hasOverflowTable = overflow != null && overflow.isPresent();
+    BitSet bits =
+        Pickup.encodeList(
+            pickups, hasOverflowTable ? MAX_OVERFLOW_WORDS * Long.SIZE : MAX_INLINE_BITS);
+    boolean isInline = bits.length() <= MAX_INLINE_BITS;
+    long[] words = isInline ? bits.toLongArray() : new long[0];
     long highBits = words.length > 1 ? words[1] : 0;
     table.setLong(0, PICKUPS_OFFSET, words.length > 0 ? words[0] : 0);
     table.setLong(0, PICKUP_TICK_OFFSET, (highBits << TICK_BITS) | pickupTick);
     table.setLong(0, LAST_TICK_OFFSET, (highBits >>> SPARE_BITS << TICK_BITS) | lastTick);
+    if (overflow != null && (!isInline || hasPickups(overflow))) {
+      replaceWords(overflow, isInline ? new long[0] : bits.toLongArray());
+    }
+  }
+
+  private static boolean hasPickups(Table overflow) {
+    return overflow.isPresent() && overflow.getRecordCount() > 0 && overflow.getLong(0, 0) != 0;
+  }
+
+  private static void replaceWords(Table overflow, long[] words) {
+    overflow.grow(Math.max(0, words.length - overflow.getRecordCount()));
+    int wordCount = (int) overflow.getRecordCount();
+    overflow.setLongs(0, 0, Arrays.copyOf(words, wordCount), 0, wordCount);
   }
 }

@@ -40,6 +40,7 @@ public final class BoundComponent {
   private final ClassScope scope;
   private final long seed;
   private final StateLayout layout;
+  private final StateLayout requiredLayout;
 
   // Copies of the definition's fields, which lies on another memory page.
   private final int inputCount;
@@ -95,6 +96,7 @@ public final class BoundComponent {
     pooledClasses = PooledClasses.findClasses(ownType);
     component = callWithSetupBudget("", () -> ownType.create(declarations));
     layout = callWithSetupBudget("", declarations::finish);
+    requiredLayout = declarations.getRequiredLayout(layout);
     RetainedMemory.assignJvmHashes(ownType, listRoots(component, declarations));
   }
 
@@ -133,6 +135,11 @@ public final class BoundComponent {
 
   public StateLayout getLayout() {
     return layout;
+  }
+
+  /** Returns the layout without an optional table. */
+  public StateLayout getRequiredLayout() {
+    return requiredLayout;
   }
 
   public ComponentProfile createProfile() {

@@ -44,6 +44,7 @@ final class Declarations implements Setup {
   private String stateFormat = "";
   private String outputType = "";
   private @Nullable Runnable skippedStepAction;
+  private boolean hasOptionalTable;
   private boolean isFinished;
 
   /** Only the stepping thread writes the value. */
@@ -178,6 +179,20 @@ final class Declarations implements Setup {
   }
 
   @Override
+  public Table declareOptionalTable(String name, int recordBytes, long maxRecordCount) {
+    Table table = declareGrowableTable(name, recordBytes, maxRecordCount);
+    hasOptionalTable = true;
+    return table;
+  }
+
+  /** Returns {@code layout} without the optional table. */
+  StateLayout getRequiredLayout(StateLayout layout) {
+    return hasOptionalTable
+        ? new StateLayout(stateFormat, tables.subList(0, tables.size() - 1))
+        : layout;
+  }
+
+  @Override
   public <T> DerivedCache<T> declareCache(Function<long[], T> derivation) {
     checkNotFinished();
     LatestValueCache<T> cache = new LatestValueCache<>(owner, derivation);
@@ -211,6 +226,9 @@ final class Declarations implements Setup {
 
   private Table addTable(TableLayout layout) {
     checkNotFinished();
+    if (hasOptionalTable) {
+      throw new IllegalArgumentException("table " + layout.name() + " follows an optional table");
+    }
     tables.add(layout);
     return new TableHandle(owner, tables.size() - 1, layout);
   }

@@ -28,6 +28,11 @@ final class TableHandle implements Table {
   }
 
   @Override
+  public boolean isPresent() {
+    return tableIndex < owner.getBoundTables().getLayout().getTables().size();
+  }
+
+  @Override
   public long getRecordCount() {
     return layout.isGrowable() ? getTable().getRecordCount() : layout.maxRecordCount();
   }

@@ -35,7 +35,8 @@ public final class ShadowComponent implements AutoCloseable {
     this.isChanged = isChanged;
     this.state = state;
     builder = state == null ? instance.createState() : null;
-    migration = state == null || instance.canRunOn(state) ? null : instance.startMigration(state);
+    migration =
+        state == null || !instance.needsMigration(state) ? null : instance.startMigration(state);
   }
 
   /**

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtectionTest {
   private static final byte[] NORMAL = encodeLongs(0);
@@ -123,9 +122,10 @@ class ProtectionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 177: the state of a stage holds only about 50 pickups")
   void remembersEachOfHundredsOfLowPhasors() {
     assertThat(runGap(200, 1, 2, 2)).isEqualTo(TRIPPED);
+    assertThat(runGap(200, 1, 2, 3)).isEqualTo(PICKED_UP);
+    assertThat(runGap(100, 50, 200, 200)).isEqualTo(TRIPPED);
   }
 
   @Test

@@ -34,7 +34,7 @@ public final class StateHandoff {
     this.pacer = pacer;
     this.onPrepared = onPrepared;
     Instance instance = requireNonNull(successor.getInstance());
-    migration = instance.canRunOn(state) ? null : instance.startMigration(state);
+    migration = instance.needsMigration(state) ? instance.startMigration(state) : null;
     catchUp();
   }
 
