@@ -5,7 +5,7 @@ a briefly fast clock displaced later, correct ones.
 
 **Cause.** The next timestamp was predicted from a rounded one. The client kept an early input, and rejected the correct one for that tick.
 
-**Fix.** The prediction starts from the frame's nominal time, and is rounded to the time base. `pmu forward` skips and reports frames more than 1 s
-ahead.
+**Fix.** The prediction starts from the frame's nominal time, and is rounded to the time base. `pmu forward` skips and reports frames that are
+ahead (bug 261).
 
 **Test.** `ConfigurationTest.eachTickGetsItsLastFrameDespiteMillisecondTimestamps` and `ForwardingMonitorTest.skipsAndReportsFramesFromAFastClock`.

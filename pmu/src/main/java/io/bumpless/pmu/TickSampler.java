@@ -14,6 +14,9 @@ public final class TickSampler {
   /** Absorbs the rounding of timestamps that coincide with the start of a tick. */
   private static final long TOLERANCE_US = 100;
 
+  /** A receiver whose clock is off by a whole second exceeds this, despite its latency. */
+  private static final long MAX_CLOCK_LEAD_US = 500_000;
+
   private final String substation;
   private final Timing timing;
   private final int delayTicks;
@@ -33,6 +36,14 @@ public final class TickSampler {
     this.substation = substation;
     this.timing = timing;
     this.delayTicks = delayTicks;
+  }
+
+  /**
+   * Returns true if a live frame must not be sent, because its timestamp is too far after its
+   * arrival. It would displace the correct frame of its tick.
+   */
+  public static boolean isFromFastClock(long frameUnixUs, long arrivalUnixUs) {
+    return frameUnixUs - arrivalUnixUs > MAX_CLOCK_LEAD_US;
   }
 
   /** Sets the payload's channels, such as those of a {@link ChannelFile}. */

@@ -4,6 +4,7 @@ import io.bumpless.cli.Text;
 import io.bumpless.client.substation.CycleStatus;
 import io.bumpless.client.substation.SubstationListener;
 import io.bumpless.model.Timing;
+import io.bumpless.pmu.TickSampler;
 import io.bumpless.pmu.frame.StreamDecoder;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -51,11 +52,12 @@ final class ForwardingMonitor implements SubstationListener {
    * missingChannels}. Returns false if it must not be sent: a frame from a fast clock would
    * displace the correct frame of its tick.
    */
-  synchronized boolean recordInput(long tick, long unixUs, List<String> missingChannels) {
+  synchronized boolean recordInput(
+      long tick, long frameUnixUs, long unixUs, List<String> missingChannels) {
     long arrivalUs = unixUs - timing.getStartUs(tick - delayTicks);
     arrivalsUs.accept(arrivalUs);
     this.missingChannels = missingChannels;
-    boolean isEarly = arrivalUs < -MAX_LATENCY_US;
+    boolean isEarly = TickSampler.isFromFastClock(frameUnixUs, unixUs);
     earlyCount += isEarly ? 1 : 0;
     return !isEarly;
   }

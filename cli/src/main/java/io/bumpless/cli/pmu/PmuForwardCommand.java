@@ -131,6 +131,7 @@ final class PmuForwardCommand implements Callable<Integer> {
                 if (input != null
                     && monitor.recordInput(
                         input.tick(),
+                        frame.unixUs(),
                         ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                         payload.findMissingChannels(frame))) {
                   client.sendInputs(List.of(input));

@@ -24,7 +24,11 @@ class ForwardingMonitorTest {
   })
   void namesCauseOfRefusedCycles(int delayTicks, long latencyMs, String expectedCause) {
     ForwardingMonitor monitor = new ForwardingMonitor(TIMING, delayTicks);
-    monitor.recordInput(1000L + delayTicks, TIMING.getStartUs(1000) + 1000 * latencyMs, List.of());
+    monitor.recordInput(
+        1000L + delayTicks,
+        TIMING.getStartUs(1000),
+        TIMING.getStartUs(1000) + 1000 * latencyMs,
+        List.of());
     monitor.handleStatus("north", 1000L + delayTicks, CycleStatus.REFUSED);
 
     assertThat(monitor.takeReport(COUNTS).formatText()).contains(expectedCause);
@@ -37,9 +41,25 @@ class ForwardingMonitorTest {
   void skipsAndReportsFramesFromAFastClock() {
     ForwardingMonitor monitor = new ForwardingMonitor(TIMING, 0);
 
-    assertThat(monitor.recordInput(1360, TIMING.getStartUs(1000), List.of())).isFalse();
-    assertThat(monitor.recordInput(1001, TIMING.getStartUs(1000), List.of())).isTrue();
+    assertThat(
+            monitor.recordInput(1360, TIMING.getStartUs(1360), TIMING.getStartUs(1000), List.of()))
+        .isFalse();
+    assertThat(
+            monitor.recordInput(1001, TIMING.getStartUs(1001), TIMING.getStartUs(1000), List.of()))
+        .isTrue();
     assertThat(monitor.takeReport(COUNTS).formatText())
         .contains("1 frames were skipped", "18.0 s ahead");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 70, false", "1000, 400, false", "300, 0, true"})
+  void skipsAFrameOfAClockThatIsOneSecondFast(long leadMs, long latencyMs, boolean isSent) {
+    long frameUnixUs = TIMING.getStartUs(1000);
+    long arrivalUnixUs = frameUnixUs + 1000 * (latencyMs - leadMs);
+
+    assertThat(
+            new ForwardingMonitor(TIMING, 0)
+                .recordInput(1000, frameUnixUs, arrivalUnixUs, List.of()))
+        .isEqualTo(isSent);
   }
 }
