@@ -352,3 +352,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 252: recorded outputs lengthen a worker's garbage collections](bug-252-recorded-outputs-lengthen-pauses.md)
 - [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
 - [Bug 259: copied classes were initialized early, and had other constants](bug-259-early-class-initialization.md)
+- [Bug 260: a cold static cache failed a replayed step](bug-260-cold-cache-fails-replay.md)
+- [Bug 261: a PMU clock that was 1 s fast displaced correct frames](bug-261-pmu-clock-one-second-fast.md)
+- [Bug 262: caches that read each other escaped the budget](bug-262-recursive-caches-escape-budget.md)

@@ -31,10 +31,12 @@ import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
 import io.bumpless.sdk.WritableBytes;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -380,6 +382,40 @@ class InstanceTest {
         assertThat(getFirstLong(runStep(instance, state, tick, createValue(0)))).isEqualTo(510);
       }
       assertThat(instance.getMetrics()).containsEntry("derivations", 1.0);
+    }
+  }
+
+  /** Each derivation of order n reads both caches at n - 1, and takes a tenth of a budget. */
+  @Test
+  void limitsCachesThatReadEachOtherWhateverTheyHold() {
+    Instance running =
+        createInstance(
+            setup -> {
+              List<DerivedCache<Long>> caches = new ArrayList<>();
+              Function<long[], Long> derivation =
+                  key -> {
+                    Meter.enterMethod().exitMethod(100_000);
+                    long[] lowerKey = {key[0] - 1};
+                    return key[0] == 0
+                        ? 1
+                        : caches.get(0).get(lowerKey) + caches.get(1).get(lowerKey);
+                  };
+              caches.add(setup.declareCache(derivation));
+              caches.add(setup.declareCache(derivation));
+              return step -> caches.get(0).get(new long[] {step.getInput(0).getLong(0)});
+            });
+    List<Boolean> failures = new ArrayList<>();
+    for (long order = 0; order <= 14; order++) {
+      failures.add(hasStepFailed(running, order));
+      assertThat(hasStepFailed(running.createSibling(), order)).isEqualTo(failures.getLast());
+    }
+
+    assertThat(failures).startsWith(false, false, false, false, false).endsWith(true);
+  }
+
+  private static boolean hasStepFailed(Instance instance, long input) {
+    try (State state = createState(instance)) {
+      return runStep(instance, state, 0, createValue(input)).kind() == FAILED;
     }
   }
 

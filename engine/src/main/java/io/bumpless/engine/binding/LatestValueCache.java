@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link DerivedCache} whose hits and misses a step cannot tell apart, not even by its budget.
  */
 final class LatestValueCache<T> implements DerivedCache<T> {
-  private record Entry<T>(long[] key, T value) {}
+  private record Entry<T>(long[] key, CacheScope.Derived<T> derived) {}
 
   private final BoundComponent owner;
   private final Function<long[], T> derivation;
@@ -42,23 +42,25 @@ final class LatestValueCache<T> implements DerivedCache<T> {
               key.clone(),
               isCharged
                   ? CacheScope.callCharged(owner::callIsolated, call)
-                  : owner.callIsolated(call));
+                  : scope.callUncharged(owner::callIsolated, call));
       latest = entry;
+    } else {
+      scope.recordHit(entry.derived());
     }
     scope.setResult(this, entry);
-    return entry.value();
+    return entry.derived().value();
   }
 
   /** Takes an entry that this cache has created. */
   @SuppressWarnings("unchecked")
   private T castValue(Entry<?> entry) {
-    return (T) entry.value();
+    return (T) entry.derived().value();
   }
 
   void collectRoots(List<Object> roots) {
     roots.add(derivation);
     if (latest != null) {
-      roots.add(latest.value());
+      roots.add(latest.derived().value());
     }
   }
 }

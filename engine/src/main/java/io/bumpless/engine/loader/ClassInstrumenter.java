@@ -13,6 +13,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.util.Set;
 
 /** Instruments the methods of one class. */
 final class ClassInstrumenter implements ClassTransform {
@@ -24,10 +25,12 @@ final class ClassInstrumenter implements ClassTransform {
   private final BoundedMethods boundedMethods;
   private final MethodReferenceBridges bridges;
   private final ClassModel model;
+  private final Set<MethodReference> lazyFactories;
 
   ClassInstrumenter(ClassModel model, CodeArchive archive, boolean compactsLargeMethods) {
     this.compactsLargeMethods = compactsLargeMethods;
     this.model = model;
+    lazyFactories = LazyConstants.findFactories(model);
     hierarchy = new ClassHierarchy(archive);
     boundedMethods = new BoundedMethods(hierarchy);
     bridges = new MethodReferenceBridges(model, hierarchy);
@@ -72,10 +75,12 @@ final class ClassInstrumenter implements ClassTransform {
             && method.findAttribute(Attributes.code()).orElseThrow().codeLength()
                 > LARGE_METHOD_BYTES;
     CallTransform calls = new CallTransform(reference, hierarchy, bridges, isCompact);
+    boolean fillsCache = LibraryCaches.isFiller(reference) || lazyFactories.contains(reference);
     return !reference.name().equals(ConstantDescs.CLASS_INIT_NAME)
+            && !fillsCache
             && boundedMethods.isBounded(method)
         ? calls
         : CodeTransform.ofStateful(
-            () -> new MeteringTransform(reference, method.code().orElseThrow(), calls));
+            () -> new MeteringTransform(reference, method.code().orElseThrow(), calls, fillsCache));
   }
 }

@@ -20,14 +20,20 @@ public final class LibraryCaches {
       Pattern.compile(
           POLYNOMIALS
               + "\\.computeUpToDegree"
-              + "|org/apache/commons/math3/analysis/differentiation/DSCompiler\\.compile\\w+");
+              + "|org/apache/commons/math3/analysis/differentiation/DSCompiler\\.compile\\w+"
+              + "|org/apache/commons/math3/analysis/integration/gauss/BaseRuleFactory\\.getRule"
+              + "|org/apache/commons/math3/ode/nonstiff/AdamsNordsieck\\w+\\.getInstance"
+              + "|org/apache/commons/math3/dfp/DfpField\\.computeStringConstants");
 
   /** Those of the polynomials of degree 0 and 1. */
   private static final int INITIAL_COEFFICIENT_COUNT = 3;
 
   private LibraryCaches() {}
 
-  /** Returns true if {@code method} runs only on a cache miss, which differs between replicas. */
+  /**
+   * Returns true if {@code method} is expensive only on a cache miss, which differs between
+   * replicas.
+   */
   static boolean isFiller(MethodReference method) {
     return FILLERS.matcher(method.owner() + "." + method.name()).matches();
   }

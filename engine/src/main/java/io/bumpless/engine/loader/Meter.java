@@ -111,8 +111,16 @@ public final class Meter {
     cacheScope = scope;
   }
 
+  long getIterationLimit() {
+    return iterationLimit;
+  }
+
+  long getUsedIterations() {
+    return iterationLimit - remainingIterations;
+  }
+
   void chargeNestedCall(Meter nested) {
-    remainingIterations -= nested.iterationLimit - nested.remainingIterations;
+    remainingIterations -= nested.getUsedIterations();
     chargeIterations(0);
   }
 
@@ -256,7 +264,7 @@ public final class Meter {
     throw new ComponentAbortedError(message);
   }
 
-  private static Error createError(String cause) {
+  static Error createError(String cause) {
     return new ComponentAbortedError("execution budget exhausted: " + cause);
   }
 }

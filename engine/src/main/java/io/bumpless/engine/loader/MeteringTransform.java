@@ -56,10 +56,12 @@ final class MeteringTransform implements CodeTransform {
   private int initialCounterSlot;
   private int counterSlot;
 
-  MeteringTransform(MethodReference method, CodeModel code, CallTransform callTransform) {
+  /** A method that {@code fillsCache} has its own budget, as a class initializer has. */
+  MeteringTransform(
+      MethodReference method, CodeModel code, CallTransform callTransform, boolean fillsCache) {
     this.callTransform = callTransform;
     isInitializer = method.name().equals(ConstantDescs.CLASS_INIT_NAME);
-    hasOwnBudget = isInitializer || LibraryCaches.isFiller(method);
+    hasOwnBudget = isInitializer || fillsCache;
     hasHandlers = !code.exceptionHandlers().isEmpty();
     // A local counter needs a handler around the body, which the verifier forbids in a constructor.
     hasLocalCounter = ControlFlow.hasLoop(code) && !method.isConstructor();

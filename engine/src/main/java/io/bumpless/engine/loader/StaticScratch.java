@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.engine.loader.CallTargets.Lambda;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -153,7 +152,8 @@ final class StaticScratch implements TaintInterpreter.Effects {
     boolean isAssignment =
         access.opcode() == Opcode.PUTSTATIC
             && isTracked(findField(access))
-            && !isLazyConstant(access);
+            && !LazyConstants.isLazyConstant(
+                ControlFlow.listInstructions(requireNonNull(currentMethod)), access);
     reportUse(isAssignment ? Taint.DEEP : receiver, Use.WRITE);
     mergeTaint(fieldTaints, access.name() + ":" + access.type(), value);
   }
@@ -358,29 +358,5 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   private boolean isTracked(@Nullable FieldModel field) {
     return field != null && isTracked.test(field.parent().orElseThrow());
-  }
-
-  /**
-   * Returns true if the current method assigns the field only as {@code if (F == null) F = f();}.
-   */
-  private boolean isLazyConstant(FieldInstruction assignment) {
-    List<Instruction> code = ControlFlow.listInstructions(requireNonNull(currentMethod));
-    for (int index = 0; index < code.size(); index++) {
-      if (isAccess(code.get(index), Opcode.PUTSTATIC, assignment)
-          && !(index >= 3
-              && isAccess(code.get(index - 3), Opcode.GETSTATIC, assignment)
-              && code.get(index - 2).opcode() == Opcode.IFNONNULL
-              && code.get(index - 1) instanceof InvokeInstruction factory
-              && factory.opcode() == Opcode.INVOKESTATIC)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isAccess(Instruction instruction, Opcode opcode, FieldInstruction other) {
-    return instruction instanceof FieldInstruction access
-        && access.opcode() == opcode
-        && access.field().equals(other.field());
   }
 }

@@ -7,15 +7,22 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.math3.analysis.integration.IterativeLegendreGaussIntegrator;
 import org.apache.commons.math3.analysis.polynomials.PolynomialsUtils;
 import org.apache.commons.math3.linear.SingularMatrixException;
+import org.apache.commons.math3.ode.nonstiff.AdamsNordsieckTransformer;
 import org.apache.commons.math3.util.FastMath;
 import org.ejml.simple.SimpleMatrix;
 import org.example.library.LockedSamples;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,6 +117,93 @@ class LibraryTest {
 
     assertThat(TestJars.runTextStep(instance, 5000)).contains("execution budget exhausted");
     assertThat(TestJars.runTextStep(instance, 100)).isEqualTo("0.1702");
+  }
+
+  /** Reads the cache that its version names. Filling that allocates more than the step has left. */
+  public static final class ColdCacheType implements ComponentType {
+    private static final int TABLE_SIZE = 1 << 20;
+    private static final Map<Integer, byte[]> TABLES_BY_SIZE = new HashMap<>();
+    private static byte @Nullable [] lazyTable;
+    private static byte @Nullable [] resetTable;
+
+    @Override
+    public String getName() {
+      return "cold-cache";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      String cache = setup.getVersion();
+      return step -> {
+        int ballastBytes = step.getTick() == 0 ? 1 : (8 << 20) + (16_000 << 10) - (50 << 10);
+        byte[] ballast = new byte[ballastBytes];
+        byte[] text = Long.toString(readCache(cache) + ballast[0]).getBytes(StandardCharsets.UTF_8);
+        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+      };
+    }
+
+    private static long readCache(String cache) {
+      return switch (cache) {
+        case "gauss" ->
+            Math.round(
+                new IterativeLegendreGaussIntegrator(8, 1e-6, 1e-6)
+                    .integrate(1000, x -> x * x, 0, 3));
+        case "adams" -> AdamsNordsieckTransformer.getInstance(9) != null ? 1 : 0;
+        case "lazyConstant" -> getLazyTable().length;
+        case "variable" -> {
+          resetTable = null;
+          yield getResetTable().length;
+        }
+        default -> TABLES_BY_SIZE.computeIfAbsent(TABLE_SIZE, size -> new byte[size]).length;
+      };
+    }
+
+    private static byte[] getLazyTable() {
+      if (lazyTable == null) {
+        lazyTable = createLazyTable();
+      }
+      return lazyTable;
+    }
+
+    private static byte[] getResetTable() {
+      if (resetTable == null) {
+        resetTable = createResetTable();
+      }
+      return resetTable;
+    }
+
+    private static byte[] createLazyTable() {
+      return new byte[TABLE_SIZE];
+    }
+
+    private static byte[] createResetTable() {
+      return new byte[TABLE_SIZE];
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gauss", "adams", "lazyConstant"})
+  void coldCacheFailsNoStepThatPassesWithAWarmOne(String cache) {
+    Instance running = TestJars.loadInstance(ColdCacheType.class, "cold-cache", cache);
+    Instance restarted = TestJars.loadInstance(ColdCacheType.class, "cold-cache", cache);
+    TestJars.runTextStep(running, 0);
+
+    assertThat(TestJars.runTextStep(running, 1))
+        .containsOnlyDigits()
+        .isEqualTo(TestJars.runTextStep(restarted, 1));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 260: only the replicas that fill a cache in a field are charged for it")
+  void coldMapFailsNoStepThatPassesWithAWarmOne() {
+    coldCacheFailsNoStepThatPassesWithAWarmOne("map");
+  }
+
+  @Test
+  void chargesTheFactoryOfAFieldThatAStepResets() {
+    Instance instance = TestJars.loadInstance(ColdCacheType.class, "cold-cache", "variable");
+
+    assertThat(TestJars.runTextStep(instance, 1)).contains("execution budget exhausted");
   }
 
   @ParameterizedTest
