@@ -16,4 +16,7 @@ objects at their first `hashCode` call makes the hashes of a reused array of obj
 Undoing and repeating a step whose allocation counts were new kept the formula, and cured a single lazy allocation. It was undone too: a model that tested it found that the first 32 steps after each
 activation took twice their admitted time (16 late cycles), and that a component with a memo repeated every step, and was never on time.
 
+No formula can serve both: the pinned one makes a step's hashes depend on whether it allocates the scratch object, and a replica cannot know whether the delivering one did.
+A lazy static constant with a factory method now has its own count (bug 260).
+
 **Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOtherHash` and `growthOfAScratchPoolChangesNoHash` are expected to fail. `identityHashesEqualThoseOfTheLastRelease` pins the formula.

@@ -12,4 +12,4 @@ The first fix missed `ByteBuffer.put(int, ByteBuffer, int, int)`. A list of all 
 
 **Test.** In `JdkCallCostTest`, `repeatsAConstantTimeCallOnALargeOperand` and `chargesACallForItsRangeOfALargeOperand`.
 
-**Open.** `BudgetChangeTest.appliesNoStepThatTheEarlierReleaseFailed` is expected to fail. It simulates the two charges with a component whose work changes at a restart.
+**Open.** `BudgetChangeTest.appliesNoStepThatTheEarlierReleaseFailed` is expected to fail. It simulates the two charges with a component whose work changes at a restart. [Bug 235](bug-235-cache-misses-escape-budget.md) shows why a replay cannot know the earlier outcome.
