@@ -355,3 +355,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 260: a cold static cache failed a replayed step](bug-260-cold-cache-fails-replay.md)
 - [Bug 261: a PMU clock that was 1 s fast displaced correct frames](bug-261-pmu-clock-one-second-fast.md)
 - [Bug 262: caches that read each other escaped the budget](bug-262-recursive-caches-escape-budget.md)
+- [Bug 267: an upgrade replays delivered ticks with changed built-in types](bug-267-upgrade-replays-changed-built-in-types.md)

@@ -44,6 +44,13 @@ class EarlierStageStateTest {
     assertThat(runGapWithoutMigration(200)).isEqualTo(TRIPPED);
   }
 
+  /** That release reset the timer at the missing sample. */
+  @Test
+  @ExpectedToFail("Bug 267: a replay does not know which release delivered its ticks")
+  void replaysASagAsTheEarlierReleaseDeliveredIt() {
+    assertThat(runGapWithoutMigration(2)).isNotEqualTo(TRIPPED);
+  }
+
   @Test
   void keepsItsTimerThroughTheChangeThatAddsTheTable() {
     Instance stage = loadStage(200);
