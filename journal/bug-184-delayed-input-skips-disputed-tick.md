@@ -17,3 +17,6 @@ consumer between the component and the delayed input.
 **Cost.** The late commands of such ticks come from one replica. One list in node protocol 3, and one map entry per input in each gateway.
 
 **Test.** `SkippedDisputeTest`.
+
+**Still open.** If no worker has recorded the skipped outputs, as after a power loss of all of them, their commands are reported as failed although the state has their steps. Failing the steps would change values that another region
+has read, and the outputs exist nowhere. `SkippedDisputeTest.powerLossOfAllWorkersLeavesNoFailedStepInTheState` is expected to fail.

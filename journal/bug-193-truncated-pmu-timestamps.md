@@ -9,3 +9,6 @@
 **Cost.** A tick among the first few frames of a stream can lack its input.
 
 **Test.** `ConfigurationTest.eachTickGetsItsLastFrameWithAnyRounding`.
+
+**Still open.** Before the rounding is known, the sampler can wait for a frame that turns out to belong to the next tick. Assuming another rounding would send a wrong frame instead.
+`ConfigurationTest.firstTicksGetTheirLastFramesIfTimestampsAreRoundedUp` is expected to fail.

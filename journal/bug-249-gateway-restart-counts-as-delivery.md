@@ -10,3 +10,6 @@ neither a revert nor a removal could be prepared. The fix of bug 220 caused it, 
 **Cost.** One more field in the node protocol. A step is failed instead of repeated if every gateway that had its command is down, or has restarted before logging it.
 
 **Test.** `GatewayRestartInDisputeTest`, with `CRASH`.
+
+**Still open.** That cost loses delivered steps, up to the last second before a power loss of the gateways. Their disks then equal those after a step that never succeeded, which must be failed. Only an fsync before each delivery could tell the two apart.
+`ReplayCrashAfterPowerLossTest.repeatsAStepWhoseResultNoGatewayHasSynced` is expected to fail.

@@ -11,3 +11,6 @@ cycle that was reported late is always withheld. A new message was rejected, bec
 **Cost.** The longer input wait starts one tick later.
 
 **Test.** `TimingChangeTest`, `CycleTest.withholdsTheCommandOfACycleThatWasReportedLate` and `test_longer_deadline_applies_to_later_open_cycles`.
+
+**Still open.** A client that gets no reply of the first tick within the previous deadline reports that cycle late, and withholds a command that meets the longer one. One that misses a shorter deadline reports late cycles only at the previous one.
+No fix exists: a client that hears nothing cannot tell which deadline is in force. `DeadlineChangeTest.resultsAreOnTimeIfTheClientMissesTheFirstReplyWithTheLongerDeadline` is expected to fail.

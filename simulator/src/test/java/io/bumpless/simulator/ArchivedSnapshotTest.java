@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchivedSnapshotTest {
   /** No component of the network has this stream, as after its removal. */
@@ -109,20 +110,25 @@ class ArchivedSnapshotTest {
 
   @Test
   void otherHostsCopyASnapshotThatOnlyOneHasArchived() throws IOException {
-    List<TransferMessage.Image> images = List.of();
-    for (int index = 0; images.isEmpty(); index++) {
-      String worker = workers.get(index);
-      waitUntilSafeToStop(worker);
-      archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
-      fixture.restartNodes(List.of(worker));
-      images = listImages(worker);
-    }
+    List<TransferMessage.Image> images = listImages(archiveSnapshotsOnOneHost());
 
     fixture.runSeconds(310);
 
     for (TransferMessage.Image image : images) {
       assertThat(countCopies(image)).as("copies of %s", image).isBetween(2, 3);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 247: safe-to-stop does not know of a single copy before the periodic pass",
+      withExceptions = AssertionError.class)
+  void approvesNoStopOfTheOnlyHolderOfASnapshot() throws IOException {
+    String holder = archiveSnapshotsOnOneHost();
+
+    waitUntilSafeToStop(holder);
+
+    assertThat(countCopies(listImages(holder).getFirst())).isGreaterThan(1);
   }
 
   @Test
@@ -184,6 +190,19 @@ class ArchivedSnapshotTest {
     for (TransferMessage.Image image : images) {
       assertThat(countCopies(image)).as("copies of %s", image).isGreaterThanOrEqualTo(2);
     }
+  }
+
+  /** Returns that host. */
+  private String archiveSnapshotsOnOneHost() throws IOException {
+    for (String worker : workers) {
+      waitUntilSafeToStop(worker);
+      archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
+      fixture.restartNodes(List.of(worker));
+      if (!listImages(worker).isEmpty()) {
+        return worker;
+      }
+    }
+    throw new IllegalStateException("no worker has a snapshot");
   }
 
   private void reimageWorkers() {

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delayed input loses the copies of ticks without a quorum, and passes on the later ticks. */
 class SkippedDisputeTest {
@@ -66,6 +67,16 @@ class SkippedDisputeTest {
     checkStepCounts("a-relay");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 184: skipped outputs that no worker has recorded are logged as failed",
+      withExceptions = AssertionError.class)
+  void powerLossOfAllWorkersLeavesNoFailedStepInTheState() {
+    failureKeepsTheStepsWhoseOutputsNoWorkerHasRecorded();
+
+    checkLastCommandCountsAllCommands();
+  }
+
   /** A restarted gateway reports a fenced end beyond the ticks that the replicas have stepped. */
   @ParameterizedTest
   @ValueSource(ints = {5, 10, 20, 40})
@@ -78,6 +89,10 @@ class SkippedDisputeTest {
     fixture.simulation.getNode(gateways.getFirst()).start();
 
     checkStepCounts("a-relay");
+    checkLastCommandCountsAllCommands();
+  }
+
+  private void checkLastCommandCountsAllCommands() {
     testbed.feed.drainCycles();
     List<Long> counts = listCommandValues("a");
     assertThat(counts.getLast()).isEqualTo(counts.size());

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigurationTest {
   private final TimestampRounding rounding = new TimestampRounding();
@@ -50,6 +51,21 @@ class ConfigurationTest {
   })
   void eachTickGetsItsLastFrameWithAnyRounding(int frameRate, int rateHz, RoundingMode mode)
       throws MalformedFrameException {
+    // The first frames reveal the rounding.
+    checkSampledFrames(frameRate, rateHz, mode, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 193: the first frames are sampled before the rounding is known",
+      withExceptions = AssertionError.class)
+  void firstTicksGetTheirLastFramesIfTimestampsAreRoundedUp() throws MalformedFrameException {
+    checkSampledFrames(60, 30, RoundingMode.CEILING, 0);
+  }
+
+  private void checkSampledFrames(
+      int frameRate, int rateHz, RoundingMode mode, int skippedTickCount)
+      throws MalformedFrameException {
     Configuration configuration = new Configuration(1000, List.of(), frameRate);
     Timing timing = new Timing(rateHz, 0, 0);
     TickSampler sampler = new TickSampler("north", timing);
@@ -67,8 +83,7 @@ class ConfigurationTest {
           .ifPresent(input -> sampledUsByTick.put(input.tick(), frame.unixUs()));
     }
 
-    // The first frames reveal the rounding.
-    long firstTick = expectedUsByTick.firstKey() + 2;
+    long firstTick = expectedUsByTick.firstKey() + skippedTickCount;
     assertThat(sampledUsByTick.tailMap(firstTick)).isEqualTo(expectedUsByTick.tailMap(firstTick));
     assertThat(expectedUsByTick).containsAllEntriesOf(sampledUsByTick);
   }
