@@ -355,5 +355,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 260: a cold static cache failed a replayed step](bug-260-cold-cache-fails-replay.md)
 - [Bug 261: a PMU clock that was 1 s fast displaced correct frames](bug-261-pmu-clock-one-second-fast.md)
 - [Bug 262: caches that read each other escaped the budget](bug-262-recursive-caches-escape-budget.md)
+- [Bug 264: static scratch space stayed shared behind a collector](bug-264-static-scratch-behind-a-collector.md)
 - [Bug 267: an upgrade replays delivered ticks with changed built-in types](bug-267-upgrade-replays-changed-built-in-types.md)
 - [Bug 271: some work inside the JDK escapes the budget](bug-271-uncharged-jdk-work.md)

@@ -8,9 +8,11 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
@@ -250,6 +252,9 @@ final class ReachableCode {
         if (field.owner().name().equalsString("java/lang/System")) {
           addViolation(caller, caller.describeViolation("reads System." + field.name()));
         }
+      } else if (element instanceof ConstantInstruction constant
+          && constant.constantValue() instanceof ClassDesc type) {
+        addIfEnum(MethodReference.getInternalName(type));
       } else if (followsTrue
           && element instanceof InvokeInstruction call
           && call.owner().name().equalsString("java/util/stream/StreamSupport")) {
@@ -269,6 +274,15 @@ final class ReachableCode {
         }
         addCallee(callee);
       }
+    }
+  }
+
+  /** Given only its class, the JDK creates and returns the constants of an enum. */
+  private void addIfEnum(String className) {
+    byte[] content =
+        isExpectedInArchive(className) ? archive.readEntry(className + ".class") : null;
+    if (content != null && ClassFile.of().parse(content).flags().has(AccessFlag.ENUM)) {
+      addClass(className);
     }
   }
 

@@ -48,6 +48,14 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   private record Capture(Lambda lambda, int index) {}
 
+  // The JDK builds these from functions, which it calls only when they are used.
+  private static final String COMPARATOR = "java/util/Comparator";
+  private static final String COLLECTOR = "java/util/stream/Collector";
+
+  /** The methods that the JDK calls on any object that it is given. */
+  private static final Set<String> ELEMENT_METHODS =
+      Set.of("toString", "compareTo", "equals", "hashCode");
+
   private final Map<String, ClassModel> classes;
   private final CallTargets targets;
   private final TypeMutability mutability;
@@ -62,6 +70,9 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   /** By name and type: the fields of other objects that are assigned a tainted value. */
   private final Map<String, Taint> fieldTaints = new HashMap<>();
+
+  /** Which of {@link #COMPARATOR} and {@link #COLLECTOR} receive tainted elements. */
+  private final Set<String> taintedWrappers = new HashSet<>();
 
   private @Nullable MethodModel currentMethod;
   private Use use = Use.READ;
@@ -107,6 +118,12 @@ final class StaticScratch implements TaintInterpreter.Effects {
     InitializerCode code = new InitializerCode(targets, model.thisClass().asInternalName());
     code.instantiatedClasses.forEach(this::createObject);
     Taint capturedTaint = isTracked.test(model) ? Taint.DEEP : Taint.NONE;
+    for (String className : code.instantiatedClasses) {
+      findCallbacks(className).stream()
+          .filter(method -> method.code().isPresent())
+          .filter(method -> ELEMENT_METHODS.contains(method.methodName().stringValue()))
+          .forEach(method -> addInvocation(createInvocation(method, capturedTaint)));
+    }
     for (Lambda lambda : code.lambdas) {
       callLambda(lambda, Collections.nCopies(lambda.capturedCount(), capturedTaint), List.of());
     }
@@ -176,14 +193,18 @@ final class StaticScratch implements TaintInterpreter.Effects {
   @Override
   public void createObject(String className) {
     if (instantiatedClasses.add(className)) {
-      // Commons Math prints with a static NumberFormat. An explicit call is still followed.
-      targets.findCallbacks(className).stream()
-          .filter(
-              method ->
-                  !className.startsWith("org/apache/commons/math3/")
-                      || !method.methodName().equalsString("toString"))
-          .forEach(this::addCallback);
+      findCallbacks(className).forEach(this::addCallback);
     }
+  }
+
+  private List<MethodModel> findCallbacks(String className) {
+    // Commons Math prints with a static NumberFormat, which locks its digits.
+    return targets.findCallbacks(className).stream()
+        .filter(
+            method ->
+                !className.startsWith("org/apache/commons/math3/")
+                    || !method.methodName().equalsString("toString"))
+        .toList();
   }
 
   @Override
@@ -212,6 +233,7 @@ final class StaticScratch implements TaintInterpreter.Effects {
     readsTaintedEntries |= isTainted && callee.name().equals("entrySet");
     writesEntries |= callee.name().equals("setValue") && callee.owner().endsWith("Entry");
     reportUse(readsTaintedEntries && writesEntries ? Taint.DEEP : Taint.NONE, Use.WRITE);
+    followWrappedFunctions(callee, isTainted, operands);
     for (MethodReference target : targets.findTargets(callee, isVirtual)) {
       MethodModel method = targets.findMethod(target).orElse(null);
       if (method != null && method.code().isPresent()) {
@@ -233,6 +255,27 @@ final class StaticScratch implements TaintInterpreter.Effects {
       }
     }
     return castValue(result, MethodTypeDesc.ofDescriptor(callee.descriptor()).returnType());
+  }
+
+  /** Passes tainted elements to the functions of all comparators or collectors, if one gets any. */
+  private void followWrappedFunctions(
+      MethodReference callee, boolean isTainted, List<Taint> operands) {
+    if (isTainted && callee.owner().equals(COMPARATOR) && callee.name().equals("compare")) {
+      hasChanged |= taintedWrappers.add(COMPARATOR);
+    }
+    if (isTainted && callee.descriptor().startsWith("(L" + COLLECTOR + ";")) {
+      hasChanged |= taintedWrappers.add(COLLECTOR);
+    }
+    if (taintedWrappers.stream().noneMatch(callee.owner()::startsWith)) {
+      return;
+    }
+    List<ClassDesc> types = MethodTypeDesc.ofDescriptor(callee.descriptor()).parameterList();
+    for (int index = 0; index < types.size(); index++) {
+      ClassDesc type = types.get(index);
+      // The elements go into the supplied collection, which other code can reach.
+      reportUse(type.displayName().equals("Supplier") ? Taint.DEEP : Taint.NONE, Use.ESCAPE);
+      callFunction(type, operands.get(operands.size() - types.size() + index), Taint.DEEP);
+    }
   }
 
   /** The operands after {@code captured} and {@code arguments} are not tainted. */
@@ -320,14 +363,17 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   private void addCallback(MethodModel method) {
     if (method.code().isPresent()) {
-      int count =
-          method.methodTypeSymbol().parameterCount()
-              + (method.flags().has(AccessFlag.STATIC) ? 0 : 1);
-      Invocation invocation =
-          new Invocation(MethodReference.of(method), Collections.nCopies(count, Taint.NONE));
+      Invocation invocation = createInvocation(method, Taint.NONE);
       hasChanged |= callbacks.add(invocation);
       addInvocation(invocation);
     }
+  }
+
+  private static Invocation createInvocation(MethodModel method, Taint operandTaint) {
+    int count =
+        method.methodTypeSymbol().parameterCount()
+            + (method.flags().has(AccessFlag.STATIC) ? 0 : 1);
+    return new Invocation(MethodReference.of(method), Collections.nCopies(count, operandTaint));
   }
 
   private Taint addInvocation(Invocation invocation) {

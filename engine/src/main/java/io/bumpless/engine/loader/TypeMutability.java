@@ -2,11 +2,14 @@ package io.bumpless.engine.loader;
 
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.Signature;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
@@ -54,20 +57,31 @@ final class TypeMutability {
     if (!field.flags().has(AccessFlag.FINAL) || !field.fieldTypeSymbol().isArray()) {
       return false;
     }
-    List<Instruction> code =
+    // A label in an expression joins the branches of a condition.
+    List<CodeElement> code =
         field.parent().orElseThrow().methods().stream()
             .filter(method -> method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME))
-            .flatMap(method -> ControlFlow.listInstructions(method).stream())
+            .flatMap(method -> method.code().stream().flatMap(CodeModel::elementStream))
+            .filter(element -> element instanceof Instruction || element instanceof LabelTarget)
             .toList();
-    return IntStream.range(2, code.size())
-        .anyMatch(
-            index ->
-                code.get(index) instanceof FieldInstruction access
-                    && access.opcode() == Opcode.PUTSTATIC
-                    && access.name().equals(field.fieldName())
-                    && code.get(index - 2).opcode() == Opcode.ICONST_0
-                    && List.of(Opcode.NEWARRAY, Opcode.ANEWARRAY)
-                        .contains(code.get(index - 1).opcode()));
+    List<Integer> assignmentIndexes =
+        IntStream.range(2, code.size())
+            .filter(
+                index ->
+                    code.get(index) instanceof FieldInstruction access
+                        && access.opcode() == Opcode.PUTSTATIC
+                        && access.name().equals(field.fieldName()))
+            .boxed()
+            .toList();
+    return !assignmentIndexes.isEmpty()
+        && assignmentIndexes.stream()
+            .allMatch(
+                index ->
+                    code.get(index - 2) instanceof Instruction length
+                        && length.opcode() == Opcode.ICONST_0
+                        && code.get(index - 1) instanceof Instruction allocation
+                        && List.of(Opcode.NEWARRAY, Opcode.ANEWARRAY)
+                            .contains(allocation.opcode()));
   }
 
   private Taint computeFieldTaint(FieldModel field) {

@@ -11,6 +11,7 @@ import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,6 +104,104 @@ class StaticScratchTest {
     static IntSupplier createCounter() {
       int[] count = {0};
       return () -> count[0]++;
+    }
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Counter implements IntSupplier {
+    INSTANCE;
+
+    private int count;
+
+    @Override
+    public int getAsInt() {
+      return count++;
+    }
+  }
+
+  static final class Printer {
+    private final StringBuilder text = new StringBuilder();
+
+    @Override
+    public String toString() {
+      text.setLength(0);
+      return text.append(1).toString();
+    }
+  }
+
+  public static final class WritesInCollector extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1], new int[1]);
+
+    @Override
+    void run() {
+      sum += ROWS.stream().collect(Collectors.groupingBy(row -> row[0]++)).size();
+    }
+  }
+
+  public static final class ReadsInCollector extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1], new int[1]);
+
+    @Override
+    void run() {
+      sum += ROWS.stream().collect(Collectors.groupingBy(row -> row[0])).size();
+    }
+  }
+
+  public static final class WritesCollected extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1], new int[1]);
+
+    @Override
+    void run() {
+      List<int[]> rows = new ArrayList<>();
+      sum += ROWS.stream().collect(Collectors.toCollection(() -> rows)).size();
+      rows.getFirst()[0]++;
+    }
+  }
+
+  public static final class WritesInSortKey extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1], new int[1]);
+
+    @Override
+    void run() {
+      sum += ROWS.stream().max(Comparator.comparingInt(row -> row[0]++)).orElseThrow()[0];
+    }
+  }
+
+  public static final class ReadsInSortKey extends Base {
+    private static final List<int[]> ROWS = List.of(new int[1], new int[1]);
+
+    @Override
+    void run() {
+      sum += ROWS.stream().max(Comparator.comparingInt(row -> row[0])).orElseThrow()[0];
+    }
+  }
+
+  public static final class WritesEnumByInterface extends Base {
+
+    @Override
+    void run() {
+      for (IntSupplier counter : new ArrayList<IntSupplier>(EnumSet.allOf(Counter.class))) {
+        sum += counter.getAsInt();
+      }
+    }
+  }
+
+  public static final class WritesInToString extends Base {
+    private static final Printer PRINTER = new Printer();
+
+    @Override
+    void run() {
+      sum += ("" + PRINTER).length();
+    }
+  }
+
+  public static final class WritesConditionalArray extends Base {
+    private static final double[] VALUES =
+        Boolean.parseBoolean("true") ? new double[1] : new double[0];
+
+    @Override
+    void run() {
+      VALUES[0]++;
     }
   }
 
