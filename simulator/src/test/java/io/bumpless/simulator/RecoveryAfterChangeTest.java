@@ -41,6 +41,48 @@ class RecoveryAfterChangeTest {
   }
 
   @Test
+  void completesCutsWhileAHeldChangeConnectsTheRegionToAStalledOne() {
+    FaultFixture fixture = new FaultFixture(1, 6);
+    ComponentSpec stalled = createProbe("b-relay", 1, "b", 3, 4, 5);
+    fixture.applyNetwork(createNetwork(createProbe("a-relay", 1, "a", 0, 1, 2), stalled));
+    ChangeRequest merge =
+        holdChange(fixture, createNetwork(createProbe("a-relay", 1, "b", 0, 1, 2), stalled));
+
+    stalled.nodes().forEach(worker -> fixture.simulation.getNode(worker).crash());
+    fixture.runSeconds(5);
+
+    long stallTick = fixture.testbed.getCurrentTick();
+    fixture.runSeconds(15);
+
+    assertThat(fixture.fetchCutTick()).isGreaterThan(stallTick);
+    assertThat(submitChange(fixture, merge).state()).isEqualTo(ChangeState.HELD);
+  }
+
+  @Test
+  void completesCutsWhileAHeldChangeAddsAGroupToTheRegion() {
+    FaultFixture fixture = new FaultFixture(1, 3);
+    ComponentSpec relay = createProbe("a-relay", 1, "a");
+    fixture.applyNetwork(createNetwork(relay));
+    ChangeRequest addition =
+        holdChange(fixture, createNetwork(relay, createProbe("b-relay", 1, "a-relay")));
+
+    fixture.waitForCutAfter(fixture.testbed.getCurrentTick());
+    assertThat(submitChange(fixture, addition).state()).isEqualTo(ChangeState.HELD);
+  }
+
+  private static ChangeRequest holdChange(FaultFixture fixture, Network network) {
+    ChangeRequest request = new ChangeRequest("held", network, null, true, "");
+    fixture.testbed.waitUntil(
+        () -> submitChange(fixture, request).state() == ChangeState.HELD,
+        () -> "the change is not held: " + submitChange(fixture, request));
+    return request;
+  }
+
+  private static ChangeStatus submitChange(FaultFixture fixture, ChangeRequest request) {
+    return fixture.testbed.callLeader(service -> service.submitChange("operator", request));
+  }
+
+  @Test
   void reportsAnOverdueCut() {
     FaultFixture fixture = new FaultFixture(1, 2);
     fixture.applyNetwork(

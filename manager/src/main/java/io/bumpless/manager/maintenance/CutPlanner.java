@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a region's complete cuts: ticks for which a quorum of each component's replicas has equal
@@ -35,6 +36,7 @@ final class CutPlanner {
   private final Deployment deployment;
   private final Observation observation;
   private final SnapshotVote snapshots;
+  private @Nullable Map<Integer, Region> appliedRegionsById;
 
   CutPlanner(Evidence evidence) {
     layout = evidence.layout;
@@ -44,12 +46,32 @@ final class CutPlanner {
   }
 
   /**
-   * Returns the newest complete cut of {@code region}, whose applied components are {@code
-   * components}.
+   * Returns the newest complete cut of each applied region in {@code region}. The groups and
+   * connections that an uncommitted change adds have no ticks yet, so no cut waits for them.
    */
-  Optional<LogEntry.Cut> findCut(Region region, List<DeployedComponent> components) {
-    long resultTick = getResultTick(region);
-    long firstActivationTick = getFirstActivationTick(region);
+  List<LogEntry.Cut> findCuts(Region region) {
+    return region.groups().stream()
+        .flatMap(group -> Stream.ofNullable(getAppliedRegionsById().get(group.groupId())))
+        .flatMap(applied -> findCut(region, applied).stream())
+        .toList();
+  }
+
+  private Map<Integer, Region> getAppliedRegionsById() {
+    if (appliedRegionsById == null) {
+      List<Region> regions =
+          layout.getDesired().transitions().isEmpty()
+              ? layout.getRegions()
+              : Region.findAll(deployment);
+      appliedRegionsById =
+          regions.stream().collect(Collectors.toMap(Region::getId, region -> region));
+    }
+    return appliedRegionsById;
+  }
+
+  private Optional<LogEntry.Cut> findCut(Region region, Region applied) {
+    List<DeployedComponent> components = applied.components();
+    long resultTick = getResultTick(applied);
+    long firstActivationTick = getFirstActivationTick(applied);
     NavigableSet<Long> candidates = new TreeSet<>();
     components.forEach(
         component ->
@@ -59,8 +81,8 @@ final class CutPlanner {
     long endTick =
         components.stream().mapToLong(this::findUnsavedActivationTick).min().orElse(Long.MAX_VALUE);
     return candidates.headSet(endTick, false).descendingSet().stream()
-        .takeWhile(tick -> tick > region.getCutTick() && tick >= firstActivationTick)
-        .flatMap(tick -> createCut(region, components, tick).stream())
+        .takeWhile(tick -> tick > applied.getCutTick() && tick >= firstActivationTick)
+        .flatMap(tick -> createCut(region, applied.groups(), components, tick).stream())
         .findFirst();
   }
 
@@ -156,6 +178,14 @@ final class CutPlanner {
   }
 
   Optional<LogEntry.Cut> createCut(Region region, List<DeployedComponent> components, long tick) {
+    return createCut(region, region.groups(), components, tick);
+  }
+
+  private Optional<LogEntry.Cut> createCut(
+      Region region,
+      List<GatewayAssignment.GroupPlan> groups,
+      List<DeployedComponent> components,
+      long tick) {
     Map<Integer, Integer> digests = new TreeMap<>();
     for (DeployedComponent component : components) {
       if (deployment.findRevisionAt(component, tick) != null) {
@@ -170,7 +200,7 @@ final class CutPlanner {
         new LogEntry.Cut(
             tick,
             components.stream().map(DeployedComponent::streamId).toList(),
-            region.groups().stream().map(GatewayAssignment.GroupPlan::groupId).toList(),
+            groups.stream().map(GatewayAssignment.GroupPlan::groupId).toList(),
             digests,
             components.stream().mapToLong(observation::getStateBytes).max().orElse(0),
             // The tick can precede the end of the pipelines.

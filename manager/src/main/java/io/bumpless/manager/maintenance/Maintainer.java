@@ -167,19 +167,16 @@ public final class Maintainer {
           resolution);
       components.forEach(component -> BaseImageResolver.resolve(evidence, component, resolution));
       if (allowsCuts && isStable && !isDisputed) {
-        cutPlanner
-            .findCut(region, components)
-            .ifPresent(
-                cut -> {
-                  cuts.add(cut);
-                  components.stream()
-                      .filter(component -> !component.hosting().archives().isEmpty())
-                      .forEach(
-                          component ->
-                              hostings.put(
-                                  component.streamId(),
-                                  cutPlanner.releaseArchives(component, cut)));
-                });
+        for (LogEntry.Cut cut : cutPlanner.findCuts(region)) {
+          cuts.add(cut);
+          cut.streamIds().stream()
+              .map(desired.deployment()::getComponent)
+              .filter(component -> !component.hosting().archives().isEmpty())
+              .forEach(
+                  component ->
+                      hostings.put(
+                          component.streamId(), cutPlanner.releaseArchives(component, cut)));
+        }
       }
     }
     List<SavedStates.Image> savedImages =
