@@ -43,7 +43,11 @@ final class FaultFixture {
   }
 
   FaultFixture(long seed, Topology topology, ManagerSettings managerSettings) {
-    simulation = new Simulation(seed);
+    this(new Simulation(seed), topology, managerSettings);
+  }
+
+  FaultFixture(Simulation simulation, Topology topology, ManagerSettings managerSettings) {
+    this.simulation = simulation;
     testbed = new Testbed(simulation, topology, managerSettings);
   }
 

@@ -9,7 +9,9 @@ import io.bumpless.worker.snapshot.CheckpointStore;
 import io.bumpless.worker.transfer.ArchiveRepair;
 import io.bumpless.worker.transfer.SnapshotRepair;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +34,7 @@ final class DiskReconciler {
 
   private final DeferredReplacements deferredReplacements = new DeferredReplacements();
   private @Nullable WorkerAssignment assignment;
+  private Map<Integer, Long> cutTicksByStream = Map.of();
   private boolean isUpgrade;
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
@@ -61,11 +64,23 @@ final class DiskReconciler {
         newAssignment, services.hub(), services.environment().nodeName());
     store.getArchive().setRateHz(newAssignment.timing().rateHz());
     IntHashSet streamIds = new IntHashSet();
+    Map<Integer, Long> previousCutTicks = cutTicksByStream;
+    cutTicksByStream = new HashMap<>();
     long newestGeneration = 0;
     for (WorkerAssignment.RegionPlan region : newAssignment.regions()) {
       for (WorkerAssignment.ComponentPlan plan : region.components()) {
         long generation = services.hub().getRoute(plan.streamId()).generation();
         streamIds.add(plan.streamId());
+        cutTicksByStream.put(plan.streamId(), plan.cutTick());
+        long previousCutTick = previousCutTicks.getOrDefault(plan.streamId(), 0L);
+        if (previousCutTick != 0
+            && previousCutTick != plan.cutTick()
+            && store
+                .getArchive()
+                .hasMissedSnapshot(
+                    previousCutTick, plan.cutTick(), store.getTicks(plan.streamId()))) {
+          archiveRepair.schedulePass(plan.getHolders());
+        }
         newestGeneration = Math.max(newestGeneration, generation);
         if (generation > store.getGeneration()) {
           services.writer().discardPendingImages(plan.streamId());

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps about one snapshot of each component per 85 minutes for 8 days, from which operators replay
  * past ticks. No recovery reads it. It also serves the snapshots that are still in use, and keeps
- * those that an operator is reading. Apart from {@link #setRateHz} and the getters of tick counts,
- * it is confined to {@link Scheduler.Lane#DISK}.
+ * those that an operator is reading. Apart from the methods that only compute with ticks, it is
+ * confined to {@link Scheduler.Lane#DISK}.
  */
 public final class CheckpointArchive {
   /**
@@ -78,6 +78,16 @@ public final class CheckpointArchive {
 
   public long getRetentionTicks() {
     return RETENTION.toSeconds() * rateHz;
+  }
+
+  /**
+   * Returns true if the last span of archived ticks before {@code endTick} lies wholly after {@code
+   * afterTick}, and contains none of {@code storedTicks}.
+   */
+  public boolean hasMissedSnapshot(long afterTick, long endTick, NavigableSet<Long> storedTicks) {
+    long spanTicks = BASE_INTERVAL_SECONDS * rateHz;
+    long firstTick = Math.floorDiv(endTick - spanTicks, getIntervalTicks()) * getIntervalTicks();
+    return firstTick > afterTick && storedTicks.subSet(firstTick, firstTick + spanTicks).isEmpty();
   }
 
   void addLiveFile(CheckpointFile.Index index) {

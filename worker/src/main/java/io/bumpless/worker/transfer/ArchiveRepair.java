@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * pending source stop.
  *
  * <p>Without a pending source, a periodic pass copies the snapshots of this worker's components
- * that only one worker has, such as those that were taken while this one was down.
+ * that only one worker has, such as those that were taken while this one was down. If this worker
+ * knows that it has missed one, that pass runs at once, and the managers wait for it too.
  */
 public final class ArchiveRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
@@ -41,12 +42,23 @@ public final class ArchiveRepair {
   /** Only a single image makes a file larger. */
   private static final long MAX_FILE_BYTES = 64 << 20;
 
+  /** The time for the other workers to archive the files that a cut has released. */
+  private static final long ARCHIVING_DELAY_NS = 2_000_000_000L;
+
   private final Environment environment;
   private final List<String> workers;
   private final CheckpointArchive archive;
   private final ImageClient client;
   private final WriteThrottle throttle;
   private final Set<String> pendingSources = new TreeSet<>();
+
+  /** The workers that may have the only copy of a snapshot that this one has missed. */
+  private final Set<String> uncheckedSources = new TreeSet<>();
+
+  /** The earliest start of a pass that checks {@link #uncheckedSources}. */
+  private long checkDueNs;
+
+  private long passStartNs;
 
   /** The workers, including this one, that have answered every request of the current pass. */
   private final Set<String> passWorkers = new TreeSet<>();
@@ -91,12 +103,21 @@ public final class ArchiveRepair {
   }
 
   public List<String> getPendingSources() {
-    return List.copyOf(pendingSources);
+    return List.copyOf(pendingSources.isEmpty() ? uncheckedSources : pendingSources);
+  }
+
+  /** Runs after a cut has passed an archived tick of which only {@code holders} have a snapshot. */
+  public void schedulePass(List<String> holders) {
+    holders.stream().filter(workers::contains).forEach(uncheckedSources::add);
+    uncheckedSources.remove(environment.nodeName());
+    checkDueNs = environment.clock().getMonotonicNs() + ARCHIVING_DELAY_NS;
   }
 
   /** Starts another pass if a pending source is reachable. */
   public void retryPendingSources() {
-    if (!isPassRunning && pendingSources.stream().anyMatch(environment.transport()::probeNode)) {
+    if (!isPassRunning
+        && (uncheckedSources.isEmpty() || environment.clock().getMonotonicNs() >= checkDueNs)
+        && getPendingSources().stream().anyMatch(environment.transport()::probeNode)) {
       startPass();
     }
   }
@@ -109,6 +130,7 @@ public final class ArchiveRepair {
 
   private void startPass() {
     isPassRunning = true;
+    passStartNs = environment.clock().getMonotonicNs();
     cursor = null;
     passWorkers.addAll(workers);
     passWorkers.add(environment.nodeName());
@@ -236,6 +258,9 @@ public final class ArchiveRepair {
     isPassRunning = false;
     if (pendingSources.isEmpty()) {
       coveredTick = passWorkers.containsAll(workers) ? newestTick : coveredTick;
+      if (passStartNs >= checkDueNs) {
+        uncheckedSources.removeAll(passWorkers);
+      }
       return;
     }
     pendingSources.removeAll(passWorkers);
