@@ -7,11 +7,13 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restart, the workers lack the memory for a step that gateways have delivered. */
 class ReplayCrashTest {
@@ -54,7 +56,6 @@ class ReplayCrashTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 220: a consumer that waits for the repeated step is never prepared")
   void resumesOnceAChangeRemovesAComponentWithAConsumer() {
     restartAfterCrashTick(
         Long.MAX_VALUE,
@@ -64,6 +65,28 @@ class ReplayCrashTest {
     fixture.runSeconds(10);
 
     fixture.applyNetwork(createNetwork(Probes.createProbe("b-relay", 1, "a")));
+
+    fixture.waitForCutAfter(testbed.getCurrentTick());
+    testbed.waitUntilHealthy();
+  }
+
+  @Test
+  void repeatsTheStepWhileAChangeIsHeld() {
+    long crashTick = restartAfterCrashTick(10);
+    Network network =
+        Probes.createNetwork(
+            fixture.activations.getLast().network().components().getFirst(),
+            Probes.createProbe("b-relay", 1, "a"));
+    ChangeRequest request =
+        new ChangeRequest("held", network, null, true, "", new TreeMap<>(), false, null, true, 0);
+    testbed.callLeader(service -> service.submitChange("operator", request));
+
+    fixture.runSeconds(50);
+
+    fixture.waitForCutAfter(crashTick);
+    assertThat(testbed.callLeader(service -> service.submitChange("operator", request)).state())
+        .isEqualTo(ChangeState.HELD);
+    StepCounts.checkLastCommand(testbed.feed, crashTick);
   }
 
   private static Network createNetwork(ComponentSpec... components) {

@@ -198,6 +198,7 @@ public final class Fragment extends Job {
     if (isClosed
         || nextTick >= endTick
         || !host.mayStartTick(isLive() && !isOnProbation())
+        || host.isRetryDeferred(this)
         || (host.isTemporary() && outputs != null && outputs.isFull())) {
       return false;
     }

@@ -15,6 +15,9 @@ public interface FragmentHost {
   /** Returns true if the fragments were built from a plan that says what {@code epoch} changes. */
   boolean isPlanned(long epoch);
 
+  /** Returns true while {@code fragment} must wait before it repeats a step that has crashed. */
+  boolean isRetryDeferred(Fragment fragment);
+
   void handleTickStart();
 
   void handleTickEnd();

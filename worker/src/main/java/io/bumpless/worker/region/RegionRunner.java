@@ -1,5 +1,6 @@
 package io.bumpless.worker.region;
 
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.fragment.Fragment;
 import io.bumpless.worker.fragment.FragmentHost;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * step holds up nothing outside its region, and no step sees a change.
  */
 final class RegionRunner implements FragmentHost {
+  /** The time for the managers to see the replicas prepared, and to commit their change. */
+  private static final long RETRY_DELAY_NS = 5_000_000_000L;
+
   private final ReplicaServices services;
   private final @Nullable RehearsalExchange exchange;
   private final FragmentSet fragments;
@@ -40,6 +44,10 @@ final class RegionRunner implements FragmentHost {
   private final @Nullable DelayedCheckSet delayedChecks;
 
   private final Map<Integer, Long> crashTicks = new TreeMap<>();
+
+  /** By stream, when the wait before the next retry of its crashed step began. */
+  private final Map<Integer, Long> retryWaitStartsNs = new TreeMap<>();
+
   private WorkerAssignment.RegionPlan plan;
   private Map<Integer, Replica> replicas = Map.of();
   private PreparationStatus preparationStatus = new PreparationStatus(List.of(), null, List.of());
@@ -124,9 +132,7 @@ final class RegionRunner implements FragmentHost {
     recoveries.cancelRecoveries(affected::contains);
     affected.forEach(replica -> services.outputRecorder().markSuspect(replica.getStreamId()));
     affected.forEach(replica -> services.savedStates().revokeVotes(replica.getStreamId()));
-    affected.stream()
-        .filter(replica -> replica.getState() != null)
-        .forEach(replica -> replica.discardState(ReplicaState.DIVERGED));
+    affected.stream().filter(replica -> replica.getState() != null).forEach(Replica::markDiverged);
   }
 
   void handleActivation() {
@@ -192,6 +198,31 @@ final class RegionRunner implements FragmentHost {
     return !isSuspended && (isUrgent || !isReconcileDue);
   }
 
+  /**
+   * A crash discards the states of the whole fragment, and a change needs them for its preparation.
+   * That change may be the only remedy, so the fragment keeps them for a time before each retry.
+   */
+  @Override
+  public boolean isRetryDeferred(Fragment fragment) {
+    if (crashTicks.isEmpty()
+        || rounds.keySet().stream()
+            .allMatch(epoch -> services.epochs().getActivationTick(epoch) != Epoch.NOT_ACTIVATED)) {
+      return false;
+    }
+    long nowNs = services.environment().clock().getMonotonicNs();
+    for (Replica replica : fragment.getReplicas()) {
+      int streamId = replica.getStreamId();
+      if (crashTicks.getOrDefault(streamId, -1L) == fragment.getNextTick()
+          && replica.getState() != null) {
+        if (!preparationStatus.migrations.isEmpty()) {
+          retryWaitStartsNs.remove(streamId);
+        }
+        return nowNs - retryWaitStartsNs.computeIfAbsent(streamId, _ -> nowNs) < RETRY_DELAY_NS;
+      }
+    }
+    return false;
+  }
+
   @Override
   public boolean isPlanned(long epoch) {
     return epoch <= latestEpoch;
@@ -219,6 +250,7 @@ final class RegionRunner implements FragmentHost {
   public void recordCrash(int streamId, long tick) {
     services.countPath(RecoveryPath.STEP_CRASHED);
     crashTicks.put(streamId, tick);
+    retryWaitStartsNs.remove(streamId);
   }
 
   private boolean hasPassed(int streamId, long tick) {

@@ -233,6 +233,12 @@ public final class Replica {
     }
   }
 
+  /** Discards the state, which differs from its peers'. */
+  public void markDiverged() {
+    requireNonNull(current).handleDivergence(services);
+    discardState(ReplicaState.DIVERGED);
+  }
+
   /** Frees the state of a replica that has left this worker. It must be between ticks. */
   public void release() {
     outputLogs.forEach(log -> log.removeReplica(this));

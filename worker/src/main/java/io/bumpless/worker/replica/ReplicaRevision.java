@@ -10,6 +10,7 @@ import io.bumpless.model.Timing;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.code.Outcome;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ public final class ReplicaRevision {
   private @Nullable String failure;
   private @Nullable String loadFailure;
   private boolean isLoading;
+  private boolean hasDiverged;
 
   ReplicaRevision(Replica replica, WorkerAssignment.Revision plan) {
     this.replica = replica;
@@ -104,8 +106,43 @@ public final class ReplicaRevision {
     if (loaded != null || isLoading || failure != null || definition == null) {
       return;
     }
-    isLoading = true;
+    createInstance(
+        services,
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Success<Loaded>(Loaded result) -> loaded = result;
+            case Outcome.Failure<Loaded>(String reason) -> {
+              loadFailure = reason;
+              setFailure(reason);
+            }
+          }
+          replica.reportChange();
+        });
+  }
+
+  /**
+   * Replaces the instance at its second divergence. The peers' state has not repaired it, so its
+   * own fields may be corrupt. It stays in use until the new one is loaded, or if that fails.
+   */
+  void handleDivergence(ReplicaServices services) {
+    if (hasDiverged && loaded != null && loadFailure == null && !isLoading) {
+      createInstance(
+          services,
+          outcome -> {
+            if (loaded != null && outcome instanceof Outcome.Success<Loaded>(Loaded result)) {
+              loaded = result;
+              hasDiverged = false;
+            }
+            replica.reportChange();
+          });
+    }
+    hasDiverged = true;
+  }
+
+  private void createInstance(ReplicaServices services, Consumer<Outcome<Loaded>> onOutcome) {
+    ComponentDefinition definition = requireNonNull(plan.definition());
     Timing timing = services.epochs().getTiming();
+    isLoading = true;
     services
         .codeCache()
         .submit(
@@ -116,14 +153,7 @@ public final class ReplicaRevision {
                     Provenance.computeIdentity(definition)),
             outcome -> {
               isLoading = false;
-              switch (outcome) {
-                case Outcome.Success<Loaded>(Loaded result) -> loaded = result;
-                case Outcome.Failure<Loaded>(String reason) -> {
-                  loadFailure = reason;
-                  setFailure(reason);
-                }
-              }
-              replica.reportChange();
+              onOutcome.accept(outcome);
             });
   }
 
