@@ -358,3 +358,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 264: static scratch space stayed shared behind a collector](bug-264-static-scratch-behind-a-collector.md)
 - [Bug 267: an upgrade replays delivered ticks with changed built-in types](bug-267-upgrade-replays-changed-built-in-types.md)
 - [Bug 271: some work inside the JDK escapes the budget](bug-271-uncharged-jdk-work.md)
+- [Bug 256: a replica with a corrupt instance keeps diverging](bug-256-corrupt-instance-keeps-diverging.md)
+- [Bug 257: a held change stops the cuts of a live region](bug-257-held-change-stops-cuts-of-a-live-region.md)

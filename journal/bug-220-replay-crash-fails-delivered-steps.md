@@ -12,4 +12,6 @@ restart. The managers failed the component from that step, so its state lost inp
 
 **Test.** `ReplayCrashTest`, with an injected error of the JVM. Real workers with an emulated `/proc/meminfo` waited, and lost no step once restarted with free memory.
 
-**Still open.** A change that removes such a component times out if it has consumers. `ReplayCrashTest.resumesOnceAChangeRemovesAComponentWithAConsumer` is expected to fail.
+**Preparing the remedy.** Each crash discards the states of its whole fragment, so an edited consumer was prepared only for moments. The removal timed out in the simulator, and took 10.5 s on real workers.
+While a change of the region is uncommitted, the fragment now keeps its states for 5 s before each retry, or until 5 s after a migration. The removal then took 1 s. Waiting until the commit would let a held change
+stall the region. `resumesOnceAChangeRemovesAComponentWithAConsumer` and `repeatsTheStepWhileAChangeIsHeld` test this.
