@@ -14,3 +14,4 @@ component's other holders as pending until it ends.
 **Not covered.** The copy waits for the periodic pass if that worker restarts in those seconds, or if the holder archives the file later because another region's cut still needs it.
 
 **Test.** `ArchivedSnapshotTest.otherHostsCopyASnapshotThatOnlyOneHasArchived` and `MissedArchiveSnapshotTest`.
+`approvesNoStopOfTheOnlyHolderOfASnapshot` shows a file that is archived late, and is expected to fail.
