@@ -75,9 +75,14 @@ final class Relay implements Component {
     return tick - pickupTick >= delayTicks ? RelayState.TRIPPED : RelayState.PICKED_UP;
   }
 
-  /** The gap of an older pickup ends only if its own measurement returns. */
+  /**
+   * The gap of a pickup ends only if its own measurement returns. The latest pickup of an earlier
+   * release names no measurement, so any pickup ends its gap.
+   */
   private long countMissingTicks(Pickup pickup, long gapTicks, ReadableBytes frame) {
-    boolean isGapOpen = pickup.ageTicks() > 0 && condition.isUnknown(frame, pickup.id());
+    boolean isGapOpen =
+        (pickup.id() != Condition.ANY || pickup.ageTicks() > 0)
+            && condition.isUnknown(frame, pickup.id());
     return pickup.ageTicks() + gapTicks + (isGapOpen ? 1 : 0);
   }
 

@@ -71,6 +71,9 @@ class ProtectionTest {
     ".5/1 NaN/.8 NaN/1 .5/1, 1132",
     ".8/.5 NaN/1 .8/.5, 132",
     ".5/.8 1/NaN .5/.8, 132",
+    ".5/1 NaN/1 NaN/.5, 132",
+    ".5/1 NaN/1 NaN/1 NaN/.5 NaN/.5 NaN/.5, 133112",
+    ".5/1 NaN/1 NaN/1 .5/1, 1332",
   })
   void missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup(String frames, String expectedStates) {
     TestDefinition definition =
