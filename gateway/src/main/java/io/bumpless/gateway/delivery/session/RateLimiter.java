@@ -16,6 +16,9 @@ final class RateLimiter {
   /** An input costs one more unit for each of this many payload bytes. */
   static final int BYTES_PER_UNIT = 4_096;
 
+  /** A report of late cycles costs one more unit for each of this many cycles that it counts. */
+  static final int LATE_CYCLES_PER_UNIT = 64;
+
   /** The base limits allow the largest input at each tick up to this rate. */
   private static final int BASE_RATE_HZ = 100;
 

@@ -94,8 +94,7 @@ public final class SubstationServer {
         return submitInputs(client, inputs, maxUnits);
       }
       case SubstationRequest.ReportLate report -> {
-        countLateCycles(client, report, false);
-        return 1L + report.handles().length;
+        return countLateCycles(client, report, false);
       }
       case SubstationRequest.Heartbeat(long sessionId) -> {
         sendStatus(client, sessionId, sessions.touchSession(client, sessionId));
@@ -174,13 +173,14 @@ public final class SubstationServer {
     }
   }
 
-  private void countLateCycles(
+  /** Returns the cost of {@code report}, which is higher if it takes memory in the buffer. */
+  private long countLateCycles(
       String client, SubstationRequest.ReportLate report, boolean wasBuffered) {
     Session session = sessions.touchSession(client, report.sessionId());
     if (session == null) {
       earlyReports.addReport(client, report);
       sendStatus(client, report.sessionId(), null);
-      return;
+      return 1L + report.handles().length;
     }
     for (int handle : report.handles()) {
       Binding binding = session.bindingsByHandle.get(handle);
@@ -188,6 +188,7 @@ public final class SubstationServer {
         groups.countLateCycle(binding.groupId(), binding.substation(), wasBuffered);
       }
     }
+    return 1L + report.handles().length / RateLimiter.LATE_CYCLES_PER_UNIT;
   }
 
   private void sendStatus(String client, long sessionId, @Nullable Session session) {

@@ -176,6 +176,28 @@ class SubstationServerTest {
     assertThat(replies).noneMatch(SubstationReply.Rejected.class::isInstance);
   }
 
+  /** The Python client sends this in one second with three gateways, after an outage. */
+  @Test
+  void admitsInputsBesideABacklogOfLateReports() {
+    for (int tick = 0; tick < 24; tick++) {
+      server.handleRequest("a", new SubstationRequest.ReportLate(SESSION_ID, new int[100]));
+      server.handleRequest("a", createInputs(0, 1));
+    }
+
+    assertThat(submittedSubstations).hasSize(24);
+    assertThat(replies).noneMatch(SubstationReply.Rejected.class::isInstance);
+  }
+
+  @Test
+  void limitsTheBufferedReportsOfAnUnknownSession() {
+    var report =
+        new SubstationRequest.ReportLate(SESSION_ID, new int[RateLimiter.UNITS_PER_SUBSTATION]);
+    server.handleRequest("c", report);
+    server.handleRequest("c", report);
+
+    assertThat(replies).last().isInstanceOf(SubstationReply.Rejected.class);
+  }
+
   @Test
   void clientThatLostItsSessionAttachesDespiteItsLateReports() {
     server.handleRequest(
