@@ -2,7 +2,6 @@ package io.bumpless.engine;
 
 import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
-import io.bumpless.engine.loader.ComponentAbortedError;
 import io.bumpless.engine.rehearsal.Fork;
 import io.bumpless.engine.rehearsal.ReferenceRun;
 import io.bumpless.engine.rehearsal.StepChecker;
@@ -96,7 +95,7 @@ final class RehearsalRun {
     // A live input that the running version rejects too is no evidence against the new version.
     boolean isBadInput =
         !isSample && runningOutput != null && runningOutput.kind() == ValueKind.FAILED;
-    if (!isBadInput || failure instanceof ComponentAbortedError) {
+    if (!isBadInput || Failures.isAbort(failure)) {
       throw new ComponentException(
           "the step at tick %d failed on %s: %s"
               .formatted(

@@ -35,6 +35,12 @@ public final class Failures {
         || (thrown instanceof StackOverflowError && !(thrown instanceof RegexOverflowError));
   }
 
+  /** Returns true if the call that threw {@code thrown}, or a class initializer, was aborted. */
+  public static boolean isAbort(Throwable thrown) {
+    boolean isWrapped = thrown.getClass() == ExceptionInInitializerError.class;
+    return (isWrapped ? thrown.getCause() : thrown) instanceof ComponentAbortedError;
+  }
+
   /** Returns the message of a deliberate refusal, or the stack trace of anything else. */
   static ComponentException toRefusal(String prefix, Throwable thrown) {
     rethrowIfFatal(thrown);

@@ -171,6 +171,19 @@ public final class Meter {
     setCurrent(suspended);
   }
 
+  /**
+   * Returns what a class initializer throws instead of {@code thrown}. Each later use of the class
+   * throws a {@link LinkageError}, and workers differ in which use is the first. The JVM converts
+   * only exceptions.
+   */
+  public static Throwable convertInitializerError(Throwable thrown) {
+    return thrown instanceof Error
+            && !(thrown instanceof LinkageError)
+            && !MachineErrors.isMachineError(thrown)
+        ? new ExceptionInInitializerError(thrown)
+        : thrown;
+  }
+
   public int getCallDepth() {
     return callDepth;
   }

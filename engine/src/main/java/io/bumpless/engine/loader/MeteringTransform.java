@@ -139,6 +139,10 @@ final class MeteringTransform implements CodeTransform {
       Label bodyEnd = code.newBoundLabel();
       code.exceptionCatchAll(requireNonNull(bodyStart), bodyEnd, bodyEnd);
       emitExit(code, "unwindMethod");
+      if (isInitializer) {
+        code.invokestatic(
+            METER, "convertInitializerError", MethodTypeDesc.of(CD_Throwable, CD_Throwable));
+      }
       code.athrow();
     }
   }
