@@ -2,6 +2,7 @@ package io.bumpless.sdk;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -83,11 +84,20 @@ public final class Parameters {
     return contains(name) ? parseChoice(name, List.of(true, false)) : defaultValue;
   }
 
-  /** Returns the constant whose name equals the value, in any letter case. */
+  /**
+   * Returns the constant whose name equals the value, in any letter case; an exact match comes
+   * first. If there is none, the value is compared with each constant's {@code toString()}.
+   */
   public <E extends Enum<E>> E getEnum(String name, E defaultValue) {
-    return contains(name)
-        ? parseChoice(name, List.of(defaultValue.getDeclaringClass().getEnumConstants()))
-        : defaultValue;
+    if (!contains(name)) {
+      return defaultValue;
+    }
+    String text = getString(name).strip();
+    List<E> constants = List.of(defaultValue.getDeclaringClass().getEnumConstants());
+    return constants.stream()
+        .filter(constant -> constant.name().equalsIgnoreCase(text))
+        .min(Comparator.comparing(constant -> !constant.name().equals(text)))
+        .orElseGet(() -> parseChoice(name, constants));
   }
 
   /** Returns a list of finite numbers, such as {@code [0.9, 1.1]}. */

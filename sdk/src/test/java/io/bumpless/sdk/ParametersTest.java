@@ -13,6 +13,30 @@ class ParametersTest {
     EXACT
   }
 
+  private enum Unit {
+    KILO_VOLT,
+    MILLI_WATT,
+    mW,
+    MW;
+
+    @Override
+    public String toString() {
+      return this == KILO_VOLT ? "kV" : name();
+    }
+  }
+
+  @Test
+  void matchesTheNameOfAConstantBeforeItsText() {
+    assertThat(parseUnit("kilo_volt")).isEqualTo(Unit.KILO_VOLT);
+    assertThat(parseUnit("kv")).isEqualTo(Unit.KILO_VOLT);
+    assertThat(parseUnit("mW")).isEqualTo(Unit.mW);
+    assertThat(parseUnit(" MW")).isEqualTo(Unit.MW);
+  }
+
+  private static Unit parseUnit(String text) {
+    return new Parameters(Map.of("unit", text)).getEnum("unit", Unit.MILLI_WATT);
+  }
+
   @Test
   void parsesEachType() {
     Parameters parameters =
