@@ -40,6 +40,7 @@ final class MatpowerReader {
   private static final Pattern ASSIGNMENT =
       Pattern.compile(
           "(?!(?:if|elseif|for|while|switch|case)\\b)(mpc\\.\\w+|\\w+)([({.][^=]*)?=(.*)");
+  private static final Pattern EVAL_CALL = Pattern.compile("\\b(?:f?eval|evalc)\\(");
   private static final Pattern TOPOLOGY_VARIABLE =
       Pattern.compile("mpc|mpc\\.bus|mpc\\.branch|BR_R|BR_X|BASE_KV");
   private static final Pattern IRRELEVANT =
@@ -116,6 +117,10 @@ final class MatpowerReader {
 
   private void evaluateStatement(Statement statement) {
     String text = normalizeText(statement);
+    // The search for a plain string saves budget.
+    if (text.contains("eval") && EVAL_CALL.matcher(text).find()) {
+      throw createUnsupportedError(statement);
+    }
     Matcher matrix = MATRIX.matcher(text);
     Matcher conversion = IMPEDANCE_CONVERSION.matcher(text);
     Matcher assignment = ASSIGNMENT.matcher(text);
