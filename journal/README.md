@@ -350,13 +350,19 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 250: steps that are reported as failed stay in the state](bug-250-failed-steps-stay-in-the-state.md)
 - [Bug 251: the rig's relay drops the data of a client that closes at once](bug-251-relay-drops-early-data.md)
 - [Bug 252: recorded outputs lengthen a worker's garbage collections](bug-252-recorded-outputs-lengthen-pauses.md)
-- [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
 - [Bug 259: copied classes were initialized early, and had other constants](bug-259-early-class-initialization.md)
 - [Bug 260: a cold static cache failed a replayed step](bug-260-cold-cache-fails-replay.md)
 - [Bug 261: a PMU clock that was 1 s fast displaced correct frames](bug-261-pmu-clock-one-second-fast.md)
 - [Bug 262: caches that read each other escaped the budget](bug-262-recursive-caches-escape-budget.md)
 - [Bug 264: static scratch space stayed shared behind a collector](bug-264-static-scratch-behind-a-collector.md)
 - [Bug 267: an upgrade replays delivered ticks with changed built-in types](bug-267-upgrade-replays-changed-built-in-types.md)
+- [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
 - [Bug 271: some work inside the JDK escapes the budget](bug-271-uncharged-jdk-work.md)
 - [Bug 256: a replica with a corrupt instance keeps diverging](bug-256-corrupt-instance-keeps-diverging.md)
 - [Bug 257: a held change stops the cuts of a live region](bug-257-held-change-stops-cuts-of-a-live-region.md)
+- [Bug 273: an under-voltage timer survived one missing tick too many](bug-273-missing-phasor-gap.md)
+- [Bug 274: deferred late reports exceeded the gateways' rate limit](bug-274-late-reports-exceed-rate-limit.md)
+- [Bug 275: the first use of a class whose initializer fails differed from later ones](bug-275-failed-class-initializer.md)
+- [Bug 276: a stack overflow in a class initializer is not repeated (open)](bug-276-stack-overflow-in-class-initializer.md)
+- [Bug 277: `Parameters.getEnum` did not match names](bug-277-enum-parameter-by-name.md)
+- [Bug 278: the MATPOWER reader ignored `eval`](bug-278-matpower-eval.md)
