@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,11 +64,17 @@ class FailedInitializerTest {
   }
 
   static final class Recursive {
-    /** Needs more than {@link #SMALL_STACK_BYTES} in any compiler tier. */
-    static final long VALUE = "1".repeat(1000).matches("(\\d|,)*") ? 1 : 0;
-  }
+    static final long VALUE = composeOperators().applyAsInt(0);
 
-  private static final int SMALL_STACK_BYTES = 160 << 10;
+    /** The result needs over 1 MiB of stack in any compiler tier. */
+    private static IntUnaryOperator composeOperators() {
+      IntUnaryOperator operator = IntUnaryOperator.identity();
+      for (int count = 0; count < 100_000; count++) {
+        operator = operator.andThen(IntUnaryOperator.identity());
+      }
+      return operator;
+    }
+  }
 
   static long computeDepth(int remainingCount) {
     return remainingCount == 0 ? 0 : 1 + computeDepth(remainingCount - 1);
@@ -93,9 +100,18 @@ class FailedInitializerTest {
   @Test
   @ExpectedToFail("Bug 276: the JVM does not repeat an initializer that has overflowed the stack")
   void repeatsAnInitializerOnTheLargeStack() throws Exception {
+    checkRecursiveInitializer(256 << 10);
+  }
+
+  @Test
+  void runsARecursiveInitializerThatStartsOnALargeStack() throws Exception {
+    checkRecursiveInitializer(32 << 20);
+  }
+
+  private static void checkRecursiveInitializer(int stackBytes) throws Exception {
     Instance instance = TestJars.loadInstance(LazyType.class, "lazy", "recursive");
     FutureTask<List<String>> task = new FutureTask<>(() -> runSteps(instance));
-    new Thread(null, task, "small-stack", SMALL_STACK_BYTES).start();
+    new Thread(null, task, "step", stackBytes).start();
 
     assertThat(task.get())
         .as(() -> String.valueOf(instance.getLastFailure()))
