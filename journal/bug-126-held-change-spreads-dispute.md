@@ -11,8 +11,7 @@ was submitted during a recomputation.
 With two entries it could be prepared again in between.
 
 **Cost.** The operator must submit a rolled-back change again. A connecting revert waits for the resolution, and its `reason` names the region.
-That wait had no limit. It now ends at the change's preparation timeout, except for an automatic revert, which would not be submitted again.
+That wait had no limit, and held up the later changes of its regions, which may be what ends the dispute. It now ends at the change's preparation timeout.
+An automatic revert that has timed out counts as no attempt. It is submitted again after the dispute, if the workers still report the defect.
 
 **Tests.** The three methods of `DefectiveVersionTest` that end in `ToAnotherRegion`, `changeThatWaitsForADisputeNamesIt` and `DisputeWaitTest`.
-
-**Still open.** An automatic revert waits for the dispute without a limit. `DisputeWaitTest.connectingAutomaticRevertFinishesIfTheDisputeLasts` is expected to fail.

@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.LogEntry;
@@ -11,7 +12,6 @@ import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DisputeWaitTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -35,8 +35,26 @@ class DisputeWaitTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 126: an automatic revert that connects regions waits without a timeout")
-  void connectingAutomaticRevertFinishesIfTheDisputeLasts() {
+  void timeoutExcludesTheWaitForAnEarlierChange() {
+    cluster.log.isLost =
+        entry -> entry instanceof LogEntry.Resolve resolve && !resolve.descriptions().isEmpty();
+    cluster.network.getComponent("control-1").version = "held";
+    cluster.holdChange("held");
+    var dispute = new ComponentTrust.Dispute(cluster.getTick(), false, 0);
+    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, dispute));
+    cluster.network.getComponent("control-1").inputs = List.of("filter-1", "filter-0");
+    cluster.submitChange("connect");
+    cluster.runSeconds(100);
+
+    cluster.awaitResult(cluster.service.cancelChange(ManagerFixture.USER, "held"));
+    cluster.runSeconds(50);
+
+    assertThat(cluster.getChange("connect").state()).isEqualTo(ChangeState.QUEUED);
+    assertThat(cluster.getChange("connect").reason()).contains("the dispute of");
+  }
+
+  @Test
+  void connectingAutomaticRevertTimesOutAndIsSubmittedAgainAfterTheDispute() {
     TestNetwork.Component control = cluster.network.getComponent("control-1");
     control.inputs = List.of("filter-1", "filter-0");
     cluster.applyChange("connect");
@@ -68,6 +86,12 @@ class DisputeWaitTest {
     cluster.runSeconds(300);
 
     ChangeStatus revert = cluster.getChange("split-revert-1");
-    assertThat(revert.state()).as(revert.reason()).isNotEqualTo(ChangeState.QUEUED);
+    assertThat(revert.state()).as(revert.reason()).isEqualTo(ChangeState.REFUSED);
+    assertThatThrownBy(() -> cluster.getChange("split-revert-2"))
+        .hasMessageContaining("split-revert-2");
+
+    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, null));
+    cluster.runSeconds(2);
+    cluster.awaitState("split-revert-2", ChangeState.APPLIED);
   }
 }

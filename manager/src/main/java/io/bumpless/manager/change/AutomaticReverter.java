@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.maintenance.RegionConnections;
 import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
@@ -242,13 +243,27 @@ public final class AutomaticReverter {
                 .countTicks(1000 * change.submission().autoRevertMs());
   }
 
-  private List<Change> listAttempts(Change change, List<String> selectedNames) {
+  private Stream<Change> streamReverts(Change change, List<String> selectedNames) {
     return context.getState().getChanges().findReverts(change.getId()).stream()
         .filter(
             revert ->
                 revert.isAutomaticRevert()
-                    && revert.submission().selectedNames().equals(selectedNames))
+                    && revert.submission().selectedNames().equals(selectedNames));
+  }
+
+  /** A revert whose wait for a dispute has timed out does not count. */
+  private List<Change> listAttempts(Change change, List<String> selectedNames) {
+    return streamReverts(change, selectedNames)
+        .filter(revert -> !RegionConnections.isDisputeWait(revert.result().reason()))
         .toList();
+  }
+
+  /** Another attempt would again overtake the changes that can end the dispute. */
+  private boolean isPostponed(Change change, List<String> selectedNames) {
+    Deployment deployment = context.getState().getDesired().deployment();
+    return streamReverts(change, selectedNames)
+        .anyMatch(
+            revert -> RegionConnections.isOngoingDisputeWait(revert.result().reason(), deployment));
   }
 
   private boolean hasFailedRevert(Change change, List<String> selectedNames) {
@@ -265,6 +280,7 @@ public final class AutomaticReverter {
     List<Change> attempts = listAttempts(change, selectedNames);
     if (attempts.size() >= MAX_ATTEMPT_COUNT
         || attempts.stream().anyMatch(attempt -> attempt.state() != ChangeState.ROLLED_BACK)
+        || isPostponed(change, selectedNames)
         || !changes.hasCapacity(true)) {
       return false;
     }

@@ -237,10 +237,7 @@ final class ChangeDriver {
       if (waitReason.isPresent()) {
         planningStep = PlanningStep.INSPECTED;
         nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
-        // A refused automatic revert is not submitted again.
-        if (!change.isAutomaticRevert()) {
-          checkTimeout(plan.transition(), waitReason.get());
-        }
+        checkTimeout(plan.transition(), waitReason.get());
         return;
       }
       HolderSelector holders = context.createHolderSelector();

@@ -13,6 +13,10 @@ import java.util.stream.Collectors;
 
 /** Finds the changes through which a resolution would stop a region without a dispute. */
 public final class RegionConnections {
+  private static final String WAIT_REASON_PREFIX = "the dispute of region ";
+  private static final String WAIT_REASON_SUFFIX =
+      " must end first, because the change connects it to another region";
+
   private RegionConnections() {}
 
   /** Returns why {@code planned} must wait, if it would connect a recomputing region to another. */
@@ -30,11 +34,22 @@ public final class RegionConnections {
         .flatMap(List::stream)
         .filter(part -> part.findDispute() != null)
         .findFirst()
-        .map(
-            part ->
-                "the dispute of region "
-                    + part.getName()
-                    + " must end first, because the change connects it to another region");
+        .map(part -> WAIT_REASON_PREFIX + part.getName() + WAIT_REASON_SUFFIX);
+  }
+
+  /** Returns true if {@code reason} ends with a result of {@link #describeSpreadDispute}. */
+  public static boolean isDisputeWait(String reason) {
+    return reason.endsWith(WAIT_REASON_SUFFIX);
+  }
+
+  /** Returns true if such a {@code reason} names a region that still has a dispute. */
+  public static boolean isOngoingDisputeWait(String reason, Deployment deployment) {
+    return isDisputeWait(reason)
+        && Region.findAll(deployment).stream()
+            .filter(region -> region.findDispute() != null)
+            .anyMatch(
+                region ->
+                    reason.endsWith(WAIT_REASON_PREFIX + region.getName() + WAIT_REASON_SUFFIX));
   }
 
   /** Returns the changes of {@code region} if it is several regions without them. */
