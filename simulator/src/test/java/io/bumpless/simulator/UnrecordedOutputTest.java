@@ -113,6 +113,34 @@ class UnrecordedOutputTest {
   }
 
   @Test
+  void contradictionBeforeTheQuorumIsLoweredDoesNotPreventThat() {
+    testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    long firstTick = testbed.getCurrentTick() + 200;
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            createComponent("counter", "a", Map.of("first_tick", Long.toString(firstTick))),
+            createComponent("a-relay", "counter", Map.of())));
+    fixture.waitForCutAfter(firstTick + 100);
+    fixture.runSeconds(2);
+
+    testbed
+        .getNames(NodeRole.WORKER)
+        .forEach(name -> fixture.simulation.getNode(name).killProcess());
+    fixture.simulation.getNode("worker-0").start();
+    fixture.runSeconds(100);
+
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    long sum = listSums().getLast();
+    int failedCount = listSums().size();
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            createComponent("counter", "a", Map.of("first_tick", Long.toString(1L << 60))),
+            createComponent("a-relay", "counter", Map.of())));
+    fixture.runSeconds(2);
+    assertThat(listSums()).isSorted().hasSizeGreaterThan(failedCount).last().isEqualTo(sum);
+  }
+
+  @Test
   void journalKeepsOnlyTheFilesAfterTheCut() {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));

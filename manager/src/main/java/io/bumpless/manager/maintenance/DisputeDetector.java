@@ -50,8 +50,15 @@ final class DisputeDetector {
   ComponentTrust.@Nullable Dispute findDispute(boolean includesSnapshots) {
     long outputTick = isReportCredible() ? reportedTick : Long.MAX_VALUE;
     long snapshotTick = Long.MAX_VALUE;
+    // A dispute forbids lowering a quorum, and no recomputation ends without one.
+    boolean includesCrashes =
+        region.findDispute() != null
+            || components.stream()
+                .allMatch(component -> component.hosting().hasQuorum(observation::isUp));
     for (DeployedComponent component : components) {
-      outputTick = Math.min(outputTick, findCrashTick(component));
+      if (includesCrashes) {
+        outputTick = Math.min(outputTick, findCrashTick(component));
+      }
       if (includesSnapshots) {
         snapshotTick = Math.min(snapshotTick, findDisputedSnapshotTick(component));
         snapshotTick =

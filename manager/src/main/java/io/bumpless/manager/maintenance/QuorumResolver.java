@@ -77,11 +77,16 @@ final class QuorumResolver {
    */
   private static Set<Integer> findSuspectIndexes(
       Evidence evidence, List<DeployedComponent> components) {
+    // A step that crashes or contradicts its recording discards states too, but is not outvoted.
+    Set<String> crashingHosts = new HashSet<>();
+    components.forEach(
+        component -> crashingHosts.addAll(evidence.getCrashTicks(component).keySet()));
     Set<Integer> indexes = new HashSet<>();
     for (DeployedComponent component : components) {
       for (String host : component.hosting().hosts()) {
         if (evidence.isSuspect(host)
-            || evidence.observation.isDiverged(host, component.streamId())) {
+            || (evidence.observation.isDiverged(host, component.streamId())
+                && !crashingHosts.contains(host))) {
           indexes.add(component.hosting().getReplicaIndex(host));
         }
       }
