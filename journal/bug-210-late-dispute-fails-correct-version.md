@@ -13,12 +13,13 @@ If all are recorded, as with two replicas, the resolution logs them and fails on
 Before a version is failed, `HandoverCheck` compares the state that it has taken over from a JAR, unless a cut or an agreed restore point already has.
 The region recomputes up to the old version's last tick. If only its states differ there, a cut names one, and the dispute continues from that cut.
 
+The cut needs the results up to that tick. If most gateways lacked a command, the check was at first given up, and the successor failed.
+Now the fence is removed once the outputs up to that tick agree. The replicas stay halted there, and the cut waits until a majority of each group has synced the results.
+
 **Failed attempts.** Giving the check up while the gateways' result logs were behind that tick failed the successor in some runs, because they are synced later.
 So did requiring it of every subscription that a gateway reports, because those include ended ones.
 
-**Cost.** Two more recomputations before such a version is failed, if its change has no restore point. The node protocol's halt checksums and the managers' log changed.
-
-**Limit.** If no cut is possible at that tick, for example because a gateway majority lacks its commands, the successor is failed as before.
+**Cost.** Two more recomputations and a sync of the result logs before such a version is failed, if its change has no restore point. The node protocol's halt checksums and the managers' log changed.
+The successor is still failed while [a replica is lost](bug-255-handover-cut-with-a-replica-down.md), or if fewer workers are up than a cut needs.
 
 **Tests.** `LateDisputeTest` and `HandoverCheckTest`. On real processes, a successor that outputs the differing word was failed without the check. With it, the dispute took 0.6 s and no step was lost.
-`HandoverCheckTest.failsNoSuccessorWhileTheGatewaysLackTheCommandsBeforeTheHandover` shows the limit, and is expected to fail.

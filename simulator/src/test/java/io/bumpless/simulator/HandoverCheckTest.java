@@ -8,12 +8,14 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.api.Problem;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states of a version differ, but only the outputs of its successor show that. */
 class HandoverCheckTest {
@@ -46,11 +48,10 @@ class HandoverCheckTest {
     checkSuccessor(activationTick);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 210: no cut can name a state while the gateways lack the commands before it",
-      withExceptions = AssertionError.class)
-  void failsNoSuccessorWhileTheGatewaysLackTheCommandsBeforeTheHandover() {
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "3, true"})
+  void failsNoSuccessorWhileTheGatewaysLackTheCommandsBeforeTheHandover(
+      int replicaCount, boolean restartsNodes) {
     AtomicBoolean isPartitioned = new AtomicBoolean();
     fixture
         .simulation
@@ -61,13 +62,46 @@ class HandoverCheckTest {
                     && receiver.startsWith("gateway")
                     && message instanceof StreamMessage.Entries));
     beforeReplacement = () -> isPartitioned.set(true);
-    replaceNoisyVersion(3, false);
+    long activationTick = replaceNoisyVersion(replicaCount, false);
     fixture.runSeconds(10);
+    if (restartsNodes) {
+      List.of(NodeRole.values()).forEach(role -> fixture.restartNodes(testbed.getNames(role)));
+      fixture.runSeconds(10);
+    }
     isPartitioned.set(false);
     fixture.runSeconds(10);
 
     assertThat(testbed.fetchStatus().problems())
         .noneMatch(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED);
+    checkSuccessor(activationTick);
+  }
+
+  /** Two differing states of three can be those of a correct version and of one faulty worker. */
+  @Test
+  void namesNoStateUntilTheThirdReplicaHasVoted() {
+    long activationTick = replaceNoisyVersion(3, false);
+    assertThat(
+            fixture.simulation.runUntil(
+                () -> fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED) >= 2,
+                Duration.ofSeconds(20)))
+        .isTrue();
+    fixture.simulation.getNode("worker-2").crash();
+    // It counts as lost after 5 s.
+    fixture.runSeconds(3);
+    assertThat(fixture.fetchCutTick()).isLessThan(activationTick - 1);
+
+    fixture.simulation.getNode("worker-2").start();
+    fixture.runSeconds(15);
+
+    checkSuccessor(activationTick);
+  }
+
+  @Test
+  void failsTheSuccessorIfTheThirdReplicaIsLost() {
+    beforeReplacement = () -> fixture.simulation.getNode("worker-2").crash();
+    replaceNoisyVersion(3, false);
+
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
   }
 
   @Test

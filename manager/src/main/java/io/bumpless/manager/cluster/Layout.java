@@ -261,7 +261,8 @@ public final class Layout {
   private void addGatewayAssignments(List<String> gateways) {
     RouteTable routes = new RouteTable();
     for (RegionLayout layout : regionLayouts.values()) {
-      boolean isFenced = layout.source.region().findDispute() != null;
+      var dispute = layout.source.region().findDispute();
+      boolean isFenced = dispute != null && !dispute.isUnfenced();
       layout.routesByStream.forEach(
           (streamId, route) ->
               routes.addStream(streamId, isFenced ? route.withoutPublishers() : route));

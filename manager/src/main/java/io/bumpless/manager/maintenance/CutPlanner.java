@@ -1,7 +1,5 @@
 package io.bumpless.manager.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -13,16 +11,13 @@ import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
-import io.bumpless.protocol.StreamReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +85,6 @@ final class CutPlanner {
   boolean isCutPossible(Region region, List<DeployedComponent> components, long tick) {
     return tick > region.getCutTick()
         && tick >= getFirstActivationTick(region)
-        && region.groups().stream().allMatch(group -> mayBeDelivered(group, tick))
         && components.stream()
             .allMatch(
                 component ->
@@ -101,37 +95,8 @@ final class CutPlanner {
                             >= layout.getRequiredCopyCount());
   }
 
-  /**
-   * Returns false if a majority of the fenced {@code group} lacks a command up to {@code tick}. A
-   * gateway that has yet to report its fence may have them all.
-   */
-  private boolean mayBeDelivered(GatewayAssignment.GroupPlan group, long tick) {
-    Set<Integer> commandIds =
-        group.revisions().reversed().stream()
-            .filter(revision -> revision.epoch().activationTick() <= tick)
-            .limit(1)
-            .flatMap(revision -> revision.substations().stream())
-            .map(GatewayAssignment.SubstationPlan::commandStreamId)
-            .filter(streamId -> deployment.components().containsKey(streamId))
-            .collect(Collectors.toSet());
-    return observation.getMembers(group).entrySet().stream()
-            .filter(
-                member ->
-                    member.getValue().resultTick() >= tick
-                        || !observation.currentNodes().contains(member.getKey())
-                        || findAcceptedStreamIds(member.getKey(), tick).containsAll(commandIds))
-            .count()
-        >= group.getMajorityCount();
-  }
-
-  private Set<Integer> findAcceptedStreamIds(String gateway, long tick) {
-    return requireNonNull(observation.gateways().get(gateway)).streams().fencedEnds().stream()
-        .filter(end -> end.tick() > tick)
-        .map(StreamReport.Position::streamId)
-        .collect(Collectors.toSet());
-  }
-
-  private long getResultTick(Region region) {
+  /** Returns the tick up to which a majority of each group has synced the results. */
+  long getResultTick(Region region) {
     return region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
   }
 

@@ -87,12 +87,7 @@ final class DisputeResolver {
       return;
     }
     if (dispute.handoverTick() != 0) {
-      HandoverCheck check = new HandoverCheck(evidence, region, components, dispute.handoverTick());
-      if (check.isCutNeeded()) {
-        handoverCut = check.findCut();
-      } else {
-        recompute(dispute.finishHandoverCheck());
-      }
+      checkHandover(dispute);
       return;
     }
     List<RecomputationVote> unconfirmed =
@@ -135,6 +130,28 @@ final class DisputeResolver {
     } else if (mayRetry
         && candidates.stream().anyMatch(vote -> vote.isComplete(host -> !observation.isUp(host)))) {
       recompute(dispute.addRetry());
+    }
+  }
+
+  private void checkHandover(ComponentTrust.Dispute dispute) {
+    HandoverCheck check = new HandoverCheck(evidence, region, components, dispute.handoverTick());
+    if (!check.isCutNeeded()) {
+      recompute(dispute.finishHandoverCheck());
+    } else if (check.isDecided() && check.areResultsLogged()) {
+      handoverCut = check.findCut();
+    } else if (check.isDecided() && !dispute.isUnfenced()) {
+      // The replicas stay halted, so the gateways can get no output after handoverTick.
+      components.forEach(
+          component ->
+              resolution.updateTrust(
+                  component,
+                  trust -> trust.withDispute(trust.generation(), dispute.removeFence())));
+      resolution.describe(
+          Resolution.Kind.FENCE_REMOVED,
+          "the outputs of region %s agree up to tick "
+              + dispute.handoverTick()
+              + "; waiting for the gateways to log them",
+          region.getName());
     }
   }
 

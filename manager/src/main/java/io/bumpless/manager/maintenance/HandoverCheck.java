@@ -13,7 +13,8 @@ import java.util.Optional;
 /**
  * Keeps a version from being failed for a difference in the state that it has taken over. The
  * region recomputes up to the last tick of the replaced version. If only that version's states
- * differ there, a cut names one of them, and the dispute continues from that cut.
+ * differ there, the gateways log the results up to that tick, a cut names one of the states, and
+ * the dispute continues from that cut.
  */
 final class HandoverCheck {
   private final Evidence evidence;
@@ -69,14 +70,23 @@ final class HandoverCheck {
   boolean isCutNeeded() {
     return !votes.stream().allMatch(RecomputationVote::isConfirmed)
         && votes.stream().allMatch(vote -> vote.isConfirmed() || mayDifferOnlyInState(vote))
+        && votes.stream().noneMatch(RecomputationVote::contradictsRecordings)
         && new CutPlanner(evidence).isCutPossible(region, components, stateTick);
   }
 
-  /** Returns the cut once every running replica has voted. It requires {@link #isCutNeeded}. */
+  /** Returns true once no missing vote can alter the result of {@link #isCutNeeded}. */
+  boolean isDecided() {
+    return votes.stream().allMatch(vote -> vote.isConfirmed() || vote.isRefuted());
+  }
+
+  /** Returns true if a majority of each group has synced the results up to the halt tick. */
+  boolean areResultsLogged() {
+    return new CutPlanner(evidence).getResultTick(region) >= stateTick;
+  }
+
+  /** Returns the cut once its snapshots are written. It requires the three conditions above. */
   Optional<LogEntry.Cut> findCut() {
-    return votes.stream().allMatch(vote -> vote.isConfirmed() || isComplete(vote))
-        ? new CutPlanner(evidence).createCut(region, components, stateTick)
-        : Optional.empty();
+    return new CutPlanner(evidence).createCut(region, components, stateTick);
   }
 
   private boolean mayDifferOnlyInState(RecomputationVote vote) {
@@ -84,17 +94,15 @@ final class HandoverCheck {
     if (vote.hasCrashed()) {
       return false;
     }
-    if (!isComplete(vote)) {
-      return component.hosting().hasQuorum(observation::isUp)
+    // One faulty worker explains a difference as long as the missing votes can make a quorum.
+    if (!vote.isRefuted()) {
+      return !vote.isComplete(observation.lostNodes()::contains)
+          && component.hosting().hasQuorum(observation::isUp)
           && component.hosting().hosts().stream()
               .allMatch(host -> observation.listLoadFailures(host, component.streamId()).isEmpty());
     }
     var outputDispute = new ComponentTrust.Dispute(stateTick, false, 0);
     return findUnconfirmedTick(evidence, component, stateDispute) != 0
         && new RecomputationVote(evidence, component, outputDispute).isConfirmed();
-  }
-
-  private boolean isComplete(RecomputationVote vote) {
-    return vote.isComplete(host -> !observation.isUp(host));
   }
 }

@@ -129,6 +129,16 @@ final class RecomputationVote {
     return hosting.hasQuorum(hasVoted) && hosting.hosts().stream().allMatch(hasVoted.or(isExcused));
   }
 
+  /** Returns true if every host that is up has voted, and the others cannot complete a quorum. */
+  boolean isRefuted() {
+    return isComplete(host -> !evidence.observation.isUp(host))
+        && (votes.keySet().containsAll(hosting.hosts())
+            || votes.values().stream()
+                .noneMatch(
+                    vote ->
+                        hosting.hasQuorum(host -> votes.getOrDefault(host, vote).equals(vote))));
+  }
+
   /**
    * Returns the latest failure that can make the replicas agree. If they cannot reproduce the ticks
    * before an earlier one, it starts earlier, and at last at the cut. So every dispute ends.

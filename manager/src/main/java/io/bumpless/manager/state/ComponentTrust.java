@@ -47,6 +47,8 @@ public record ComponentTrust(
    * @param handoverTick if not 0, the recomputation halts at this earlier tick, to compare the
    *     states that a replaced version has passed on
    * @param isHandoverChecked true once such a recomputation has ended
+   * @param isUnfenced true once the outputs up to {@code handoverTick} have agreed. Gateways may
+   *     then accept them, since the cut at that tick needs their results
    */
   public record Dispute(
       long tick,
@@ -54,9 +56,10 @@ public record ComponentTrust(
       int retryCount,
       @Since(3) boolean isUnpipelined,
       @Since(3) long handoverTick,
-      @Since(3) boolean isHandoverChecked) {
+      @Since(3) boolean isHandoverChecked,
+      @Since(3) boolean isUnfenced) {
     public Dispute(long tick, boolean isOverSnapshots, int retryCount) {
-      this(tick, isOverSnapshots, retryCount, false, 0, false);
+      this(tick, isOverSnapshots, retryCount, false, 0, false, false);
     }
 
     public long getHaltTick() {
@@ -64,21 +67,27 @@ public record ComponentTrust(
     }
 
     public Dispute startHandoverCheck(long stateTick) {
-      return new Dispute(tick, isOverSnapshots, retryCount, isUnpipelined, stateTick, false);
+      return new Dispute(tick, isOverSnapshots, retryCount, isUnpipelined, stateTick, false, false);
+    }
+
+    public Dispute removeFence() {
+      return new Dispute(
+          tick, isOverSnapshots, retryCount, isUnpipelined, handoverTick, isHandoverChecked, true);
     }
 
     public Dispute finishHandoverCheck() {
-      return new Dispute(tick, isOverSnapshots, retryCount, isUnpipelined, 0, true);
+      return new Dispute(tick, isOverSnapshots, retryCount, isUnpipelined, 0, true, false);
     }
 
+    /** Returns the dispute of a new recomputation, which is always fenced. */
     public Dispute withPipelining(boolean isPipelined) {
       return new Dispute(
-          tick, isOverSnapshots, retryCount, !isPipelined, handoverTick, isHandoverChecked);
+          tick, isOverSnapshots, retryCount, !isPipelined, handoverTick, isHandoverChecked, false);
     }
 
     public Dispute addRetry() {
       return new Dispute(
-          tick, isOverSnapshots, retryCount + 1, false, handoverTick, isHandoverChecked);
+          tick, isOverSnapshots, retryCount + 1, false, handoverTick, isHandoverChecked, false);
     }
   }
 
