@@ -366,3 +366,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 276: a stack overflow in a class initializer is not repeated (open)](bug-276-stack-overflow-in-class-initializer.md)
 - [Bug 277: `Parameters.getEnum` did not match names](bug-277-enum-parameter-by-name.md)
 - [Bug 278: the MATPOWER reader ignored `eval`](bug-278-matpower-eval.md)
+- [Bug 253: A contradiction prevents the lowering of a quorum](bug-253-contradiction-prevents-lowered-quorum.md)
+- [Bug 254: The index of many small seal records exhausts a gateway's heap](bug-254-seal-record-index-exhausts-heap.md)
+- [Bug 255: A handover cut names one of two states while the third replica is down](bug-255-handover-cut-with-a-replica-down.md)

@@ -64,8 +64,8 @@ final class DecidedLog {
         Objects.requireNonNullElse(
             stored.base, new SealLogEntry.Base(groupId, groupFirstTick, ActivationState.INITIAL));
     restartAt(base.firstTick(), base.state());
-    for (StoredGroup.Logged logged; (logged = stored.decided.get(getEndTick())) != null; ) {
-      applyRecord(logged.proposal().sealRecord(), logged.position(), logged.sizeBytes());
+    for (StoredRecords.Entry entry; (entry = stored.decided.findRecord(getEndTick())) != null; ) {
+      applyRecord(entry.header(), entry.position(), entry.sizeBytes());
     }
   }
 
@@ -80,6 +80,10 @@ final class DecidedLog {
   /** See {@link LastInputTicks#getTick}. */
   long getLastInputTick(int streamId) {
     return lastInputTicks.getTick(streamId);
+  }
+
+  int getRecordCount() {
+    return records.getCount();
   }
 
   /** Returns about the log space of the records. */

@@ -17,21 +17,24 @@ final class LogSpace {
   private final Scheduler scheduler;
   private final SealLog log;
   private final long limitBytes;
+  private final long recordLimit;
   private final long minGarbageBytes;
   private long maxGroupBytes = Long.MAX_VALUE;
+  private long maxGroupRecordCount = Long.MAX_VALUE;
   private boolean isCompacting;
 
   LogSpace(Scheduler scheduler, SealLog log, GatewaySettings settings) {
     this.scheduler = scheduler;
     this.log = log;
     this.limitBytes = settings.sealLogLimitBytes();
+    this.recordLimit = settings.sealRecordLimit();
     this.minGarbageBytes =
         Math.max(limitBytes / MIN_GARBAGE_DIVISOR, 4L * settings.sealSegmentBytes());
   }
 
   /** Returns true if a group must refuse new inputs, because accepted ones are never discarded. */
   boolean isExhaustedBy(DecidedLog group) {
-    return group.getSizeBytes() >= maxGroupBytes;
+    return group.getSizeBytes() >= maxGroupBytes || group.getRecordCount() >= maxGroupRecordCount;
   }
 
   /** Releases the segments that none of {@code groups} needs, and renews their shares. */
@@ -41,12 +44,15 @@ final class LogSpace {
     }
     long oldestPosition = Long.MAX_VALUE;
     long neededBytes = 0;
+    long recordCount = 0;
     for (GroupMember group : groups) {
       oldestPosition = Math.min(oldestPosition, group.checkpoint());
       neededBytes += group.getDecidedLog().getSizeBytes();
+      recordCount += group.getDecidedLog().getRecordCount();
     }
     log.truncateBefore(oldestPosition);
     maxGroupBytes = neededBytes < limitBytes ? Long.MAX_VALUE : limitBytes / groups.size();
+    maxGroupRecordCount = recordCount < recordLimit ? Long.MAX_VALUE : recordLimit / groups.size();
     long maxLogBytes = neededBytes + Math.max(minGarbageBytes, neededBytes / 2);
     log.runWhenDurable(
         () -> {

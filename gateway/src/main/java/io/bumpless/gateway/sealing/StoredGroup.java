@@ -20,7 +20,7 @@ final class StoredGroup {
   final NavigableMap<Long, Logged> undecided = new TreeMap<>();
 
   /** Decided records without their inputs. Those before a gap lie in deleted segments. */
-  final NavigableMap<Long, Logged> decided = new TreeMap<>();
+  final StoredRecords decided = new StoredRecords();
 
   final LastInputTicks lastInputTicks = new LastInputTicks();
 
@@ -36,7 +36,7 @@ final class StoredGroup {
       case SealLogEntry.Promised promised -> promise = promise.max(promised.ballot());
       case SealLogEntry.Base newBase -> {
         base = newBase;
-        decided.headMap(newBase.firstTick()).clear();
+        decided.removeRecords(0, newBase.firstTick());
         undecided.headMap(newBase.firstTick()).clear();
       }
       case SealLogEntry.Proposed proposed -> {
@@ -49,26 +49,11 @@ final class StoredGroup {
         Logged logged = undecided.get(chosen.tick());
         if (logged != null && logged.position() == chosen.position()) {
           undecided.remove(chosen.tick());
-          decided.subMap(chosen.tick(), logged.proposal().sealRecord().getEndTick()).clear();
-          lastInputTicks.addRecord(logged.proposal().sealRecord());
-          decided.put(chosen.tick(), removeInputs(logged));
+          SealRecord sealed = logged.proposal().sealRecord();
+          lastInputTicks.addRecord(sealed);
+          decided.addRecord(sealed, logged.position(), logged.sizeBytes());
         }
       }
     }
-  }
-
-  private static Logged removeInputs(Logged logged) {
-    SealRecord full = logged.proposal().sealRecord();
-    int[] none = {};
-    SealRecord empty =
-        new SealRecord(
-            full.tick(),
-            none,
-            none,
-            new byte[0],
-            full.outcome(),
-            full.attempt(),
-            full.extraTickCount());
-    return new Logged(new Proposal(Ballot.NONE, empty), logged.position(), logged.sizeBytes());
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.sealing.SealingCounters.Event;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GroupMessage;
@@ -169,7 +170,21 @@ class GroupSealerTest {
 
   @Test
   void refusesInputsAtTheRetentionLimitUntilACut() {
-    SealingCluster cluster = new SealingCluster(1, 3, 1, 8L * SealingCluster.SEGMENT_BYTES);
+    assertRefusalUntilACut(new SealingCluster(1, 3, 1, 8L * SealingCluster.SEGMENT_BYTES));
+  }
+
+  @Test
+  void refusesInputsAtTheRecordLimitUntilACut() {
+    var settings =
+        new GatewaySettings(
+            Long.MAX_VALUE,
+            400,
+            SealingCluster.SEGMENT_BYTES,
+            GatewaySettings.DEFAULT.resultRetention());
+    assertRefusalUntilACut(new SealingCluster(1, 3, 1, settings, ScriptedManager.TIMING));
+  }
+
+  private static void assertRefusalUntilACut(SealingCluster cluster) {
     cluster.runForMs(40_000);
     cluster.assertReleasedSince(cluster.getTick() - 20, 0, HEALTHY_LATENCY_US);
 

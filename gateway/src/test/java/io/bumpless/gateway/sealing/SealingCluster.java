@@ -40,14 +40,22 @@ final class SealingCluster {
     this(seed, gatewayCount, groupCount, sealLogLimitBytes, ScriptedManager.TIMING);
   }
 
-  /** Starts the cluster, and runs it until its first epoch is active. */
   SealingCluster(
       long seed, int gatewayCount, int groupCount, long sealLogLimitBytes, Timing timing) {
+    this(
+        seed,
+        gatewayCount,
+        groupCount,
+        new GatewaySettings(
+            sealLogLimitBytes, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention()),
+        timing);
+  }
+
+  /** Starts the cluster, and runs it until its first epoch is active. */
+  SealingCluster(
+      long seed, int gatewayCount, int groupCount, GatewaySettings settings, Timing timing) {
     simulation = new Simulation(seed);
     history = new SealHistory(simulation, timing);
-    var settings =
-        new GatewaySettings(
-            sealLogLimitBytes, SEGMENT_BYTES, GatewaySettings.DEFAULT.resultRetention());
     for (int index = 0; index < gatewayCount; index++) {
       gateways.add(
           simulation.addNode("gateway-" + index, environment -> createRole(environment, settings)));
