@@ -95,8 +95,7 @@ final class CutPlanner {
                             >= layout.getRequiredCopyCount());
   }
 
-  /** Returns the tick up to which a majority of each group has synced the results. */
-  long getResultTick(Region region) {
+  private long getResultTick(Region region) {
     return region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
   }
 
@@ -210,7 +209,7 @@ final class CutPlanner {
         .toList();
   }
 
-  private long getMajorityResultTick(GatewayAssignment.GroupPlan group) {
+  long getMajorityResultTick(GatewayAssignment.GroupPlan group) {
     long[] ticks =
         observation.getMembers(group).values().stream()
             .mapToLong(GatewayReport.GroupStatus::resultTick)

@@ -81,7 +81,12 @@ final class HandoverCheck {
 
   /** Returns true if a majority of each group has synced the results up to the halt tick. */
   boolean areResultsLogged() {
-    return new CutPlanner(evidence).getResultTick(region) >= stateTick;
+    CutPlanner planner = new CutPlanner(evidence);
+    Deployment deployment = evidence.layout.getDesired().deployment();
+    // A group that an uncommitted change adds has no results.
+    return region.groups().stream()
+        .filter(group -> deployment.groups().containsKey(group.groupId()))
+        .allMatch(group -> planner.getMajorityResultTick(group) >= stateTick);
   }
 
   /** Returns the cut once its snapshots are written. It requires the three conditions above. */
