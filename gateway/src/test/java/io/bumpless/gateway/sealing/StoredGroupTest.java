@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.SealRecord;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -24,7 +23,7 @@ class StoredGroupTest {
     }
 
     assertThat((measureLiveBytes() - initialBytes) / recordCount).isLessThan(40);
-    Reference.reachabilityFence(group);
+    assertThat(group.decided.findRecord(0)).isNotNull();
   }
 
   @Test
