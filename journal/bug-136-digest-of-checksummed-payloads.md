@@ -15,6 +15,9 @@ now waits for its input of that tick, at most until the input wait ends. Every d
 **Still open:** such a client is still told "accepted" if its colliding input arrives after the input wait, is its first with that CRC since it attached, or if it asks a gateway that has restarted since.
 The answer has no other field that it compares. Inverting the CRC for every input that the gateway has not read would report accepted inputs as refused, since another gateway may have read them.
 
+**Why no gateway can close it.** Take two runs in which a gateway has sealed a payload, and has read no input of that tick from the session. In one, the client has sent that payload through another gateway. In the other, it is about to send a colliding one.
+The gateway cannot tell them apart, yet the client compares only the CRC and length, so any answer is wrong in one run. Without an answer, a session that sends nothing would get no commands. Only the client can close it, by requesting hashes.
+
 **Cost.** One hash per input at the client and at each gateway, 8 bytes per logged input, and up to 24 MiB per gateway for sessions without hashes. If such a session skips a tick, its command can
 take until the end of the input wait.
 

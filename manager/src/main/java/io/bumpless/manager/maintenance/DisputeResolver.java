@@ -14,10 +14,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -111,11 +109,13 @@ final class DisputeResolver {
             .filter(vote -> !isWaitingForMachines(vote, dispute))
             .toList();
     boolean mayRetry = dispute.retryCount() < MAX_RETRY_COUNT;
-    // Repair, which goes before resolutions, has replaced a lost host if it could.
-    Predicate<String> isExcused = mayRetry ? _ -> false : observation.lostNodes()::contains;
+    // Repair, which goes before resolutions, has replaced a host that is down if it could.
     // A component that shares a fragment with a stalled or crashing one may never vote.
     List<RecomputationVote> causes =
-        candidates.stream().filter(vote -> vote.isComplete(isExcused)).toList();
+        candidates.stream()
+            .filter(vote -> vote.isComplete(host -> !mayRetry && vote.isLost(host)))
+            .filter(vote -> isRemoved(vote.component) || !vote.needsMissingVotes())
+            .toList();
     long handoverTick =
         causes.stream()
             .filter(cause -> !dispute.isHandoverChecked() && !cause.hasCrashed())
@@ -127,8 +127,7 @@ final class DisputeResolver {
       recompute(dispute.startHandoverCheck(handoverTick));
     } else if (!causes.isEmpty()) {
       failCauses(unconfirmed, causes, dispute);
-    } else if (mayRetry
-        && candidates.stream().anyMatch(vote -> vote.isComplete(host -> !observation.isUp(host)))) {
+    } else if (mayRetry && candidates.stream().anyMatch(vote -> vote.isComplete(vote::isAbsent))) {
       recompute(dispute.addRetry());
     }
   }
@@ -199,29 +198,22 @@ final class DisputeResolver {
   /**
    * Returns true if the replicas crash in a step that gateways have delivered. That step has run
    * before, so the machines lack something now, and failing it would lose accepted inputs. The
-   * replicas repeat it until it passes, or until a later change gives up the version.
+   * replicas repeat it until it passes, or until a later change gives up the state.
    */
   private boolean isWaitingForMachines(RecomputationVote vote, ComponentTrust.Dispute dispute) {
     DeployedComponent component = vote.component;
     Map<String, Long> crashTicks = evidence.getCrashTicks(component);
-    if (crashTicks.isEmpty()
-        || component.hosting().hasQuorum(host -> !crashTicks.containsKey(host))) {
-      return false;
-    }
-    Deployment deployment = evidence.layout.getDesired().deployment();
-    // The fenced ends alone prove no delivery, because a restarted gateway overestimates them.
-    long acceptedEndTick =
-        Math.min(
-            listAcceptedEndTicks(component).max().orElse(0),
-            findDependentIds(component).stream()
-                .mapToLong(evidence::getCommandEndTick)
-                .max()
-                .orElse(0));
-    WorkerAssignment.Revision delivered = deployment.findRevisionAt(component, acceptedEndTick - 1);
-    return dispute.tick() < acceptedEndTick
-        && delivered != null
-        && Objects.equals(delivered.definition(), component.revisions().getLast().definition())
-        && new GatewayReaders(evidence).isRead(component, dispute.tick());
+    return !crashTicks.isEmpty()
+        && !component
+            .hosting()
+            .hasQuorum(host -> !crashTicks.containsKey(host) && !vote.isAbsent(host))
+        && !isRemoved(component)
+        && new GatewayReaders(evidence).hasDeliveredStep(component, dispute.tick());
+  }
+
+  /** A reset or a restore removes the component too, since its successor has another stream. */
+  private static boolean isRemoved(DeployedComponent component) {
+    return component.revisions().getLast().definition() == null;
   }
 
   /** Recomputing discards the running states, so each must be recoverable without them. */

@@ -36,7 +36,10 @@ final class Evidence {
   private final Map<Integer, Map<String, List<RecordedOutputs>>> recordedOutputs = new HashMap<>();
   private final Set<String> suspects = new HashSet<>();
 
-  Evidence(Layout layout, Observation observation) {
+  private final Set<SilentGateways.Link> silentLinks;
+
+  Evidence(Layout layout, Observation observation, Set<SilentGateways.Link> silentLinks) {
+    this.silentLinks = silentLinks;
     this.layout = layout;
     this.observation = observation;
     snapshots = new SnapshotVote(observation);
@@ -81,6 +84,26 @@ final class Evidence {
   boolean canRecompute(String worker) {
     WorkerReport.Status status = observation.workers().get(worker);
     return status != null && status.replicas().crashes().isEmpty();
+  }
+
+  /**
+   * Returns true if {@code worker} has reached no running gateway of a group in the region of
+   * {@code component} for the repair delay.
+   */
+  boolean hasLostInputs(String worker, DeployedComponent component) {
+    Region region = layout.findRegion(component.streamId());
+    return !silentLinks.isEmpty()
+        && region != null
+        && region.groups().stream()
+            .map(group -> observation.getMembers(group).keySet())
+            .anyMatch(
+                gateways ->
+                    !gateways.isEmpty()
+                        && gateways.stream()
+                            .allMatch(
+                                gateway ->
+                                    silentLinks.contains(
+                                        new SilentGateways.Link(worker, gateway))));
   }
 
   Map<String, Long> getCrashTicks(DeployedComponent component) {

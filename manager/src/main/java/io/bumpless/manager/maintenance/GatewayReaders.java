@@ -43,6 +43,17 @@ final class GatewayReaders {
   }
 
   /**
+   * Returns true if a gateway has had a command or a delayed input that needed that step of {@code
+   * component}. The fenced ends prove nothing, because a restarted gateway overestimates them.
+   */
+  boolean hasDeliveredStep(DeployedComponent component, long tick) {
+    Stream<Integer> deliveredIds =
+        streamCommandIds(tick).filter(streamId -> evidence.getCommandEndTick(streamId) > tick);
+    return isSkipped(component, tick)
+        || findUpstreamIds(deliveredIds, tick).contains(component.streamId());
+  }
+
+  /**
    * Returns true if another region may have read a value from after {@code tick} that depends on
    * that step of {@code component}, although a command still waits for it.
    */
@@ -67,16 +78,18 @@ final class GatewayReaders {
 
   /** A link does not count, because it can skip ticks, and other regions do not wait for it. */
   private Set<Integer> findReadStreamIds(long tick) {
-    return findUpstreamIds(
-        deployment.groups().values().stream()
-            .flatMap(
-                group ->
-                    group.revisions().reversed().stream()
-                        .filter(revision -> revision.epoch().activationTick() <= tick)
-                        .limit(1))
-            .flatMap(revision -> revision.substations().stream())
-            .map(SubstationPlan::commandStreamId),
-        tick);
+    return findUpstreamIds(streamCommandIds(tick), tick);
+  }
+
+  private Stream<Integer> streamCommandIds(long tick) {
+    return deployment.groups().values().stream()
+        .flatMap(
+            group ->
+                group.revisions().reversed().stream()
+                    .filter(revision -> revision.epoch().activationTick() <= tick)
+                    .limit(1))
+        .flatMap(revision -> revision.substations().stream())
+        .map(SubstationPlan::commandStreamId);
   }
 
   /** Returns the components of {@code streamIds}, and those upstream of them at {@code tick}. */

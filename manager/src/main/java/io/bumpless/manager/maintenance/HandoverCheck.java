@@ -101,7 +101,7 @@ final class HandoverCheck {
     }
     // One faulty worker explains a difference as long as the missing votes can make a quorum.
     if (!vote.isRefuted()) {
-      return !vote.isComplete(observation.lostNodes()::contains)
+      return !vote.isComplete(vote::isLost)
           && component.hosting().hasQuorum(observation::isUp)
           && component.hosting().hosts().stream()
               .allMatch(host -> observation.listLoadFailures(host, component.streamId()).isEmpty());

@@ -46,6 +46,7 @@ public final class Maintainer {
 
   private final LeaderContext context;
   private final HostConfirmations confirmations = new HostConfirmations();
+  private final SilentGateways silentGateways = new SilentGateways();
   private boolean isRunning;
   private boolean hasDispute;
 
@@ -86,6 +87,9 @@ public final class Maintainer {
             .filter(Change::isRevert)
             .map(Change::getId)
             .collect(Collectors.toSet());
+    Set<SilentGateways.Link> silentLinks =
+        silentGateways.updateLinks(
+            observation, lastRoundNs, context.settings().repairDelay().toNanos());
     boolean allowsCuts = getMonotonicNs() >= nextCutNs;
     context
         .environment()
@@ -94,7 +98,10 @@ public final class Maintainer {
             Scheduler.Lane.BULK,
             () ->
                 planRound(
-                    new Evidence(layout, observation), committedGroupIds, revertIds, allowsCuts),
+                    new Evidence(layout, observation, silentLinks),
+                    committedGroupIds,
+                    revertIds,
+                    allowsCuts),
             this::finishRound);
   }
 

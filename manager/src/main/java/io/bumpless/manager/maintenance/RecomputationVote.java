@@ -7,6 +7,7 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.ReplicaReport.Reproduction;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.List;
@@ -61,7 +62,8 @@ final class RecomputationVote {
   boolean isConfirmed() {
     return findLastRevision(disputedTick) == null
         || (SnapshotVote.isAgreed(hosting, votes)
-            && (!hasUnvotedReplicas() || isComplete(host -> !evidence.canRecompute(host))));
+            && (!hasUnvotedReplicas()
+                || isComplete(host -> !evidence.canRecompute(host) || isLost(host))));
   }
 
   /**
@@ -93,10 +95,13 @@ final class RecomputationVote {
 
   /** Returns true if the component's own workers record its outputs. */
   boolean isRecorded() {
-    return hasUnvotedReplicas()
-        || component.revisions().stream()
-            .flatMap(revision -> Stream.ofNullable(revision.definition()))
-            .anyMatch(definition -> definition.artifactSha256() != null);
+    return hasUnvotedReplicas() || hasArtifact();
+  }
+
+  private boolean hasArtifact() {
+    return component.revisions().stream()
+        .flatMap(revision -> Stream.ofNullable(revision.definition()))
+        .anyMatch(definition -> definition.artifactSha256() != null);
   }
 
   boolean hasUnvotedReplicas() {
@@ -129,9 +134,51 @@ final class RecomputationVote {
     return hosting.hasQuorum(hasVoted) && hosting.hosts().stream().allMatch(hasVoted.or(isExcused));
   }
 
-  /** Returns true if every host that is up has voted, and the others cannot complete a quorum. */
+  /** Returns true if {@code host} has been unable to vote for the repair delay. */
+  boolean isLost(String host) {
+    return evidence.observation.lostNodes().contains(host)
+        || evidence.hasLostInputs(host, component);
+  }
+
+  boolean isAbsent(String host) {
+    return !evidence.observation.isUp(host) || isLost(host);
+  }
+
+  /**
+   * Returns true if a machine is more likely to be wrong than the code, and the missing votes can
+   * show which. Built-in types are deterministic, and so is code whose delivered output one replica
+   * has reproduced while another has contradicted it.
+   */
+  boolean needsMissingVotes() {
+    if (isConfirmed() || isRefuted() || hasCrashed()) {
+      return false;
+    }
+    List<Reproduction> reports =
+        evidence.getHaltChecksums(component).values().stream()
+            .map(ReplicaReport.Checksum::reproduction)
+            .toList();
+    long reproducedEndTick =
+        reports.stream()
+            .filter(report -> report.contradictedHash() == 0)
+            .mapToLong(Reproduction::recordedEndTick)
+            .max()
+            .orElse(0);
+    return !hasArtifact()
+        || reports.stream()
+            .filter(report -> report.contradictedHash() != 0)
+            .mapToLong(Reproduction::contradictedTick)
+            .anyMatch(
+                tick ->
+                    tick < reproducedEndTick
+                        && new GatewayReaders(evidence).hasDeliveredStep(component, tick));
+  }
+
+  /**
+   * Returns true if every host that is not absent has voted, and the others cannot complete a
+   * quorum.
+   */
   boolean isRefuted() {
-    return isComplete(host -> !evidence.observation.isUp(host))
+    return isComplete(this::isAbsent)
         && (votes.keySet().containsAll(hosting.hosts())
             || votes.values().stream()
                 .noneMatch(

@@ -1,0 +1,13 @@
+# Bug 265: A dispute waits without a limit for a worker that reaches no gateway
+
+A model that tested the core found it. One worker answered the managers, but was cut off from the gateways. A version turned nondeterministic, and its region refused all inputs, also after a revert, until that worker was killed.
+
+**Cause.** A missing vote was excused only if its worker was down. Without inputs, this one never reached the halt tick.
+
+**Fix.** `SilentGateways` follows the gateways that each worker reports as silent. A worker that has reached no running gateway of one of the region's groups for the repair delay counts as lost in the votes.
+
+**Cost.** Such a dispute takes up to 10 s longer than one with all votes.
+
+**Limit.** Repair does not replace that worker. A worker that reaches the gateways but not its peers is still awaited.
+
+**Tests.** The two methods of `MissingVoteTest` that end in `CutOffFromTheGateways`.

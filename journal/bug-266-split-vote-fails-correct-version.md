@@ -1,0 +1,18 @@
+# Bug 266: One lost and one faulty worker fail a correct version
+
+A model that tested the core found it. One of three workers was down for over 10 s, and a bit flipped in another's heap. After six recomputations the component was failed.
+Its successor then gave over 120 wrong commands: a JAR continued from the faulty worker's state, and a built-in type without the steps since the cut.
+
+**Cause.** One vote against another counted as nondeterminism once the third worker was lost.
+
+**Fix.** The dispute waits for the missing vote, or for a restart of the faulty worker, if the code is evidently not the cause: the type is built in, or one replica reproduces a delivered output that the other contradicts.
+A change that removes or resets the component ends the wait.
+
+**Rejected.** Replicas that each repeat their own result prove nothing, because so does code that keeps a random value in a field. Trusting the replica that reproduces the outputs would let it count alone during a dispute.
+
+**Cost.** The region has no commands while it waits.
+
+**What is impossible.** If a JAR's two replicas reproduce all delivered outputs and differ only afterwards or only in their states, a faulty worker and nondeterministic code give the same reports.
+Waiting would then stop the region for every such version. So the component is failed after its delivered ticks, and the next cut names either state.
+
+**Tests.** `MissingVoteTest`.
