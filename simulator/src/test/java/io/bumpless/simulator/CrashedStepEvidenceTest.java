@@ -53,16 +53,20 @@ class CrashedStepEvidenceTest {
   @Test
   void repeatsAStepWhoseStateANewVersionTakesOver() {
     hasDelayedReader = false;
+    crashCount = Long.MAX_VALUE;
     Network network = restartAfterCrashTick("a-relay");
     fixture.runSeconds(5);
     List<ComponentSpec> components = new ArrayList<>(network.components());
     ComponentDefinition crashing = components.getFirst().definition();
     TreeMap<String, String> params = new TreeMap<>(crashing.params());
-    assertThat(params.put("crash_count", "11")).isNotNull();
+    assertThat(params.put("crash_count", "0")).isNotNull();
     components.set(0, new ComponentSpec(crashing.withParams(params), 3, List.of()));
     fixture.applyNetwork(new Network(network.timing(), network.substations(), components));
 
-    checkRecovery();
+    fixture.runSeconds(10);
+
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED)).isZero();
+    fixture.waitForProblem(Problem.Kind.DISPUTE);
   }
 
   private Network restartAfterCrashTick(String name) {
