@@ -372,3 +372,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 263: The managers misjudge whether a crashing step must be repeated](bug-263-which-crashing-steps-were-delivered.md)
 - [Bug 265: A dispute waits without a limit for a worker that reaches no gateway](bug-265-dispute-waits-for-cut-off-worker.md)
 - [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
+- [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)

@@ -6,12 +6,11 @@ import io.bumpless.manager.ManagerSettings;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
+import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +25,6 @@ class CrashedStepEvidenceTest {
   private final FaultFixture fixture =
       new FaultFixture(1, SimulatedCluster.createTopology(3, 3, 3, 0), ManagerSettings.DEFAULT);
   private final Testbed testbed = fixture.testbed;
-  private boolean hasDelayedReader = true;
   private long crashCount = 10;
 
   /** No command of its own region depends on {@code counter}. */
@@ -51,49 +49,66 @@ class CrashedStepEvidenceTest {
   }
 
   @Test
-  void repeatsAStepWhoseStateANewVersionTakesOver() {
-    hasDelayedReader = false;
+  void restoresALoweredQuorumWhoseOnlyVoterCrashes() {
     crashCount = Long.MAX_VALUE;
-    Network network = restartAfterCrashTick("a-relay");
-    fixture.runSeconds(5);
-    List<ComponentSpec> components = new ArrayList<>(network.components());
-    ComponentDefinition crashing = components.getFirst().definition();
-    TreeMap<String, String> params = new TreeMap<>(crashing.params());
-    assertThat(params.put("crash_count", "0")).isNotNull();
-    components.set(0, new ComponentSpec(crashing.withParams(params), 3, List.of()));
-    fixture.applyNetwork(new Network(network.timing(), network.substations(), components));
-
+    restartAfterCrashTick("a-relay", () -> fixture.restartNodes(List.of("worker-0")));
+    Runnable heal =
+        fixture.simulation.getNetwork().partitionNodes(List.of("worker-1", "worker-2"), false);
     fixture.runSeconds(10);
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.QUORUM_LOWERED)).isPositive();
 
-    assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED)).isZero();
-    fixture.waitForProblem(Problem.Kind.DISPUTE);
+    heal.run();
+
+    checkRecovery();
   }
 
-  private Network restartAfterCrashTick(String name) {
-    return restartAfterCrashTick(
-        name, () -> fixture.restartNodes(testbed.getNames(NodeRole.WORKER)));
-  }
-
-  private Network restartAfterCrashTick(String name, Runnable restartWorkers) {
+  @Test
+  void repeatsAStepWhoseStateANewVersionTakesOver() {
     testbed.callLeader(service -> service.storeArtifact(Sha256.computeHex(JAR), JAR));
     long crashTick = testbed.getCurrentTick() + 600;
-    Map<String, String> params =
-        Map.of("crash_tick", Long.toString(crashTick), "crash_count", Long.toString(crashCount));
+    Map<String, String> params = createParams(crashTick);
+    fixture.applyNetwork(StepCounts.createNetwork(JAR, ReplayCrashType.NAME, 1, 3, params));
+    fixture.runUntilJustBefore(crashTick + 1);
+    Runnable heal =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, receiver, message) ->
+                    !(receiver.startsWith("gateway") && message instanceof StreamMessage.Entries));
+    fixture.applyNetwork(StepCounts.createNetwork(JAR, ReplayCrashType.NAME, 2, 3, params));
+    fixture.restartNodes(testbed.getNames(NodeRole.WORKER));
+    heal.run();
+
+    checkRecovery();
+    StepCounts.checkLastCommand(testbed.feed, crashTick);
+  }
+
+  private Map<String, String> createParams(long crashTick) {
+    return Map.of("crash_tick", Long.toString(crashTick), "crash_count", Long.toString(crashCount));
+  }
+
+  private void restartAfterCrashTick(String name) {
+    restartAfterCrashTick(name, () -> fixture.restartNodes(testbed.getNames(NodeRole.WORKER)));
+  }
+
+  private void restartAfterCrashTick(String name, Runnable restartWorkers) {
+    testbed.callLeader(service -> service.storeArtifact(Sha256.computeHex(JAR), JAR));
+    long crashTick = testbed.getCurrentTick() + 600;
+    Map<String, String> params = createParams(crashTick);
     fixture.applyNetwork(
         Probes.createNetwork(
             createComponent(name, ReplayCrashType.NAME, "a", List.of(), params),
             name.equals("counter")
                 ? Probes.createProbe("a-relay", 1, "a")
                 : Probes.createProbe("unread", 1, "a"),
-            createComponent(
-                "b-relay", "probe", "b", hasDelayedReader ? List.of(name) : List.of(), Map.of())));
+            createComponent("b-relay", "probe", "b", List.of(name), Map.of())));
     fixture.waitForCutAfter(0);
     fixture.runUntilJustBefore(crashTick);
     fixture.crashNodes(NodeRole.MANAGER);
     fixture.runUntilJustBefore(crashTick + 5);
     restartWorkers.run();
     fixture.startNodes(NodeRole.MANAGER);
-    return fixture.activations.getLast().network();
   }
 
   private void checkRecovery() {

@@ -3,6 +3,7 @@ package io.bumpless.manager.maintenance;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +24,10 @@ final class QuorumResolver {
       Predicate<DeployedComponent> isConfirmed,
       Resolution resolution) {
     Observation observation = evidence.observation;
-    Set<Integer> suspectIndexes = findSuspectIndexes(evidence, components);
+    Set<String> crashingHosts = new HashSet<>();
+    components.forEach(
+        component -> crashingHosts.addAll(evidence.getCrashTicks(component).keySet()));
+    Set<Integer> suspectIndexes = findSuspectIndexes(evidence, components, crashingHosts);
     for (DeployedComponent component : components) {
       Hosting hosting = component.hosting();
       int streamId = component.streamId();
@@ -34,13 +38,18 @@ final class QuorumResolver {
                   && !evidence.isCutOff(host, component)
                   && (!evidence.isStateless(host, streamId) || evidence.hasBaseImage(component));
       boolean isAvailable = hosting.hasQuorum(isAlive);
+      // No replica catches up during a dispute. Voters that can end it keep the lower quorum, since
+      // only they have recorded their outputs.
+      boolean isVoterCrashing =
+          component.trust().dispute() != null
+              && !Collections.disjoint(hosting.voters(), crashingHosts);
       if (hosting.hasUnconfirmedHosts() && (isAvailable || isDisputed)) {
         if (isConfirmed.test(component)) {
           restoreQuorum(component, resolution);
         }
       } else if (!hosting.voters().isEmpty()
           && declared.hasQuorum(
-              isAvailable
+              isAvailable && !isVoterCrashing
                   ? host ->
                       observation.currentNodes().contains(host)
                           && observation.isCaughtUp(host, streamId)
@@ -76,11 +85,8 @@ final class QuorumResolver {
    * index.
    */
   private static Set<Integer> findSuspectIndexes(
-      Evidence evidence, List<DeployedComponent> components) {
+      Evidence evidence, List<DeployedComponent> components, Set<String> crashingHosts) {
     // A step that crashes or contradicts its recording discards states too, but is not outvoted.
-    Set<String> crashingHosts = new HashSet<>();
-    components.forEach(
-        component -> crashingHosts.addAll(evidence.getCrashTicks(component).keySet()));
     Set<Integer> indexes = new HashSet<>();
     for (DeployedComponent component : components) {
       for (String host : component.hosting().hosts()) {
