@@ -8,6 +8,8 @@ Its successor then gave over 120 wrong commands: a JAR continued from the faulty
 **Fix.** The dispute waits for the missing vote, or for a restart of the faulty worker, if the code is evidently not the cause: the type is built in, or one replica reproduces a delivered output that the other contradicts.
 A change that removes or resets the component ends the wait.
 
+**Failed attempt.** The first rule also waited for a `probe` with `fault: nondeterministic`, which the script of bug 265 showed.
+
 **Rejected.** Replicas that each repeat their own result prove nothing, because so does code that keeps a random value in a field. Trusting the replica that reproduces the outputs would let it count alone during a dispute.
 
 **Cost.** The region has no commands while it waits.

@@ -35,6 +35,17 @@ class MissingVoteTest {
   }
 
   @Test
+  void nondeterministicProbeIsFailedWithoutTheThirdVote() {
+    String onsetTick = Long.toString(testbed.getCurrentTick() + 200);
+    Map<String, String> params = Map.of("fault", "nondeterministic", "onset_tick", onsetTick);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createRelay("a", "1", 200, params)));
+
+    fixture.simulation.getNode("worker-2").crash();
+
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+  }
+
+  @Test
   void jarWaitsForTheThirdVoteIfOneReplicaReproducesItsOutputs() {
     Runnable heal = startSplitVote();
 

@@ -104,6 +104,14 @@ final class RecomputationVote {
         .anyMatch(definition -> definition.artifactSha256() != null);
   }
 
+  /** The built-in probe is nondeterministic on request. */
+  private boolean hasInjectedNondeterminism() {
+    return component.revisions().stream()
+        .flatMap(revision -> Stream.ofNullable(revision.definition()))
+        .anyMatch(
+            definition -> "nondeterministic".equalsIgnoreCase(definition.params().get("fault")));
+  }
+
   boolean hasUnvotedReplicas() {
     return hosting.createRoute(false, 0).hasUnvotedReplicas();
   }
@@ -163,7 +171,7 @@ final class RecomputationVote {
             .mapToLong(Reproduction::recordedEndTick)
             .max()
             .orElse(0);
-    return !hasArtifact()
+    return !(hasArtifact() || hasInjectedNondeterminism())
         || reports.stream()
             .filter(report -> report.contradictedHash() != 0)
             .mapToLong(Reproduction::contradictedTick)
