@@ -8,6 +8,7 @@ A model that tested the core found it. One worker answered the managers, but was
 
 **Cost.** Such a dispute takes up to 10 s longer than one with all votes.
 
-**Limit.** Repair does not replace that worker. A worker that reaches the gateways but not its peers is still awaited.
+**Still open.** Repair does not replace that worker, so a component with two replicas gets no cut. `MissingVoteTest.completesACutWhileOneOfTwoReplicasHasNoInputs` is expected to fail.
+By reading, a dispute also still waits for a worker that reaches the gateways but lacks a snapshot from its peers.
 
 **Tests.** The two methods of `MissingVoteTest` that end in `CutOffFromTheGateways`.

@@ -17,4 +17,4 @@ A change that removes or resets the component ends the wait.
 **What is impossible.** If a JAR's two replicas reproduce all delivered outputs and differ only afterwards or only in their states, a faulty worker and nondeterministic code give the same reports.
 Waiting would then stop the region for every such version. So the component is failed after its delivered ticks, and the next cut names either state.
 
-**Tests.** `MissingVoteTest`.
+**Tests.** `MissingVoteTest`. Its `correctJarIsNotFailedForAnUndeliveredDifference` is expected to fail.

@@ -12,6 +12,7 @@ import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dispute in which {@code worker-2} cannot vote, and no other worker can replace it. */
 class MissingVoteTest {
@@ -98,6 +99,39 @@ class MissingVoteTest {
 
     assertThat(fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_AGREED)).isPositive();
     new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 266: a difference after the delivered outputs looks like nondeterminism",
+      withExceptions = AssertionError.class)
+  void correctJarIsNotFailedForAnUndeliveredDifference() {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));
+    fixture.simulation.getNode("worker-2").crash();
+    fixture.runSeconds(8);
+
+    fixture.corruptInputPermanently("worker-0");
+    fixture.runSeconds(5);
+
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 265: repair does not replace a worker that reaches no gateway",
+      withExceptions = AssertionError.class)
+  void completesACutWhileOneOfTwoReplicasHasNoInputs() {
+    ComponentSpec relay = Probes.createProbe("a-relay", 1, "a");
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            new ComponentSpec(relay.definition(), 2, List.of("worker-1", "worker-2"))));
+    cutOffFromGateways();
+    long cutOffTick = testbed.getCurrentTick();
+
+    fixture.runSeconds(30);
+
+    assertThat(fixture.fetchCutTick()).isGreaterThan(cutOffTick);
   }
 
   /** Returns the action that reconnects {@code worker-2}. */
