@@ -350,26 +350,27 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 250: steps that are reported as failed stay in the state](bug-250-failed-steps-stay-in-the-state.md)
 - [Bug 251: the rig's relay drops the data of a client that closes at once](bug-251-relay-drops-early-data.md)
 - [Bug 252: recorded outputs lengthen a worker's garbage collections](bug-252-recorded-outputs-lengthen-pauses.md)
+- [Bug 253: A contradiction prevents the lowering of a quorum](bug-253-contradiction-prevents-lowered-quorum.md)
+- [Bug 254: The index of many small seal records exhausts a gateway's heap](bug-254-seal-record-index-exhausts-heap.md)
+- [Bug 255: A handover cut names one of two states while the third replica is down](bug-255-handover-cut-with-a-replica-down.md)
+- [Bug 256: a replica with a corrupt instance keeps diverging](bug-256-corrupt-instance-keeps-diverging.md)
+- [Bug 257: a held change stops the cuts of a live region](bug-257-held-change-stops-cuts-of-a-live-region.md)
 - [Bug 259: copied classes were initialized early, and had other constants](bug-259-early-class-initialization.md)
 - [Bug 260: a cold static cache failed a replayed step](bug-260-cold-cache-fails-replay.md)
 - [Bug 261: a PMU clock that was 1 s fast displaced correct frames](bug-261-pmu-clock-one-second-fast.md)
 - [Bug 262: caches that read each other escaped the budget](bug-262-recursive-caches-escape-budget.md)
+- [Bug 263: The managers misjudge whether a crashing step must be repeated](bug-263-which-crashing-steps-were-delivered.md)
 - [Bug 264: static scratch space stayed shared behind a collector](bug-264-static-scratch-behind-a-collector.md)
+- [Bug 265: A dispute waits without a limit for a worker that reaches no gateway](bug-265-dispute-waits-for-cut-off-worker.md)
+- [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
 - [Bug 267: an upgrade replays delivered ticks with changed built-in types](bug-267-upgrade-replays-changed-built-in-types.md)
 - [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
+- [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
 - [Bug 271: some work inside the JDK escapes the budget](bug-271-uncharged-jdk-work.md)
-- [Bug 256: a replica with a corrupt instance keeps diverging](bug-256-corrupt-instance-keeps-diverging.md)
-- [Bug 257: a held change stops the cuts of a live region](bug-257-held-change-stops-cuts-of-a-live-region.md)
 - [Bug 273: an under-voltage timer survived one missing tick too many](bug-273-missing-phasor-gap.md)
 - [Bug 274: deferred late reports exceeded the gateways' rate limit](bug-274-late-reports-exceed-rate-limit.md)
 - [Bug 275: the first use of a class whose initializer fails differed from later ones](bug-275-failed-class-initializer.md)
 - [Bug 276: a stack overflow in a class initializer is not repeated (open)](bug-276-stack-overflow-in-class-initializer.md)
 - [Bug 277: `Parameters.getEnum` did not match names](bug-277-enum-parameter-by-name.md)
 - [Bug 278: the MATPOWER reader ignored `eval`](bug-278-matpower-eval.md)
-- [Bug 253: A contradiction prevents the lowering of a quorum](bug-253-contradiction-prevents-lowered-quorum.md)
-- [Bug 254: The index of many small seal records exhausts a gateway's heap](bug-254-seal-record-index-exhausts-heap.md)
-- [Bug 255: A handover cut names one of two states while the third replica is down](bug-255-handover-cut-with-a-replica-down.md)
-- [Bug 263: The managers misjudge whether a crashing step must be repeated](bug-263-which-crashing-steps-were-delivered.md)
-- [Bug 265: A dispute waits without a limit for a worker that reaches no gateway](bug-265-dispute-waits-for-cut-off-worker.md)
-- [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
-- [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
+- [Bug 282: The buffered commands of a partly stalled group pause its gateway](bug-282-buffered-commands-pause-gateway.md)

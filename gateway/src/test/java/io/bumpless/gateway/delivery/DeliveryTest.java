@@ -340,6 +340,24 @@ class DeliveryTest {
     assertOnTimeBesideStalledSubstations(2_000);
   }
 
+  @Test
+  void evictsTicksBeforeOneSubscriptionHoldsManyCommands() {
+    fixture.addRevision(TIMING, Map.of("a", 0, "b", ScriptedWorker.STALLED_STREAM_ID));
+    fixture.runForSeconds(1);
+    ScriptedWorker worker = fixture.workers.getLast();
+    worker.paddingBytes = 256 << 10;
+    fixture.runForSeconds(4);
+    worker.paddingBytes = 0;
+    worker.discardOutputs();
+    long endTick = fixture.sealer.endTick;
+
+    getNode(ScriptedWorker.STALLED_WORKER).start();
+    fixture.runForSeconds(10);
+
+    assertThat(worker.replayCount).as("replays of evicted commands").isPositive();
+    assertThat(getDelivery("gateway-0").getResultTick(GROUP_ID)).isGreaterThan(endTick);
+  }
+
   /** The other worker no longer has the delivered commands. */
   @Test
   void logsTheEvictedTicksOnceTheStallHasEnded() {

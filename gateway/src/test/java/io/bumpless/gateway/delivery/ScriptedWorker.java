@@ -37,6 +37,9 @@ final class ScriptedWorker implements Role, StreamListener {
   private final List<Publication> publications = new ArrayList<>();
   int replayCount;
 
+  /** Added to each command of stream 0. */
+  int paddingBytes;
+
   /** Starts at the newest sealed tick, and computes earlier ones only on demand. */
   ScriptedWorker(Environment environment, ScriptedSealer sealer) {
     this.environment = environment;
@@ -97,6 +100,7 @@ final class ScriptedWorker implements Role, StreamListener {
     for (int streamId = 0; streamId < STREAM_COUNT; streamId++) {
       for (long tick = logs.get(streamId).getEndTick(); tick < sealer.endTick; tick++) {
         byte[] payload = createCommand(streamId, tick);
+        payload = Arrays.copyOf(payload, payload.length + (streamId == 0 ? paddingBytes : 0));
         command.wrap(ValueKind.PRESENT, payload, 0, payload.length);
         if (streamId == FAILING_STREAM_ID) {
           command.setMarker(ValueKind.FAILED);
