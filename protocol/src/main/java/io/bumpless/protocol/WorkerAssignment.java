@@ -161,12 +161,15 @@ public record WorkerAssignment(
       long firstEpoch, long endEpoch, long priority, List<Integer> streamIds) {}
 
   /**
-   * Checks an unchanged component on the rehearsed outputs of a delayed input. The change of {@code
-   * epoch} may be another region's.
+   * Checks an unchanged component on the rehearsed outputs of a delayed input, or on those of
+   * another check. The change of {@code epoch} may be another region's.
    *
-   * @param producerIdsByInput for each input stream whose producer is rehearsed, that producer
+   * @param producerIdsByInput for each input stream whose producer is rehearsed or checked, that
+   *     producer
+   * @param sharesOutputs whether other checks may fetch the outputs of this one
    */
-  public record DelayedCheck(long epoch, int streamId, Map<Integer, Integer> producerIdsByInput) {}
+  public record DelayedCheck(
+      long epoch, int streamId, Map<Integer, Integer> producerIdsByInput, boolean sharesOutputs) {}
 
   /**
    * An epoch of the region that is not activated yet.

@@ -148,36 +148,99 @@ class ConsumerRehearsalTest {
     assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
   }
 
-  @Test
-  @ExpectedToFail("Bug 146: the components downstream of a delayed consumer are not checked")
-  void checksAComponentDownstreamOfADelayedConsumer() {
+  /** With the input {@code consumer}, the producer closes a loop. */
+  @ParameterizedTest
+  @CsvSource({
+    "south, false, 16, ROLLED_BACK",
+    "south, false, 32, APPLIED",
+    "south, true, 16, ROLLED_BACK",
+    "south, true, 32, APPLIED",
+    "consumer, false, 16, ROLLED_BACK",
+    "consumer, false, 32, APPLIED"
+  })
+  void checksAComponentDownstreamOfADelayedConsumer(
+      String producerInput, boolean isSilent, int newBytes, ChangeState expected) {
     SavedStateFixture fixture = new SavedStateFixture(1);
     fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
-    assertThat(fixture.applyNetwork(createDelayedChain(24)).state()).isEqualTo(ChangeState.APPLIED);
-    fixture.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(fixture.applyNetwork(createDelayedChain(producerInput, 24)).state())
+        .isEqualTo(ChangeState.APPLIED);
+    if (isSilent) {
+      fixture.feed.setSubstations(List.of());
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(5));
 
-    ChangeStatus change = fixture.applyNetwork(createDelayedChain(16));
+    ChangeStatus change = fixture.applyNetwork(createDelayedChain(producerInput, newBytes));
 
-    assertThat(change.state()).as("the edit to 16 bytes").isEqualTo(ChangeState.ROLLED_BACK);
-    assertThat(change.reason()).contains("consumer on worker-");
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
+    assertThat(change.reason().contains("consumer on worker-"))
+        .isEqualTo(expected == ChangeState.ROLLED_BACK);
+    assertThat(change.finishedUs() - change.submittedUs()).isLessThan(2_000_000);
   }
 
-  private static Network createDelayedChain(int producerBytes) {
-    ComponentDefinition relay =
-        createDelayedReader("relay", "north", "follows_size")
-            .definition()
-            .withParams(
-                new TreeMap<>(
-                    Map.of("input_bytes", "0", "output_bytes", "24", "follows_size", "true")));
+  @Test
+  @ExpectedToFail("Bug 146: the check ends at a second delayed input")
+  void checksAComponentBehindTwoDelayedInputs() {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.applyNetwork(createTwoDelayedInputs(24));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.applyNetwork(createTwoDelayedInputs(16)).state())
+        .isEqualTo(ChangeState.ROLLED_BACK);
+  }
+
+  /** The new version copies the size of its input, and the default sample has 8 bytes. */
+  @ParameterizedTest
+  @CsvSource({"false, APPLIED", "true, ROLLED_BACK"})
+  void namesTheSamplesIfOnlyTheirOutputsAreRejected(boolean isSilent, ChangeState expected) {
+    SavedStateFixture fixture = new SavedStateFixture(1);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.applyNetwork(createWideInputNetwork(24));
+    if (isSilent) {
+      fixture.feed.setSubstations(List.of());
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    ChangeStatus change = fixture.applyNetwork(createWideInputNetwork(FixedSizeType.INPUT_SIZE));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
+    assertThat(change.reason().contains("computed from writeSampleInput")).isEqualTo(isSilent);
+  }
+
+  private static Network createWideInputNetwork(int producerBytes) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        List.of(
+            createComponent("consumer", "producer", 24, 8),
+            createComponent("producer", "source", 0, producerBytes),
+            createComponent("source", "north", 0, 24)));
+  }
+
+  private static Network createTwoDelayedInputs(int producerBytes) {
     return new Network(
         NetworkGenerator.TIMING,
         List.of(
             new SubstationSpec("north", "consumer", null),
-            new SubstationSpec("south", "producer", null)),
+            new SubstationSpec("south", "relay", null)),
         List.of(
-            new ComponentSpec(relay, 3, List.of()),
-            createComponent("consumer", "relay", 24, 8),
+            createDelayedComponent("consumer", "north", "relay", 24, "follows_size"),
+            createDelayedComponent("relay", "south", "producer", 0, "follows_size"),
             createComponent("producer", "south", 0, producerBytes)));
+  }
+
+  private static Network createDelayedChain(String producerInput, int producerBytes) {
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(
+            new SubstationSpec("north", "consumer", null),
+            new SubstationSpec("south", "other", null)),
+        List.of(
+            createComponent("consumer", "filter", 24, 8),
+            createComponent("filter", "relay", 0, FixedSizeType.INPUT_SIZE),
+            createDelayedComponent("relay", "north", "producer", 0, "follows_size"),
+            createComponent("other", "south", 0, 8),
+            createComponent("producer", producerInput, 0, producerBytes)));
   }
 
   private static Network createDerivedNetwork(int producerBytes) {
@@ -187,12 +250,13 @@ class ConsumerRehearsalTest {
             new SubstationSpec("north", "consumer", null),
             new SubstationSpec("south", "producer", null)),
         List.of(
-            createDelayedReader("estimator", "north", "follows_size"),
-            createDelayedReader("consumer", "estimator", "compares_sizes"),
+            createDelayedComponent("estimator", "north", "producer", 0, "follows_size"),
+            createDelayedComponent("consumer", "estimator", "producer", 0, "compares_sizes"),
             createComponent("producer", "south", 0, producerBytes)));
   }
 
-  private static ComponentSpec createDelayedReader(String name, String input, String option) {
+  private static ComponentSpec createDelayedComponent(
+      String name, String input, String delayedInput, int inputBytes, String option) {
     return new ComponentSpec(
         new ComponentDefinition(
             name,
@@ -200,9 +264,16 @@ class ConsumerRehearsalTest {
             SHA256,
             "1",
             List.of(input),
-            List.of("producer"),
+            List.of(delayedInput),
             200,
-            new TreeMap<>(Map.of("input_bytes", "0", "output_bytes", "8", option, "true")),
+            new TreeMap<>(
+                Map.of(
+                    "input_bytes",
+                    Integer.toString(inputBytes),
+                    "output_bytes",
+                    "24",
+                    option,
+                    "true")),
             ComponentDefinition.FailedInputPolicy.FAIL,
             false),
         3,

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +20,10 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 
-/** Finds the unchanged components that read a rehearsed one as a delayed input. */
+/**
+ * Finds the unchanged components that read a rehearsed one as a delayed input, and those downstream
+ * of them in the same tick.
+ */
 final class DelayedChecks {
   private final Map<Long, Set<Integer>> rehearsedIdsByEpoch = new TreeMap<>();
 
@@ -37,43 +41,73 @@ final class DelayedChecks {
   List<WorkerAssignment.DelayedCheck> planChecks(Region region) {
     List<WorkerAssignment.DelayedCheck> checks = new ArrayList<>();
     rehearsedIdsByEpoch.forEach(
-        (epoch, rehearsedIds) -> {
-          Map<Integer, Integer> producerIdsByLink =
-              findLinks(region.groups(), rehearsedIds::contains);
-          for (DeployedComponent component : region.components()) {
-            WorkerAssignment.Revision newest = component.revisions().getLast();
-            if (producerIdsByLink.isEmpty()
-                || rehearsedIdsByEpoch.containsKey(newest.epoch())
-                || newest.inputStreamIds().stream().noneMatch(producerIdsByLink::containsKey)
-                || mixesVersions(
-                    newest.inputStreamIds(),
-                    producerIdsByLink.keySet(),
-                    derivedIdsByEpoch.getOrDefault(epoch, Set.of()))) {
-              continue;
-            }
-            Map<Integer, Integer> producerIdsByInput = new TreeMap<>();
-            for (int inputId : newest.inputStreamIds()) {
-              int producerId = producerIdsByLink.getOrDefault(inputId, inputId);
-              if (rehearsedIds.contains(producerId)) {
-                producerIdsByInput.put(inputId, producerId);
-              }
-            }
-            checks.add(
-                new WorkerAssignment.DelayedCheck(epoch, component.streamId(), producerIdsByInput));
-          }
-        });
+        (epoch, rehearsedIds) -> checks.addAll(planChecks(region, epoch, rehearsedIds)));
     return checks;
   }
 
+  /** Returns each check after those whose outputs it reads, so no checks wait for each other. */
+  private List<WorkerAssignment.DelayedCheck> planChecks(
+      Region region, long epoch, Set<Integer> rehearsedIds) {
+    Map<Integer, Integer> producerIdsByLink = findLinks(region.groups(), rehearsedIds::contains);
+    if (producerIdsByLink.isEmpty()) {
+      return List.of();
+    }
+    // For each stream whose new values are available, the links from which they are computed.
+    Map<Integer, Set<Integer>> linkIdsByStream = new HashMap<>();
+    producerIdsByLink.keySet().forEach(linkId -> linkIdsByStream.put(linkId, Set.of(linkId)));
+    Set<Integer> derivedIds = derivedIdsByEpoch.getOrDefault(epoch, Set.of());
+    Map<Integer, WorkerAssignment.DelayedCheck> checksByStream = new LinkedHashMap<>();
+    int previousCount;
+    do {
+      previousCount = checksByStream.size();
+      for (DeployedComponent component : region.components()) {
+        int streamId = component.streamId();
+        WorkerAssignment.Revision newest = component.revisions().getLast();
+        if (checksByStream.containsKey(streamId)
+            || rehearsedIdsByEpoch.containsKey(newest.epoch())) {
+          continue;
+        }
+        Set<Integer> linkIds = collectLinkIds(newest.inputStreamIds(), linkIdsByStream, derivedIds);
+        if (linkIds.isEmpty()) {
+          continue;
+        }
+        Map<Integer, Integer> producerIdsByInput = new TreeMap<>();
+        for (int inputId : newest.inputStreamIds()) {
+          if (linkIdsByStream.containsKey(inputId) || rehearsedIds.contains(inputId)) {
+            producerIdsByInput.put(inputId, producerIdsByLink.getOrDefault(inputId, inputId));
+          }
+        }
+        // The workers exchange one set of outputs per stream and epoch.
+        boolean sharesOutputs = !rehearsedIds.contains(streamId);
+        if (sharesOutputs) {
+          linkIdsByStream.put(streamId, linkIds);
+        }
+        checksByStream.put(
+            streamId,
+            new WorkerAssignment.DelayedCheck(epoch, streamId, producerIdsByInput, sharesOutputs));
+      }
+    } while (checksByStream.size() > previousCount);
+    return List.copyOf(checksByStream.values());
+  }
+
   /**
-   * Returns true if one input would have a new delayed value, and another be computed from the old
-   * one. A component may reject that mixture, which it does not get in operation.
+   * Returns the links whose new values reach {@code inputIds}. The result is empty if one input
+   * would have a new delayed value, and another be computed from the old one. A component may
+   * reject that mixture, which it does not get in operation.
    */
-  private static boolean mixesVersions(
-      List<Integer> inputIds, Set<Integer> linkIds, Set<Integer> derivedIds) {
-    boolean hasOneLink = inputIds.stream().filter(linkIds::contains).count() == 1;
-    return inputIds.stream()
-        .anyMatch(id -> derivedIds.contains(id) && !(hasOneLink && linkIds.contains(id)));
+  private static Set<Integer> collectLinkIds(
+      List<Integer> inputIds, Map<Integer, Set<Integer>> linkIdsByStream, Set<Integer> derivedIds) {
+    Set<Integer> linkIds = new HashSet<>();
+    for (int inputId : inputIds) {
+      if (linkIdsByStream.containsKey(inputId)) {
+        linkIds.addAll(linkIdsByStream.get(inputId));
+      } else if (derivedIds.contains(inputId)) {
+        return Set.of();
+      }
+    }
+    return linkIds.size() > 1 && linkIds.stream().anyMatch(derivedIds::contains)
+        ? Set.of()
+        : linkIds;
   }
 
   private static Set<Integer> findDerivedIds(Deployment overlap, Set<Integer> rehearsedIds) {

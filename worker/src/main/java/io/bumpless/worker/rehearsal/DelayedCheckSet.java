@@ -16,8 +16,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link DelayedCheck}s of one region. No rehearsal waits for their outputs, since delayed
- * inputs may form loops.
+ * Runs the {@link DelayedCheck}s of one region. Only other checks wait for their outputs, and no
+ * rehearsal, since delayed inputs may form loops.
  */
 public final class DelayedCheckSet {
   private static final class Run {
@@ -135,6 +135,12 @@ public final class DelayedCheckSet {
             replica.getNextTick(),
             payloads,
             new ReplicaRehearsal.Baseline(livePayloads, controlPayloads, /* isDownstream= */ true),
-            (_, _) -> {});
+            (outputs, controlOutputs) -> {
+              if (check.sharesOutputs()) {
+                exchange.addOutputs(
+                    new WorkerPeerMessage.RehearsalOutputs(
+                        check.epoch(), check.streamId(), outputs, controlOutputs));
+              }
+            });
   }
 }
