@@ -95,11 +95,21 @@ class AdmittedLoadTest {
   @ExpectedToFail(
       "Bug 162: a revert is admitted although a later change has taken its workers' time")
   void revertOfAProvenNetworkKeepsItsDeadlinesProven() {
+    checkRevertAfterNeighborHasGrown();
+  }
+
+  @Test
+  void revertMovesAnUnpinnedComponentToKeepItsDeadlinesProven() {
+    cluster.network.getComponent("filter-0").nodes = List.of();
+    checkRevertAfterNeighborHasGrown();
+  }
+
+  private void checkRevertAfterNeighborHasGrown() {
     cluster.network.getComponent("filter-0").wcetUs = 30_000;
     cluster.applyChange("slow");
     cluster.network.getComponent("filter-0").wcetUs = 5;
     cluster.applyChange("fast");
-    cluster.network.getComponent("filter-1").nodes = List.of("worker-0", "worker-1");
+    cluster.network.getComponent("filter-1").nodes = cluster.getHosts("filter-0");
     cluster.network.getComponent("filter-1").wcetUs = 25_000;
     cluster.applyChange("neighbor");
 

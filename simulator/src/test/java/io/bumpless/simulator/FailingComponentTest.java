@@ -18,6 +18,7 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.RestoreRequest;
+import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateService;
@@ -81,6 +82,39 @@ class FailingComponentTest {
 
   @Test
   void revertsAFailedMigrationBesideASuccessfulOne() {
+    failOneOfTwoMigrations();
+
+    assertThat(listRevertStates()).contains(ChangeState.APPLIED);
+    assertThat(listProblemKinds(fixture)).isEmpty();
+    ChangeStatus change = fixture.callLeader(service -> service.awaitChange("change-2", null, 0));
+    assertThat(change.revertedBy()).isEmpty();
+  }
+
+  @Test
+  void restoringRevertKeepsTheStateOfAComponentThatAPartialRevertHasCured() {
+    failOneOfTwoMigrations();
+    assertThat(listRevertStates()).contains(ChangeState.APPLIED);
+
+    assertThat(revertWithRestore("remainder").warnings())
+        .contains("the change starts second from a saved state");
+    assertThat(revertWithRestore("repetition").warnings())
+        .anyMatch(
+            warning ->
+                warning.contains(SavedStateFixture.COMPONENT)
+                    && warning.endsWith("from a saved state"));
+  }
+
+  private ChangeStatus revertWithRestore(String id) {
+    fixture.callLeader(
+        service ->
+            service.revertChange("operator", new RevertRequest(id, "change-2", false, true, "")));
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    ChangeStatus revert = fixture.callLeader(service -> service.awaitChange(id, null, 0));
+    assertThat(revert.state()).as(revert.reason()).isEqualTo(ChangeState.APPLIED);
+    return revert;
+  }
+
+  private void failOneOfTwoMigrations() {
     fixture.applyNetwork(
         addSecondComponent(
             createNetwork(1, 0),
@@ -91,11 +125,6 @@ class FailingComponentTest {
         limitTick ->
             addSecondComponent(
                 createNetwork(2, limitTick), createNetwork(2, Long.MAX_VALUE), "north"));
-
-    assertThat(listRevertStates()).contains(ChangeState.APPLIED);
-    assertThat(listProblemKinds(fixture)).isEmpty();
-    ChangeStatus change = fixture.callLeader(service -> service.awaitChange("change-2", null, 0));
-    assertThat(change.revertedBy()).isEmpty();
   }
 
   @Test

@@ -162,8 +162,7 @@ final class ChangeDriver {
       return;
     }
     Network network = resolveNetwork();
-    StateReplacement replacement =
-        new StateReplacement(context.getState().getDesired(), change, network);
+    StateReplacement replacement = new StateReplacement(context.getState(), change, network);
     if (!replacement.getRefusals().isEmpty()) {
       abort(replacement.getRefusals().getFirst());
       return;

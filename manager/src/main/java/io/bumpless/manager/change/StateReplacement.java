@@ -1,6 +1,8 @@
 package io.bumpless.manager.change;
 
 import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.manager.state.Transition;
@@ -10,6 +12,7 @@ import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,12 +32,13 @@ final class StateReplacement {
   private final List<String> refusals = new ArrayList<>();
 
   /** Resolves {@code change}, which asks for {@code network}. */
-  StateReplacement(DesiredState desired, Change change, Network network) {
+  StateReplacement(ClusterState state, Change change, Network network) {
     ChangeRequest request = change.request();
     if (request == null) {
-      resolveRevert(desired, change.submission(), network);
+      resolveRevert(state, change.submission(), network);
     } else if (!request.importedStates().isEmpty()) {
-      resolveImports(desired.savedStates(), request.importedStates(), getComponentNames(network));
+      resolveImports(
+          state.getDesired().savedStates(), request.importedStates(), getComponentNames(network));
     }
   }
 
@@ -82,7 +86,8 @@ final class StateReplacement {
         });
   }
 
-  private void resolveRevert(DesiredState desired, Change.Submission revert, Network network) {
+  private void resolveRevert(ClusterState state, Change.Submission revert, Network network) {
+    DesiredState desired = state.getDesired();
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
     switch (revert.stateMode()) {
       case KEEP -> {}
@@ -90,7 +95,13 @@ final class StateReplacement {
           diff.components().stream()
               .filter(edit -> edit.after() != null && edit.changesDefinition())
               .forEach(edit -> sizesByComponent.put(edit.name(), 0L));
-      case RESTORE -> resolveRestorePoint(desired.savedStates(), revert.revertedId(), network);
+      case RESTORE -> {
+        Set<String> names = new HashSet<>(getComponentNames(network));
+        if (!diff.isEmpty()) {
+          names.removeAll(findPartiallyRevertedNames(state.getChanges(), revert.revertedId()));
+        }
+        resolveRestorePoint(desired.savedStates(), revert.revertedId(), names);
+      }
     }
     if (diff.isEmpty() && sizesByComponent.isEmpty() && refusals.isEmpty()) {
       refusals.add(
@@ -100,7 +111,19 @@ final class StateReplacement {
     }
   }
 
-  private void resolveRestorePoint(SavedStates saved, String changeId, Network network) {
+  /** These are independent of the remaining edits, and have run their old version since. */
+  private static Set<String> findPartiallyRevertedNames(ChangeQueue changes, String changeId) {
+    NetworkDiff whole = changes.findDiff(changeId);
+    NetworkDiff unreverted = changes.findUnrevertedDiff(changeId);
+    if (whole == null || unreverted == null) {
+      return Set.of();
+    }
+    Set<String> names = whole.collectNames();
+    names.removeAll(unreverted.collectNames());
+    return names;
+  }
+
+  private void resolveRestorePoint(SavedStates saved, String changeId, Set<String> names) {
     Optional<SavedStates.RestorePoint> point = saved.findRestorePoint(changeId);
     if (point.isEmpty()) {
       refusals.add(
@@ -108,7 +131,7 @@ final class StateReplacement {
       return;
     }
     SortedMap<String, SavedStates.Image> images = new TreeMap<>(point.get().imagesByComponent());
-    images.keySet().retainAll(getComponentNames(network));
+    images.keySet().retainAll(names);
     images.forEach(
         (name, image) -> {
           if (image.isDiscarded()) {
