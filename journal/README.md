@@ -374,3 +374,11 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 277: `Parameters.getEnum` did not match names](bug-277-enum-parameter-by-name.md)
 - [Bug 278: the MATPOWER reader ignored `eval`](bug-278-matpower-eval.md)
 - [Bug 282: The buffered commands of a partly stalled group pause its gateway](bug-282-buffered-commands-pause-gateway.md)
+- [Bug 253: A contradiction prevents the lowering of a quorum](bug-253-contradiction-prevents-lowered-quorum.md)
+- [Bug 254: The index of many small seal records exhausts a gateway's heap](bug-254-seal-record-index-exhausts-heap.md)
+- [Bug 255: A handover cut names one of two states while the third replica is down](bug-255-handover-cut-with-a-replica-down.md)
+- [Bug 263: The managers misjudge whether a crashing step must be repeated](bug-263-which-crashing-steps-were-delivered.md)
+- [Bug 265: A dispute waits without a limit for a worker that reaches no gateway](bug-265-dispute-waits-for-cut-off-worker.md)
+- [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
+- [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
+- [Bug 258: a restoring revert rewinds a cured component](bug-258-restore-rewinds-a-cured-component.md)

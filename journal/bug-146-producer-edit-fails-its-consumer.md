@@ -26,10 +26,17 @@ Now it suffices that they exist, and that the consumer accepts the control input
 the new outputs at their earlier tick, since a producer can copy that from its input (`checksAConsumerThatRequiresAnInputOfItsOwnTick`).
 
 The other read a delayed input, and its region can be outside the change. Its workers now get a `DelayedCheck`, and fetch the rehearsed outputs (`checksTheConsumerOfADelayedInput`).
-Nothing waits for that check's outputs, because delayed inputs can form loops, so the components behind that consumer are not checked. The change waits at most 3 s
+No rehearsal waits for that check's outputs, because delayed inputs can form loops. The change waits at most 3 s
 for it, and not at all for a worker that is down, since a region's fault must not block another's changes. It costs one field each in the assignment and the worker's status.
 
 A model that tested that check found that it rolled back a valid edit. The consumer got the new delayed value beside an input that was computed from the old one.
-A consumer with such an input is no longer checked (`appliesAnEditWhoseDelayedConsumerAlsoReadsADerivedValue`).
+A consumer is now checked only if every such input has new values too (`appliesAnEditWhoseDelayedConsumerAlsoReadsADerivedValue`).
 
-**Still open.** The components behind a delayed consumer are not checked. `ConsumerRehearsalTest.checksAComponentDownstreamOfADelayedConsumer` is expected to fail.
+The components downstream of a delayed consumer were not checked at first. Each now gets a `DelayedCheck` on the outputs of the checks before it. Those follow only same-tick inputs,
+which form no loop (`checksAComponentDownstreamOfADelayedConsumer`). It costs three forks per component, and one more field in the assignment.
+
+While a substation is silent, a valid edit is rolled back if a consumer rejects what it computes from its samples. The samples are the only evidence, and a defective edit gives the same.
+The reason names `writeSampleInput`, and the edit applies once inputs arrive (`namesTheSamplesIfOnlyTheirOutputsAreRejected`).
+
+**Still open.** The check ends at a second delayed input, which could lead it through every region. It also ends at a delayed consumer that is rehearsed itself, since the workers exchange one set of
+outputs per component. `ConsumerRehearsalTest.checksAComponentBehindTwoDelayedInputs` is expected to fail.

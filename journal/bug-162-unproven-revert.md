@@ -6,8 +6,17 @@ whatever the analysis says.
 **Cause.** A change makes a component faster, and a later one gives the freed time to a neighbor. Reverting the first needs 55 ms of steps in
 each period of 50 ms, on pinned workers.
 
-**Why it is open.** No schedule exists for that network, so the revert can be admitted or keep the deadlines, but not both. Refusing it would
-leave a defective version running, and reserving time for every possible revert would refuse valid changes. An earlier attempt exempted such
-changes from P2; that weakened the promise, and is undone. A change that worsens nothing is a different case: its network was unproven already.
+**Why no fix is possible.** Each worker has 50 ms per period, `nodes` allows no other worker, and the steps need 55 ms. So no schedule of that network keeps the
+deadlines, and a fix would have to prevent the network. Each way to do that breaks another promise:
 
-**Test.** `AdmittedLoadTest.revertOfAProvenNetworkKeepsItsDeadlinesProven` is expected to fail.
+| option | what it breaks |
+| --- | --- |
+| Refuse the revert, or require `--allow-unproven` | A revert is admitted with a warning, and an automatic one needs no operator. The defective version would keep running |
+| Move a pinned component | `nodes` decides the placement |
+| Revert the neighbor's change too | A revert keeps later edits |
+| Refuse the neighbor's change, to reserve the time | A change with a proven bound is admitted. The reservation would last for 32 further changes |
+
+An earlier attempt exempted such changes from P2; that weakened the promise, and is undone. A change that worsens nothing is a different case: its network was unproven already.
+If the reverted component is not pinned and another worker has time, the revert moves it and stays proven.
+
+**Tests.** `AdmittedLoadTest.revertMovesAnUnpinnedComponentToKeepItsDeadlinesProven`. `revertOfAProvenNetworkKeepsItsDeadlinesProven` is expected to fail.

@@ -25,7 +25,8 @@ also presents its first and last submission or audited action. The most recent l
 a minority has may be uncommitted.
 
 **Still open.** Two managers that have logged no submission and no action adopt a foreign log, which costs them no data. Their disks equal those of a manager that lagged
-and one on an old disk, which must adopt the third's log. So no check of the data can tell the cases apart.
+and one on an old disk, which must adopt the third's log. So no check of the managers' data can tell the cases apart: refusing would stop a cluster whose only
+complete log is that third one. The gateways and workers could serve as witnesses, but a manager's recovery would then wait for them. That was not built.
 
 **Cost.** Whoever replaces the authority and keeps the data must make `owner` an empty file. A manager of an earlier release's cluster
 replays its log once more at each start.
