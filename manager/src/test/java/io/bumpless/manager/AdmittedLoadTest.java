@@ -95,16 +95,22 @@ class AdmittedLoadTest {
   @ExpectedToFail(
       "Bug 162: a revert is admitted although a later change has taken its workers' time")
   void revertOfAProvenNetworkKeepsItsDeadlinesProven() {
-    checkRevertAfterNeighborHasGrown();
+    assertThat(revertAfterNeighborHasGrown()).noneMatch(warning -> warning.contains("not proven"));
   }
 
   @Test
-  void revertMovesAnUnpinnedComponentToKeepItsDeadlinesProven() {
+  void revertMovesAnUnpinnedComponentOffAnOverloadedWorker() {
     cluster.network.getComponent("filter-0").nodes = List.of();
-    checkRevertAfterNeighborHasGrown();
+
+    assertThat(revertAfterNeighborHasGrown())
+        .noneMatch(warning -> warning.contains("its backlog has no bound"));
+    cluster.runSeconds(5);
+    assertThat(cluster.getHosts("filter-0"))
+        .doesNotContainAnyElementsOf(cluster.getHosts("filter-1"));
   }
 
-  private void checkRevertAfterNeighborHasGrown() {
+  /** Returns the warnings of the revert. */
+  private List<String> revertAfterNeighborHasGrown() {
     cluster.network.getComponent("filter-0").wcetUs = 30_000;
     cluster.applyChange("slow");
     cluster.network.getComponent("filter-0").wcetUs = 5;
@@ -115,7 +121,6 @@ class AdmittedLoadTest {
 
     cluster.submitRevert("revert", "fast", false);
 
-    assertThat(cluster.awaitState("revert", ChangeState.APPLIED).warnings())
-        .noneMatch(warning -> warning.contains("not proven"));
+    return cluster.awaitState("revert", ChangeState.APPLIED).warnings();
   }
 }

@@ -49,8 +49,13 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
       // If only the overlap stays unproven, an operator who accepts that gets a proven network.
       boolean isProvenOnlyByMoving =
           admission.marginAfterUs() < 0 && movedAdmission.marginAfterUs() >= 0;
+      // A revert is admitted without a proof, but an overloaded worker would never catch up.
+      boolean isBoundedOnlyByMoving =
+          isOverloaded(admission, placed) && !isOverloaded(movedAdmission, moved);
       if (movedAdmission.capacityRefusals().isEmpty()
-          && (movedAdmission.deadlineRefusals().isEmpty() || isProvenOnlyByMoving)) {
+          && (movedAdmission.deadlineRefusals().isEmpty()
+              || isProvenOnlyByMoving
+              || isBoundedOnlyByMoving)) {
         return new Result(moved, movedAdmission);
       }
     }
@@ -119,6 +124,11 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     }
     int spareCount = region.stream().mapToInt(task -> task.spec().replicas()).max().orElseThrow();
     return (int) Math.max(1, (eligibleWorkers.size() - spareCount) * loadUs / totalLoadUs);
+  }
+
+  private static boolean isOverloaded(Admission admission, Mode mode) {
+    long periodUs = CostModel.getPeriodUs(mode.timing());
+    return admission.workerLoadsUs().values().stream().anyMatch(loadUs -> loadUs > periodUs);
   }
 
   private static boolean isUnpinned(List<Mode.Task> region) {
