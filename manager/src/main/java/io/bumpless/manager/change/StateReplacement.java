@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The components whose state a change replaces: with the initial state, an import or a restore
@@ -99,6 +100,7 @@ final class StateReplacement {
         Set<String> names = new HashSet<>(getComponentNames(network));
         if (!diff.isEmpty()) {
           names.removeAll(findPartiallyRevertedNames(state.getChanges(), revert.revertedId()));
+          names.removeAll(findReaddedNames(state.getChanges(), revert.revertedId()));
         }
         resolveRestorePoint(desired.savedStates(), revert.revertedId(), names);
       }
@@ -121,6 +123,27 @@ final class StateReplacement {
     Set<String> names = whole.collectNames();
     names.removeAll(unreverted.collectNames());
     return names;
+  }
+
+  /** Returns the components that later changes have removed and added again, as new components. */
+  private static Set<String> findReaddedNames(ChangeQueue changes, String changeId) {
+    Set<String> removedNames = new HashSet<>();
+    Set<String> readdedNames = new HashSet<>();
+    changes.getRevertible().stream()
+        .dropWhile(change -> !change.getId().equals(changeId))
+        .skip(1)
+        .filter(change -> !change.isRevert())
+        .flatMap(change -> Stream.ofNullable(changes.findUnrevertedDiff(change.getId())))
+        .flatMap(diff -> diff.components().stream())
+        .forEach(
+            edit -> {
+              if (edit.after() == null) {
+                removedNames.add(edit.name());
+              } else if (edit.before() == null && removedNames.contains(edit.name())) {
+                readdedNames.add(edit.name());
+              }
+            });
+    return readdedNames;
   }
 
   private void resolveRestorePoint(SavedStates saved, String changeId, Set<String> names) {
