@@ -468,7 +468,21 @@ class AutomaticRevertTest {
   }
 
   @Test
-  void watchOfAnEarlierReleaseRemovesNoLaterComponentOfTheSameName() {
+  void watchOfAnEarlierReleaseBlamesNoProducerForAnOldFailure() {
+    logAppliesInFormatTwo();
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(2);
+    applyUpgrade(600_000);
+    cluster.runSeconds(3);
+    cluster.replaceLeader();
+
+    cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
+    cluster.runSeconds(6);
+
+    assertThat(getRunningVersion()).isEqualTo("2");
+  }
+
+  private void logAppliesInFormatTwo() {
     cluster.log.isLost = entry -> entry instanceof LogEntry.RecordOutage;
     cluster.log.entryRewriter =
         bytes ->
@@ -476,6 +490,11 @@ class AutomaticRevertTest {
                 ? VersionedCodec.ENTRY.encode(
                     new LogEntry.Apply(apply.epoch(), apply.unixUs(), false, List.of()))
                 : bytes;
+  }
+
+  @Test
+  void watchOfAnEarlierReleaseRemovesNoLaterComponentOfTheSameName() {
+    logAppliesInFormatTwo();
     cluster.network.addRegion(2);
     applyWatchedChange("addition", 600_000);
     cluster.network.removeRegion(2);

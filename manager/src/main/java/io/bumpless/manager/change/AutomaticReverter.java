@@ -187,6 +187,8 @@ public final class AutomaticReverter {
         .filter(
             change ->
                 isInPeriod(change, defect.firstTick())
+                    // An earlier release watched no consumers, and logged none that already failed.
+                    && requireNonNull(change.result().details()).keepsLaterEdits()
                     && changes.findEffectiveRevert(change.getId()).isEmpty()
                     && !hasDroppedSuccessor(change, producers));
   }
