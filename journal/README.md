@@ -382,3 +382,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
 - [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
 - [Bug 258: a restoring revert rewinds a cured component](bug-258-restore-rewinds-a-cured-component.md)
+- [Bug 269: the upgrade reverts a good change](bug-269-upgrade-reverts-a-good-change.md)

@@ -6,7 +6,10 @@ whatever the analysis says.
 **Cause.** A change makes a component faster, and a later one gives the freed time to a neighbor. Reverting the first needs 55 ms of steps in
 each period of 50 ms, on pinned workers.
 
-**Why no fix is possible.** Each worker has 50 ms per period, `nodes` allows no other worker, and the steps need 55 ms. So no schedule of that network keeps the
+**Fixed in part.** A test showed that even an unpinned component stayed on the overloaded worker, because the planner rejected a move that proved no deadline. The backlog then
+had no bound. It now takes a move that ends the overload, proven or not. The neighbor is not moved if it is in another region.
+
+**Why no fix is possible for pinned components.** Each worker has 50 ms per period, `nodes` allows no other worker, and the steps need 55 ms. So no schedule of that network keeps the
 deadlines, and a fix would have to prevent the network. Each way to do that breaks another promise:
 
 | option | what it breaks |
@@ -17,6 +20,5 @@ deadlines, and a fix would have to prevent the network. Each way to do that brea
 | Refuse the neighbor's change, to reserve the time | A change with a proven bound is admitted. The reservation would last for 32 further changes |
 
 An earlier attempt exempted such changes from P2; that weakened the promise, and is undone. A change that worsens nothing is a different case: its network was unproven already.
-If the reverted component is not pinned and another worker has time, the revert moves it and stays proven.
 
-**Tests.** `AdmittedLoadTest.revertMovesAnUnpinnedComponentToKeepItsDeadlinesProven`. `revertOfAProvenNetworkKeepsItsDeadlinesProven` is expected to fail.
+**Tests.** `AdmittedLoadTest.revertMovesAnUnpinnedComponentOffAnOverloadedWorker`. `revertOfAProvenNetworkKeepsItsDeadlinesProven` is expected to fail.
