@@ -14,4 +14,7 @@ until a change removes or resets the component.
 
 **Cost.** A new version no longer ends the wait.
 
+**Regression of the first fix.** A group's logged results counted for the command streams of all its revisions, also past and held ones. A model that tested the fix stalled a region with that.
+Each result now counts only for the revision of its tick, which `FenceReporterTest` checks.
+
 **Test.** `CrashedStepEvidenceTest`.

@@ -5,8 +5,10 @@
 **Cause.** The loader did not see four kinds of write to a static object: by a function inside a `Collector` or `Comparator.comparing`; by an enum of which the code names only the class;
 by a `toString` or `compareTo` that the JDK calls; and to an array that only the last branch of its initializer leaves empty.
 
-**Fix.** `StaticScratch` passes static elements to the functions of all collectors or comparators once one of them gets any. It also follows `toString`, `compareTo`, `equals` and `hashCode` of the objects that static initializers create.
+**Fix.** `StaticScratch` passes static elements to the functions of all collectors or comparators once one of them gets any. It also looks for writes in `toString`, `compareTo` and `equals` of the author's static objects.
 `ReachableCode` follows the class literal of an enum, and `TypeMutability` checks every branch.
+
+**Failed attempt.** The first version also counted `hashCode`, libraries and values that merely escape, and blamed `create` for them. A model that tested it found that an ordinary `hashCode` gave each component its own copy of all constants, so an upgrade ran out of heap.
 
 **Wrong guess.** Commons Math prints vectors with a static `DecimalFormat`. A test with four threads passed without any fix, because that class locks its digits, so the fix for it was dropped.
 

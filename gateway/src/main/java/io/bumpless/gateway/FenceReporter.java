@@ -65,9 +65,23 @@ final class FenceReporter {
     long loggedEndTick = delivery.getResultTick(group.groupId()) + 1;
     return Stream.concat(
             delivery.listAcceptedEnds(group.groupId()).stream(),
-            group.revisions().stream()
-                .flatMap(revision -> revision.substations().stream())
-                .map(plan -> new StreamReport.Position(plan.commandStreamId(), loggedEndTick)))
+            listLoggedEnds(group.revisions(), loggedEndTick).stream())
         .toList();
+  }
+
+  /** A logged result needs only the command streams of the revision of its tick. */
+  static List<StreamReport.Position> listLoggedEnds(
+      List<GatewayAssignment.GroupRevision> revisions, long loggedEndTick) {
+    List<StreamReport.Position> ends = new ArrayList<>();
+    long endTick = loggedEndTick;
+    for (GatewayAssignment.GroupRevision revision : revisions.reversed()) {
+      if (revision.epoch().activationTick() < endTick) {
+        for (GatewayAssignment.SubstationPlan plan : revision.substations()) {
+          ends.add(new StreamReport.Position(plan.commandStreamId(), endTick));
+        }
+        endTick = revision.epoch().activationTick();
+      }
+    }
+    return ends;
   }
 }

@@ -16,6 +16,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dispute in which {@code worker-2} cannot vote, and no other worker can replace it. */
 class MissingVoteTest {
+  private static final byte[] JAR = DefectiveArtifact.createJar(WrongAfterRestartType.class);
+
   private final FaultFixture fixture = new FaultFixture(1, 3);
   private final Testbed testbed = fixture.testbed;
 
@@ -55,6 +57,17 @@ class MissingVoteTest {
     fixture.runSeconds(10);
 
     StepCounts.checkLastCommand(testbed.feed, healedTick);
+  }
+
+  @Test
+  void newVersionEndsTheWaitForTheThirdVote() {
+    startSplitVote();
+
+    fixture.applyNetwork(StepCounts.createNetwork(JAR, WrongAfterRestartType.NAME, 2, 3, Map.of()));
+
+    testbed.waitUntil(
+        () -> fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED) > 0,
+        () -> "the replaced version is not failed");
   }
 
   @Test
@@ -136,9 +149,8 @@ class MissingVoteTest {
 
   /** Returns the action that reconnects {@code worker-2}. */
   private Runnable startSplitVote() {
-    byte[] jar = DefectiveArtifact.createJar(WrongAfterRestartType.class);
-    testbed.callLeader(service -> service.storeArtifact(Sha256.computeHex(jar), jar));
-    fixture.applyNetwork(StepCounts.createNetwork(jar, WrongAfterRestartType.NAME, 1, 3, Map.of()));
+    testbed.callLeader(service -> service.storeArtifact(Sha256.computeHex(JAR), JAR));
+    fixture.applyNetwork(StepCounts.createNetwork(JAR, WrongAfterRestartType.NAME, 1, 3, Map.of()));
     fixture.runSeconds(2);
     Runnable heal = fixture.simulation.getNetwork().partitionNodes(List.of("worker-2"), false);
     fixture.runSeconds(8);

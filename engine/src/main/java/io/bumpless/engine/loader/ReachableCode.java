@@ -109,7 +109,15 @@ final class ReachableCode {
    */
   boolean hasStaticScratch() {
     return analyzeSteps(this::isOwnClass, _ -> true) != StaticScratch.Use.READ
+        || hasScratchInElementMethods()
         || hasLibraryScratch();
+  }
+
+  /** Most of these methods are never called, so only a known write counts. */
+  private boolean hasScratchInElementMethods() {
+    StaticScratch analysis = createAnalysis(this::isOwnClass, _ -> true);
+    classes.values().stream().filter(this::isOwnClass).forEach(analysis::addElementMethods);
+    return analysis.findUse(List.of()) == StaticScratch.Use.WRITE;
   }
 
   /**

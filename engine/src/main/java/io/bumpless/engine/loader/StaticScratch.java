@@ -52,9 +52,10 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private static final String COMPARATOR = "java/util/Comparator";
   private static final String COLLECTOR = "java/util/stream/Collector";
 
-  /** The methods that the JDK calls on any object that it is given. */
-  private static final Set<String> ELEMENT_METHODS =
-      Set.of("toString", "compareTo", "equals", "hashCode");
+  /**
+   * The JDK calls these on any object that it is given. A hashCode that writes caches its result.
+   */
+  private static final Set<String> ELEMENT_METHODS = Set.of("toString", "compareTo", "equals");
 
   private final Map<String, ClassModel> classes;
   private final CallTargets targets;
@@ -118,15 +119,20 @@ final class StaticScratch implements TaintInterpreter.Effects {
     InitializerCode code = new InitializerCode(targets, model.thisClass().asInternalName());
     code.instantiatedClasses.forEach(this::createObject);
     Taint capturedTaint = isTracked.test(model) ? Taint.DEEP : Taint.NONE;
-    for (String className : code.instantiatedClasses) {
-      findCallbacks(className).stream()
-          .filter(method -> method.code().isPresent())
-          .filter(method -> ELEMENT_METHODS.contains(method.methodName().stringValue()))
-          .forEach(method -> addInvocation(createInvocation(method, capturedTaint)));
-    }
     for (Lambda lambda : code.lambdas) {
       callLambda(lambda, Collections.nCopies(lambda.capturedCount(), capturedTaint), List.of());
     }
+  }
+
+  /** Follows the {@link #ELEMENT_METHODS} of what the initializer of {@code model} creates. */
+  void addElementMethods(ClassModel model) {
+    new InitializerCode(targets, model.thisClass().asInternalName())
+        .instantiatedClasses.stream()
+            .flatMap(className -> findCallbacks(className).stream())
+            .filter(method -> method.code().isPresent())
+            .filter(method -> isTracked.test(method.parent().orElseThrow()))
+            .filter(method -> ELEMENT_METHODS.contains(method.methodName().stringValue()))
+            .forEach(method -> addInvocation(createInvocation(method, Taint.DEEP)));
   }
 
   private void interpretInvocation(Invocation invocation) {

@@ -186,6 +186,36 @@ class StaticScratchTest {
     }
   }
 
+  static final class Curve {
+    private final double[] values = {1};
+    private int hash;
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Curve curve && Arrays.equals(values, curve.values);
+    }
+
+    @Override
+    public int hashCode() {
+      hash = hash == 0 ? Arrays.hashCode(values) : hash;
+      return hash;
+    }
+
+    @Override
+    public String toString() {
+      return Arrays.deepToString(new Object[] {values});
+    }
+  }
+
+  public static final class ReadsValueObject extends Base {
+    private static final Curve CURVE = new Curve();
+
+    @Override
+    void run() {
+      sum += CURVE.values[0];
+    }
+  }
+
   public static final class WritesInToString extends Base {
     private static final Printer PRINTER = new Printer();
 

@@ -6,6 +6,7 @@ import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.RecordedOutputs;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.ReplicaReport.Reproduction;
@@ -155,7 +156,8 @@ final class RecomputationVote {
   /**
    * Returns true if a machine is more likely to be wrong than the code, and the missing votes can
    * show which. Built-in types are deterministic, and so is code whose delivered output one replica
-   * has reproduced while another has contradicted it.
+   * has reproduced while another has contradicted it. A value in a field can look the same, so a
+   * JAR is blamed once a change has replaced it.
    */
   boolean needsMissingVotes() {
     if (isConfirmed() || isRefuted() || hasCrashed()) {
@@ -171,14 +173,23 @@ final class RecomputationVote {
             .mapToLong(Reproduction::recordedEndTick)
             .max()
             .orElse(0);
-    return !(hasArtifact() || hasInjectedNondeterminism())
-        || reports.stream()
+    if (!hasArtifact() && !hasInjectedNondeterminism()) {
+      return true;
+    }
+    return !isReplaced()
+        && reports.stream()
             .filter(report -> report.contradictedHash() != 0)
             .mapToLong(Reproduction::contradictedTick)
             .anyMatch(
                 tick ->
                     tick < reproducedEndTick
                         && new GatewayReaders(evidence).hasDeliveredStep(component, tick));
+  }
+
+  private boolean isReplaced() {
+    return !Objects.equals(
+        findLastRevision(disputedTick),
+        deployment.findRevisionAt(component, Epoch.NOT_ACTIVATED - 1));
   }
 
   /**
