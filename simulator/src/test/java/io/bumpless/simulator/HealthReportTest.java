@@ -3,6 +3,8 @@ package io.bumpless.simulator;
 import static io.bumpless.simulator.Probes.createNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
@@ -59,6 +61,20 @@ class HealthReportTest {
 
     assertThat(fetchRegion().latencyUs()).isGreaterThan(NetworkGenerator.TIMING.deadlineUs());
     assertUnhealthy(Problem.Kind.COMMANDS_STOPPED, "a-group");
+  }
+
+  @Test
+  void everyGatewayDiskHangsAndNoClientReportsIt() {
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof SubstationRequest.ReportLate));
+    testbed
+        .getNames(NodeRole.GATEWAY)
+        .forEach(name -> fixture.simulation.getNode(name).setMaxTaskNs(600_000_000_000L));
+    fixture.runSeconds(6);
+
+    assertUnhealthy(Problem.Kind.COMMANDS_STOPPED, "a-group", "sealed no tick");
   }
 
   @Test

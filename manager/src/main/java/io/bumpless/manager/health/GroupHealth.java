@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The health of one input group, as a function of its members' reports. */
@@ -19,6 +20,7 @@ public final class GroupHealth {
   private static final int CYCLES_PER_TOLERATED_MISS = 1000;
 
   private static final long MAX_SEALING_LEAD_US = 1_000_000;
+  private static final long MAX_SEALING_LAG_US = 1_000_000;
 
   private final GatewayAssignment.GroupPlan group;
   private final Observation observation;
@@ -81,7 +83,7 @@ public final class GroupHealth {
   }
 
   boolean isUnavailable() {
-    return !hasMajority() || haveCommandsStopped();
+    return !hasMajority() || haveCommandsStopped() || hasSealingStopped();
   }
 
   /** A voter that restarts needs every other member, so a majority is not enough. */
@@ -143,7 +145,13 @@ public final class GroupHealth {
             + " cycles were late or refused and "
             + recent.failedCount()
             + " failed in the last 3 s";
-    if (haveCommandsStopped()) {
+    if (hasSealingStopped()) {
+      problems.addProblem(
+          Problem.Kind.COMMANDS_STOPPED,
+          name,
+          "group %s gets no command on time: it has sealed no tick of the last %d s; check its gateways' disks and links"
+              .formatted(name, getSealingLagUs() / 1_000_000));
+    } else if (haveCommandsStopped()) {
       problems.addProblem(
           Problem.Kind.COMMANDS_STOPPED,
           name,
@@ -181,13 +189,32 @@ public final class GroupHealth {
 
   /** Returns by how much the sealed ticks are ahead of the clocks of all members that report. */
   private long getSealingLeadUs() {
+    return computeSealingLeadsUs().min().orElse(0);
+  }
+
+  /** Returns by how much the sealed ticks are behind the clocks of all members that report. */
+  private long getSealingLagUs() {
+    return -computeSealingLeadsUs().max().orElse(0);
+  }
+
+  private LongStream computeSealingLeadsUs() {
     return members.entrySet().stream()
         .mapToLong(
             member ->
                 timing.getStartUs(member.getValue().sealedTick())
-                    - requireNonNull(observation.gateways().get(member.getKey())).unixUs())
-        .min()
-        .orElse(0);
+                    - requireNonNull(observation.gateways().get(member.getKey())).unixUs());
+  }
+
+  /**
+   * An unsealed tick is in no gateway's counts unless a client reports it. Sealing also lags behind
+   * clocks that have stepped forward, but then commands are on time or all substations are silent.
+   */
+  private boolean hasSealingStopped() {
+    return recent.onTimeCount() == 0
+        && hasMajority()
+        && getSealingLagUs() > MAX_SEALING_LAG_US + timing.deadlineUs() + timing.getStartUs(2)
+        && recent.substations().stream().filter(status -> status.silentTickCount() > 0).count()
+            < getSubstations().size();
   }
 
   /** Returns what {@code gateway} lacks to count as recovered. */
