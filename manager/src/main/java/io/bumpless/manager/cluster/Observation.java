@@ -53,8 +53,13 @@ public record Observation(
    * their consumers, and the state from which it would replay is on its own disk.
    */
   public boolean isRecovered(String worker, DeployedComponent component) {
+    return checks.isReachable(worker) && canReplaceFormerHost(worker, component);
+  }
+
+  /** Like {@link #isRecovered}, but a minority of gateways may be cut off from all workers. */
+  public boolean canReplaceFormerHost(String worker, DeployedComponent component) {
     return isCaughtUp(worker, component.streamId())
-        && checks.isReachable(worker)
+        && checks.isReachableAsTarget(worker)
         && checks.hasBaseImage(requireNonNull(workers.get(worker)), component);
   }
 

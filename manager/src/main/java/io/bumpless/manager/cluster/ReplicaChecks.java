@@ -3,6 +3,7 @@ package io.bumpless.manager.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Region;
 import io.bumpless.model.Timing;
@@ -14,9 +15,11 @@ import io.bumpless.protocol.WorkerReport;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ public final class ReplicaChecks {
 
   private final Set<String> silentPublishers = new HashSet<>();
 
+  /** Those of {@link #silentPublishers} that not only an isolated minority of gateways misses. */
+  private final Set<String> silentTargets = new HashSet<>();
+
   /** Filled on demand, by any thread. */
   private final Map<String, IntHashSet> currentRegionIdsByWorker = new ConcurrentHashMap<>();
 
@@ -43,8 +49,13 @@ public final class ReplicaChecks {
     this.layout = layout;
     workers.forEach(
         worker -> silentPublishers.addAll(worker.replicas().streams().silentPublishers()));
+    silentTargets.addAll(silentPublishers);
+    List<GatewayReport.Status> isolatedGateways = findIsolatedMinority(layout, gateways);
     for (GatewayReport.Status gateway : gateways) {
       silentPublishers.addAll(gateway.streams().silentPublishers());
+      if (!isolatedGateways.contains(gateway)) {
+        silentTargets.addAll(gateway.streams().silentPublishers());
+      }
       gateway
           .groups()
           .forEach(
@@ -55,6 +66,41 @@ public final class ReplicaChecks {
   /** Returns false if a node that is up subscribes to {@code worker} and gets no answer. */
   public boolean isReachable(String worker) {
     return !silentPublishers.contains(worker);
+  }
+
+  /**
+   * Like {@link #isReachable}, without the gateways that reach no worker. A move's former hosts are
+   * of no use to them either.
+   */
+  boolean isReachableAsTarget(String worker) {
+    return !silentTargets.contains(worker);
+  }
+
+  /** Returns the gateways that reach no worker, or none if they may be a majority of a group. */
+  private static List<GatewayReport.Status> findIsolatedMinority(
+      @Nullable Layout layout, Collection<GatewayReport.Status> gateways) {
+    if (layout == null) {
+      return List.of();
+    }
+    Deployment overlap = layout.getOverlap();
+    List<GatewayReport.Status> isolated =
+        gateways.stream().filter(gateway -> isIsolated(overlap, gateway)).toList();
+    return isolated.isEmpty()
+            || overlap.groups().values().stream()
+                .allMatch(group -> isolated.size() < group.getMajorityCount())
+        ? isolated
+        : List.of();
+  }
+
+  private static boolean isIsolated(Deployment overlap, GatewayReport.Status gateway) {
+    List<String> silentWorkers = gateway.streams().silentPublishers();
+    return !silentWorkers.isEmpty()
+        && gateway.groups().stream()
+            .flatMap(member -> Stream.ofNullable(overlap.groups().get(member.groupId())))
+            .flatMap(group -> group.revisions().getLast().getSubscribedStreamIds().stream())
+            .flatMap(streamId -> Stream.ofNullable(overlap.components().get(streamId)))
+            .map(component -> component.hosting().createRoute(false, 0))
+            .allMatch(route -> silentWorkers.containsAll(route.publishers()));
   }
 
   /** Returns true if that worker's disk has the state from which {@code component} replays. */

@@ -181,7 +181,7 @@ final class RepairPlanner {
     return !targets.isEmpty()
         && !component.hosting().hasUnconfirmedHosts()
         && observation.currentNodes().containsAll(targets)
-        && targets.stream().allMatch(target -> observation.isRecovered(target, component));
+        && targets.stream().allMatch(target -> observation.canReplaceFormerHost(target, component));
   }
 
   /**
