@@ -126,6 +126,7 @@ final class FakeWorker implements Role {
             laggingIds,
             new int[0],
             new int[0],
+            new int[0],
             crashes,
             List.of(),
             List.of(),

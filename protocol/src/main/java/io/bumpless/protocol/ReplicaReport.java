@@ -10,6 +10,7 @@ import java.util.Map;
  * @param laggingStreamIds the replicas that are not live
  * @param statelessStreamIds those of them that neither have a state nor are loading one
  * @param divergedStreamIds those of the latter whose state was found wrong
+ * @param suspectStreamIds the replicas that were found wrong, until a cut covers a later output
  * @param crashes the steps at which this machine failed or contradicted its recorded output, and
  *     which it has not passed since
  * @param haltChecksums the outputs at the halt tick of each region that a resolution recomputes
@@ -23,6 +24,7 @@ public record ReplicaReport(
     int[] laggingStreamIds,
     int[] statelessStreamIds,
     int[] divergedStreamIds,
+    int[] suspectStreamIds,
     List<StreamReport.Position> crashes,
     List<Checksum> haltChecksums,
     List<RecordedOutputs> recordedOutputs,

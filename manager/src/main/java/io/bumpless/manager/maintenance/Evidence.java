@@ -141,8 +141,12 @@ final class Evidence {
             .anyMatch(peer -> observation.isCaughtUp(peer, component.streamId()));
   }
 
-  boolean isSuspect(String worker) {
-    return suspects.contains(worker);
+  /** Returns true if a subscriber distrusts {@code worker}, or it distrusts its own replica. */
+  boolean isSuspect(String worker, int streamId) {
+    WorkerReport.Status status = observation.workers().get(worker);
+    return suspects.contains(worker)
+        || (status != null
+            && Arrays.binarySearch(status.replicas().suspectStreamIds(), streamId) >= 0);
   }
 
   /** Returns true if a holder that is up has the state from which {@code component} replays. */

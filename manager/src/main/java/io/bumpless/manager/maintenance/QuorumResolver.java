@@ -90,7 +90,7 @@ final class QuorumResolver {
     Set<Integer> indexes = new HashSet<>();
     for (DeployedComponent component : components) {
       for (String host : component.hosting().hosts()) {
-        if (evidence.isSuspect(host)
+        if (evidence.isSuspect(host, component.streamId())
             || (evidence.observation.isDiverged(host, component.streamId())
                 && !crashingHosts.contains(host))) {
           indexes.add(component.hosting().getReplicaIndex(host));

@@ -3,6 +3,7 @@ package io.bumpless.worker.fragment;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
@@ -293,6 +294,11 @@ public final class Fragment extends Job {
   private void publishFrame(Frame frame) {
     if (recorder != null) {
       recorder.recordSteps(requireNonNull(program), isLive);
+    }
+    for (int slot = 0; isLive && slot < replicas.length; slot++) {
+      if (frame.getKind(slot) != ValueKind.ABSENT) {
+        replicas[slot].recordLiveOutput(nextTick);
+      }
     }
     nextTick = frame.getEndTick();
     requireNonNull(outputs).publishFrame(frame);

@@ -172,6 +172,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
           requireNonNull(member.replica.getRevision(0).getDefinition()).name(),
           tick);
       services.countPath(RecoveryPath.DIVERGED);
+      member.replica.markSuspect();
       member.region.markDiverged(member.replica);
     }
   }

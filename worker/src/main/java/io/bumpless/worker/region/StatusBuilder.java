@@ -35,6 +35,7 @@ public final class StatusBuilder {
   private final IntArrayList laggingStreamIds = new IntArrayList();
   private final IntArrayList statelessStreamIds = new IntArrayList();
   private final IntArrayList divergedStreamIds = new IntArrayList();
+  private final IntArrayList suspectStreamIds = new IntArrayList();
   private final IntArrayList unpreparedStreamIds = new IntArrayList();
   private final List<ReplicaReport.Progress> regions = new ArrayList<>();
   private final List<ReplicaReport.Checksum> haltChecksums = new ArrayList<>();
@@ -65,6 +66,7 @@ public final class StatusBuilder {
             sortIds(laggingStreamIds),
             sortIds(statelessStreamIds),
             sortIds(divergedStreamIds),
+            sortIds(suspectStreamIds),
             crashes,
             haltChecksums,
             copyRecordedOutputs(),
@@ -98,6 +100,9 @@ public final class StatusBuilder {
           }
         }
         case RETIRED -> {}
+      }
+      if (replica.isSuspect()) {
+        suspectStreamIds.addInt(replica.getStreamId());
       }
       addLoadFailures(replica);
       State state = replica.getState();

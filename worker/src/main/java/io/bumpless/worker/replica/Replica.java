@@ -56,6 +56,12 @@ public final class Replica {
   /** The tick for whose step the current state was last migrated, or 0. */
   private long migrationTick;
 
+  /**
+   * The tick of the first live output after the last divergence: {@link Long#MAX_VALUE} until there
+   * is one, and 0 without a divergence.
+   */
+  private long suspicionEndTick;
+
   /** The revision that owns the state. */
   private @Nullable ReplicaRevision current;
 
@@ -169,6 +175,24 @@ public final class Replica {
     if (handoff != null) {
       handoff.catchUp();
     }
+  }
+
+  /** Records that this replica's own output or snapshot has differed from its peers'. */
+  public void markSuspect() {
+    suspicionEndTick = Long.MAX_VALUE;
+  }
+
+  /** Records a live output at {@code tick} that is not absent. */
+  public void recordLiveOutput(long tick) {
+    suspicionEndTick = Math.min(suspicionEndTick, tick);
+  }
+
+  /**
+   * Returns true from a divergence until a cut covers a later output. The peers' state repairs no
+   * fault outside the state, and only a cut shows that a quorum has compared that output.
+   */
+  public boolean isSuspect() {
+    return plan.cutTick() < suspicionEndTick;
   }
 
   public void awaitCut() {
