@@ -1,6 +1,6 @@
 # Bug 281: a group that seals nothing stays healthy
 
-Found by a model that tested the core. While the fsyncs of all gateways hung, `status` called the region healthy.
+Found by a model that tested the core. While the fsyncs of all gateways hung, `status` called the region healthy, until they counted as down after 10 s.
 
 **Cause.** Gateways count only sealed ticks, and the misses that clients report. The tester's client sent no `ReportLate`. With those reports the region is degraded within half a second.
 
