@@ -367,6 +367,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
 - [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
 - [Bug 271: some work inside the JDK escapes the budget](bug-271-uncharged-jdk-work.md)
+- [Bug 272: an outvoted replica counts alone](bug-272-outvoted-replica-counts-alone.md)
 - [Bug 273: an under-voltage timer survived one missing tick too many](bug-273-missing-phasor-gap.md)
 - [Bug 274: deferred late reports exceeded the gateways' rate limit](bug-274-late-reports-exceed-rate-limit.md)
 - [Bug 275: the first use of a class whose initializer fails differed from later ones](bug-275-failed-class-initializer.md)
@@ -383,3 +384,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
 - [Bug 258: a restoring revert rewinds a cured component](bug-258-restore-rewinds-a-cured-component.md)
 - [Bug 269: the upgrade reverts a good change](bug-269-upgrade-reverts-a-good-change.md)
+- [Bug 279: a gateway that reaches no worker blocks every move](bug-279-isolated-gateway-blocks-moves.md)
+- [Bug 280: a renumbered host gives its pipeline a second vote](bug-280-renumbered-host-votes-twice.md)
+- [Bug 281: a group that seals nothing stays healthy](bug-281-unsealed-group-stays-healthy.md)
