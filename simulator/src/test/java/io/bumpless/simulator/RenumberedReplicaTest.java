@@ -18,7 +18,6 @@ class RenumberedReplicaTest {
     fixture.testbed.operator.applyNetwork(createChain(0, 1, 2));
     fixture.waitForCutAfter(0);
     var network = fixture.simulation.getNetwork();
-    String[] last = {""};
     // The first move cannot finish, so worker-0 and worker-3 both run in the pipeline of worker-6.
     network.addFilter(
         (sender, receiver, _) -> !(sender.equals("worker-2") && receiver.equals("gateway-2")));
