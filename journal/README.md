@@ -355,6 +355,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 255: A handover cut names one of two states while the third replica is down](bug-255-handover-cut-with-a-replica-down.md)
 - [Bug 256: a replica with a corrupt instance keeps diverging](bug-256-corrupt-instance-keeps-diverging.md)
 - [Bug 257: a held change stops the cuts of a live region](bug-257-held-change-stops-cuts-of-a-live-region.md)
+- [Bug 258: a restoring revert rewinds a cured component](bug-258-restore-rewinds-a-cured-component.md)
 - [Bug 259: copied classes were initialized early, and had other constants](bug-259-early-class-initialization.md)
 - [Bug 260: a cold static cache failed a replayed step](bug-260-cold-cache-fails-replay.md)
 - [Bug 261: a PMU clock that was 1 s fast displaced correct frames](bug-261-pmu-clock-one-second-fast.md)
@@ -365,6 +366,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
 - [Bug 267: an upgrade replays delivered ticks with changed built-in types](bug-267-upgrade-replays-changed-built-in-types.md)
 - [Bug 268: a backup of 3c718a5 hid a lost state](bug-268-old-backup-hides-lost-state.md)
+- [Bug 269: the upgrade reverts a good change](bug-269-upgrade-reverts-a-good-change.md)
 - [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
 - [Bug 271: some work inside the JDK escapes the budget](bug-271-uncharged-jdk-work.md)
 - [Bug 272: an outvoted replica counts alone](bug-272-outvoted-replica-counts-alone.md)
@@ -387,3 +389,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 279: a gateway that reaches no worker blocks every move](bug-279-isolated-gateway-blocks-moves.md)
 - [Bug 280: a renumbered host gives its pipeline a second vote](bug-280-renumbered-host-votes-twice.md)
 - [Bug 281: a group that seals nothing stays healthy](bug-281-unsealed-group-stays-healthy.md)
+- [Bug 284: a new subscription reported a dispute before its third copy](bug-284-new-subscription-reports-a-dispute.md)

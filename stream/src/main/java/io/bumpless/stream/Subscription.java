@@ -47,7 +47,10 @@ public final class Subscription {
   private int pipeline;
   private int windowTicks = MIN_WINDOW_TICKS;
   private long windowEndTick = Long.MAX_VALUE;
-  private long endTickAtLastCheck;
+
+  /** Negative before the first check, which can come before any publisher could answer. */
+  private long endTickAtLastCheck = -1;
+
   private long differingTick = Long.MAX_VALUE;
   private long differenceExpiryNs;
   private boolean isStalled;

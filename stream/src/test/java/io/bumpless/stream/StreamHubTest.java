@@ -127,6 +127,29 @@ class StreamHubTest {
   }
 
   @Test
+  void newSubscriptionWaitsAWholeCheckIntervalForTheThirdCopy() {
+    startNodes(2);
+    crashNodes("c");
+    // The receiver of a prepared revision starts without a first tick.
+    simulation
+        .getNode(SUBSCRIBER)
+        .execute(
+            () -> {
+              HubRole role = getRole(SUBSCRIBER);
+              role.subscriptions.removeFirst().close();
+              role.subscriptions.add(
+                  role.hub.subscribe(STREAM_ID, Subscription.Start.NEWEST, () -> {}));
+            });
+
+    publishTicks(1, "a");
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(getReport().disputes()).isEmpty();
+
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(getReport().disputes()).hasSize(1);
+  }
+
+  @Test
   void acceptsOnePublisherAloneOnlyOnceTheRouteLowersTheQuorum() {
     startNodes(2);
     publishTicks(5, "");
