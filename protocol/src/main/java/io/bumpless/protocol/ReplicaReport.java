@@ -52,10 +52,21 @@ public record ReplicaReport(
    * How a recomputation relates to the outputs that its replica had recorded.
    *
    * @param recordedEndTick the tick after the newest recorded output, or 0
+   * @param gapEndTicks by first tick, the ends of the earlier ranges without a recorded output
    * @param contradictedTick the first tick whose output the same inputs did not reproduce, or 0
    * @param contradictedHash covers that tick and its recorded output, or is 0
    */
-  public record Reproduction(long recordedEndTick, long contradictedTick, int contradictedHash) {
-    public static final Reproduction NONE = new Reproduction(0, 0, 0);
+  public record Reproduction(
+      long recordedEndTick,
+      Map<Long, Long> gapEndTicks,
+      long contradictedTick,
+      int contradictedHash) {
+    public static final Reproduction NONE = new Reproduction(0, Map.of(), 0, 0);
+
+    public boolean hasRecorded(long tick) {
+      return tick < recordedEndTick
+          && gapEndTicks.entrySet().stream()
+              .noneMatch(gap -> tick >= gap.getKey() && tick < gap.getValue());
+    }
   }
 }

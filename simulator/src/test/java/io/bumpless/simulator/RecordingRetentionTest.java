@@ -167,9 +167,34 @@ class RecordingRetentionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 203: outputs that were recorded after a state copy are not compared")
   void differingRecomputationAfterEachReplicaHasCopiedItsState() {
     checkDifferingRecomputation(3, false, HOSTS);
+  }
+
+  /** The two replicas contradict their recordings at different ticks. */
+  @Test
+  void differingRecomputationThatStartsInTheGapOfOneOfTwoRecordings() {
+    byte[] jar = DefectiveArtifact.createJar(RepeatedTickType.class);
+    String sha256 = Sha256.computeHex(jar);
+    testbed.callLeader(service -> service.storeArtifact(sha256, jar));
+    long firstTick = testbed.getCurrentTick() + 750;
+    ComponentDefinition relay =
+        Probes.createDefinition(
+            "a-relay", "1", "a", 200, Map.of("first_tick", Long.toString(firstTick)));
+    fixture.applyNetwork(
+        Probes.createNetwork(new ComponentSpec(relay.withArtifact(sha256), 2, PAIR_HOSTS)));
+    fixture.waitForCutAfter(0);
+    fixture.runUntilJustBefore(firstTick - 10);
+    fixture.simulation.getNode(PAIR_HOSTS.getFirst()).killProcess();
+    fixture.runSeconds(1);
+    fixture.simulation.getNode(PAIR_HOSTS.getFirst()).start();
+    fixture.runSeconds(3);
+    assertThat(fixture.fetchCutTick()).isLessThan(firstTick - 10);
+
+    fixture.corruptInput(PAIR_HOSTS.getLast());
+
+    waitForResolutions(Resolution.Kind.COMPONENT_FAILED, 1);
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_AGREED)).isZero();
   }
 
   /** Each of {@code hosts} in turn misses a second of ticks, and copies the state of its peers. */

@@ -70,7 +70,7 @@ final class RecomputationVote {
   /**
    * Returns true if the replicas have recorded one output that they did not reproduce from the same
    * inputs. Gateways may have delivered it, however well the replicas agree now. That needs a
-   * quorum of at least two, or all replicas that have recorded as far as that tick.
+   * quorum of at least two, or all replicas that have recorded that tick.
    */
   boolean contradictsRecordings() {
     Map<String, Reproduction> reports = new TreeMap<>();
@@ -83,7 +83,7 @@ final class RecomputationVote {
               reports.getOrDefault(host, Reproduction.NONE).contradictedHash()
                   == report.contradictedHash();
       Predicate<String> isAbstaining =
-          host -> requireNonNull(reports.get(host)).recordedEndTick() <= report.contradictedTick();
+          host -> !requireNonNull(reports.get(host)).hasRecorded(report.contradictedTick());
       if (report.contradictedHash() != 0
           && (reports.keySet().stream().allMatch(isSupporting.or(isAbstaining))
               || (hosting.hasQuorum(isSupporting)
@@ -167,12 +167,8 @@ final class RecomputationVote {
         evidence.getHaltChecksums(component).values().stream()
             .map(ReplicaReport.Checksum::reproduction)
             .toList();
-    long reproducedEndTick =
-        reports.stream()
-            .filter(report -> report.contradictedHash() == 0)
-            .mapToLong(Reproduction::recordedEndTick)
-            .max()
-            .orElse(0);
+    List<Reproduction> reproducing =
+        reports.stream().filter(report -> report.contradictedHash() == 0).toList();
     if (!hasArtifact() && !hasInjectedNondeterminism()) {
       return true;
     }
@@ -182,7 +178,7 @@ final class RecomputationVote {
             .mapToLong(Reproduction::contradictedTick)
             .anyMatch(
                 tick ->
-                    tick < reproducedEndTick
+                    reproducing.stream().anyMatch(report -> report.hasRecorded(tick))
                         && new GatewayReaders(evidence).hasDeliveredStep(component, tick));
   }
 

@@ -166,7 +166,10 @@ public final class OutputRecorder {
     return recorded == null || recorded.isEmpty() || recomputed == null
         ? ReplicaReport.Reproduction.NONE
         : new ReplicaReport.Reproduction(
-            recorded.getEndTick(), recomputed.unreproducedTick, recomputed.unreproducedHash);
+            recorded.getEndTick(),
+            new TreeMap<>(recomputed.uncomparedEndTicks),
+            recomputed.unreproducedTick,
+            recomputed.unreproducedHash);
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchOutput request) {
@@ -303,15 +306,29 @@ public final class OutputRecorder {
                   writer.generation == generation && writer.nextTick <= recording.getEndTick());
     }
 
-    /** Returns null unless the replay has reproduced {@code recorded} from the cut to this step. */
+    /**
+     * Returns null unless {@code recorded} has this step, and the replay has reproduced all that it
+     * has since the cut. A gap does not end the comparison, because the outputs after it follow
+     * from a state that a quorum had computed from the same cut. Nor does a state that the replay
+     * copies, unless a resolution has intervened.
+     */
     private Recording.@Nullable Comparison compareStep(
         Recording recorded, Frame frame, int slot, int inputChecksum, Replica replica) {
       long tick = frame.getTick();
-      if (!recorded.hasOutput(tick)
-          || (tick != recorded.verifiedEndTick && tick != replica.getReplayTick())
+      if (tick >= recorded.getEndTick()
+          || (tick != recorded.verifiedEndTick
+              && tick != replica.getReplayTick()
+              && (original != null || generation != recorded.generation))
           || recorded.isSuspect
           || replica.getPlan().hasResolvedTicks()) {
         recorded.verifiedEndTick = Recording.NO_TICK;
+        return null;
+      }
+      if (!recorded.hasOutput(tick)) {
+        recorded.verifiedEndTick = frame.getEndTick();
+        if (original != null) {
+          recording.addUncomparedTicks(tick, frame.getEndTick());
+        }
         return null;
       }
       frame.readValue(slot, entry.value);

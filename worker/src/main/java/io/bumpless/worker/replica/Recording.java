@@ -58,6 +58,9 @@ final class Recording {
   /** The tick of that output, or 0. */
   long unreproducedTick;
 
+  /** In a recomputation, by first tick, the ends of the ranges that the recorded outputs lack. */
+  final NavigableMap<Long, Long> uncomparedEndTicks = new TreeMap<>();
+
   /** True if the replica was found wrong, so that a correct replay may contradict it. */
   boolean isSuspect;
 
@@ -182,6 +185,12 @@ final class Recording {
       next = recorded.endTick();
     }
     return Comparison.REPRODUCED;
+  }
+
+  void addUncomparedTicks(long firstTick, long rangeEndTick) {
+    Map.Entry<Long, Long> last = uncomparedEndTicks.lastEntry();
+    boolean isAdjacent = last != null && last.getValue() == firstTick;
+    uncomparedEndTicks.put(isAdjacent ? uncomparedEndTicks.lastKey() : firstTick, rangeEndTick);
   }
 
   /** Returns a nonzero hash that is equal on two workers if their frames of {@code tick} were. */
@@ -342,6 +351,7 @@ final class Recording {
     verifiedEndTick = NO_TICK;
     unreproducedHash = 0;
     unreproducedTick = 0;
+    uncomparedEndTicks.clear();
     generation = newGeneration;
     startTick = tick;
     endTick = tick;
