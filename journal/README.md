@@ -376,17 +376,9 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 276: a stack overflow in a class initializer is not repeated (open)](bug-276-stack-overflow-in-class-initializer.md)
 - [Bug 277: `Parameters.getEnum` did not match names](bug-277-enum-parameter-by-name.md)
 - [Bug 278: the MATPOWER reader ignored `eval`](bug-278-matpower-eval.md)
-- [Bug 282: The buffered commands of a partly stalled group pause its gateway](bug-282-buffered-commands-pause-gateway.md)
-- [Bug 253: A contradiction prevents the lowering of a quorum](bug-253-contradiction-prevents-lowered-quorum.md)
-- [Bug 254: The index of many small seal records exhausts a gateway's heap](bug-254-seal-record-index-exhausts-heap.md)
-- [Bug 255: A handover cut names one of two states while the third replica is down](bug-255-handover-cut-with-a-replica-down.md)
-- [Bug 263: The managers misjudge whether a crashing step must be repeated](bug-263-which-crashing-steps-were-delivered.md)
-- [Bug 265: A dispute waits without a limit for a worker that reaches no gateway](bug-265-dispute-waits-for-cut-off-worker.md)
-- [Bug 266: One lost and one faulty worker fail a correct version](bug-266-split-vote-fails-correct-version.md)
-- [Bug 270: A lowered quorum is not restored during a dispute](bug-270-lowered-quorum-stays-during-dispute.md)
-- [Bug 258: a restoring revert rewinds a cured component](bug-258-restore-rewinds-a-cured-component.md)
-- [Bug 269: the upgrade reverts a good change](bug-269-upgrade-reverts-a-good-change.md)
 - [Bug 279: a gateway that reaches no worker blocks every move](bug-279-isolated-gateway-blocks-moves.md)
 - [Bug 280: a renumbered host gives its pipeline a second vote](bug-280-renumbered-host-votes-twice.md)
 - [Bug 281: a group that seals nothing stays healthy](bug-281-unsealed-group-stays-healthy.md)
+- [Bug 282: The buffered commands of a partly stalled group pause its gateway](bug-282-buffered-commands-pause-gateway.md)
 - [Bug 284: a new subscription reported a dispute before its third copy](bug-284-new-subscription-reports-a-dispute.md)
+- [Bug 285: an activation joined a live replica to a lagging one](bug-285-activation-waits-for-a-lagging-replica.md)

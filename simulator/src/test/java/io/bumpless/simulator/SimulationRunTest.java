@@ -32,4 +32,10 @@ class SimulationRunTest {
   void rolloutEndsInARegionWithoutCommands() {
     assertThat(SimulationRun.runSeed(31921).counters()).containsKey("rollout COMPLETED");
   }
+
+  /** In this run, a change puts a live replica in one fragment with one that repair is adding. */
+  @Test
+  void activationWaitsForNoLaggingReplica() {
+    assertThat(SimulationRun.runSeed(422012).counters().get("change APPLIED")).isGreaterThan(1);
+  }
 }

@@ -31,6 +31,9 @@ public final class FragmentSet {
     }
   }
 
+  /** A replica that is further behind is recovering, and an activation must not wait for it. */
+  private static final int MAX_LAG_TICKS = 16;
+
   private final ReplicaServices services;
   private final FragmentHost host;
   private List<Fragment> fragments = List.of();
@@ -102,6 +105,11 @@ public final class FragmentSet {
     List<Piece> pieces = new ArrayList<>(1);
     Piece piece = null;
     boolean wasRunning = false;
+    boolean wasLagging = false;
+    long lagEndTick =
+        firstTick == Epoch.NOT_ACTIVATED
+            ? 0
+            : Math.min(firstTick, findNewestTick(plan, replicas)) - MAX_LAG_TICKS;
     for (int streamId : plan.streamIds()) {
       Replica replica = replicas.apply(streamId);
       if (replica == null) {
@@ -120,15 +128,32 @@ public final class FragmentSet {
       } else if (tick >= endTick && endTick != Epoch.NOT_ACTIVATED) {
         piece = null;
       } else {
-        if (piece == null || tick != piece.tick() || state.isRunning() != wasRunning) {
+        boolean isLagging = replica.getNextTick() < lagEndTick;
+        if (piece == null
+            || tick != piece.tick()
+            || state.isRunning() != wasRunning
+            || isLagging != wasLagging) {
           piece = Piece.create(new ArrayList<>(), tick, plan.firstEpoch());
           pieces.add(piece);
         }
         piece.revisions().add(replica.getRevision(plan.firstEpoch()));
         wasRunning = state.isRunning();
+        wasLagging = isLagging;
       }
     }
     isComplete &= pieces.size() <= 1;
     return pieces;
+  }
+
+  private static long findNewestTick(
+      WorkerAssignment.FragmentPlan plan, IntFunction<@Nullable Replica> replicas) {
+    long newestTick = 0;
+    for (int streamId : plan.streamIds()) {
+      Replica replica = replicas.apply(streamId);
+      if (replica != null && replica.getNextTick() != Replica.UNKNOWN_TICK) {
+        newestTick = Math.max(newestTick, replica.getNextTick());
+      }
+    }
+    return newestTick;
   }
 }
