@@ -184,13 +184,6 @@ final class CommandFeeds {
         .sum();
   }
 
-  int getMaxSubscriptionBytes() {
-    return subscriptions.getSubscriptions().stream()
-        .mapToInt(Subscription::getBufferedBytes)
-        .max()
-        .orElse(0);
-  }
-
   /** Returns true if every substation has been sent its command of {@code tick}. */
   boolean isDelivered(long tick) {
     for (long nextTick : nextTicks) {

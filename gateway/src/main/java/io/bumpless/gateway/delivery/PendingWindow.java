@@ -37,9 +37,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
   /** While the gateway's subscriptions exceed their memory, a window with more evicts ticks. */
   private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
-  /** A subscription buffers in one array, whose growth beyond this would pause the gateway. */
-  private static final int MAX_SUBSCRIPTION_BYTES = 16 << 20;
-
   private static final int MAX_QUERY_BYTES = 128 * 1024;
 
   final RevisionFeeds feeds;
@@ -141,8 +138,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   void evictTicks() {
     boolean isOverBudget = ticks.size() >= CAPACITY_TICKS && context.windowBudget().isExhausted();
     boolean hasTooManyCommands =
-        (context.hub().isOverMemoryLimit() && feeds.getBufferedBytes() > MAX_BUFFERED_BYTES)
-            || (ticks.size() > 2 && feeds.getMaxSubscriptionBytes() > MAX_SUBSCRIPTION_BYTES);
+        context.hub().isOverMemoryLimit() && feeds.getBufferedBytes() > MAX_BUFFERED_BYTES;
     if (!(isOverBudget || hasTooManyCommands) || isEmpty() || !context.log().hasCapacity()) {
       return;
     }

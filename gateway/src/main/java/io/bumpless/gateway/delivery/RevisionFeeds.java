@@ -59,10 +59,6 @@ final class RevisionFeeds {
     return openFeeds.stream().mapToLong(CommandFeeds::getBufferedBytes).sum();
   }
 
-  int getMaxSubscriptionBytes() {
-    return openFeeds.stream().mapToInt(CommandFeeds::getMaxSubscriptionBytes).max().orElse(0);
-  }
-
   /** Returns the feeds of {@code revision}, and opens them if necessary. */
   CommandFeeds getFeeds(GroupRevision revision) {
     for (int index = 0; index < openFeeds.size(); index++) {

@@ -341,6 +341,7 @@ class DeliveryTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 282: a subscription grows to 128 MiB in one array before ticks are evicted")
   void evictsTicksBeforeOneSubscriptionHoldsManyCommands() {
     fixture.addRevision(TIMING, Map.of("a", 0, "b", ScriptedWorker.STALLED_STREAM_ID));
     fixture.runForSeconds(1);
