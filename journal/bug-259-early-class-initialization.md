@@ -6,8 +6,11 @@
 and ran a lazy holder before `create` had assigned its setting.
 
 **Fix.** `InitializationOrder` selects the classes whose early initialization no code can observe. Their initializers, and those that they trigger, are in no cycle, and access
-only immutable static fields of other classes. The JVM initializes the rest at their first use, as in the last release.
+only constants of other classes: immutable fields, or final ones whose content `StaticScratch` proves that nothing modifies. The JVM initializes the rest at their first use, as in the last release.
 
-**Cost.** Such an initializer can run in a live step, once for each copy.
+**Failed attempt.** The first fix took every array of another class for a variable. A model that tested it had a table computed from such coefficients: each change built it in 20 live steps, which were 0.5 s late.
+
+**Cost.** Any other initializer can run in a live step, once for each copy. If `create` modifies a static field, that is once for each component and change.
+Unless a field is an array literal, one modified field makes all mutable fields of its class count as variables, since they can be aliases.
 
 **Test.** `InitializationOrderTest`.

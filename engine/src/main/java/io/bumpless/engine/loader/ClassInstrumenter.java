@@ -8,9 +8,12 @@ import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.Set;
@@ -19,6 +22,9 @@ import java.util.Set;
 final class ClassInstrumenter implements ClassTransform {
   /** Instrumentation makes a method at most about eight times as long. */
   private static final int LARGE_METHOD_BYTES = 8 << 10;
+
+  /** Names the copy of a lazy constant's factory that has its own budget. */
+  private static final String LAZY_COPY_PREFIX = "lazy$";
 
   private final boolean compactsLargeMethods;
   private final ClassHierarchy hierarchy;
@@ -30,7 +36,7 @@ final class ClassInstrumenter implements ClassTransform {
   ClassInstrumenter(ClassModel model, CodeArchive archive, boolean compactsLargeMethods) {
     this.compactsLargeMethods = compactsLargeMethods;
     this.model = model;
-    lazyFactories = LazyConstants.findFactories(model);
+    lazyFactories = LazyConstants.findFactories(model, archive);
     hierarchy = new ClassHierarchy(archive);
     boundedMethods = new BoundedMethods(hierarchy);
     bridges = new MethodReferenceBridges(model, hierarchy);
@@ -39,7 +45,16 @@ final class ClassInstrumenter implements ClassTransform {
   @Override
   public void accept(ClassBuilder builder, ClassElement element) {
     if (element instanceof MethodModel method && method.code().isPresent()) {
-      builder.transformMethod(method, MethodTransform.transformingCode(createTransform(method)));
+      MethodReference reference = MethodReference.of(method);
+      CodeTransform transform = createTransform(method, LibraryCaches.isFiller(reference));
+      builder.transformMethod(method, MethodTransform.transformingCode(transform));
+      if (lazyFactories.contains(reference)) {
+        builder.withMethod(
+            LAZY_COPY_PREFIX + reference.name(),
+            method.methodTypeSymbol(),
+            method.flags().flagsMask() | ClassFile.ACC_SYNTHETIC,
+            copy -> copy.transformCode(method.code().orElseThrow(), createTransform(method, true)));
+      }
     } else {
       builder.with(element);
     }
@@ -68,14 +83,27 @@ final class ClassInstrumenter implements ClassTransform {
     }
   }
 
-  private CodeTransform createTransform(MethodModel method) {
+  private CodeTransform createTransform(MethodModel method, boolean fillsCache) {
+    CodeTransform transform = createMeteringTransform(method, fillsCache);
+    return lazyFactories.isEmpty() ? transform : transform.andThen(this::redirectFactoryCall);
+  }
+
+  private void redirectFactoryCall(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call
+        && lazyFactories.contains(MethodReference.of(call))) {
+      code.invokestatic(call.owner().asSymbol(), LAZY_COPY_PREFIX + call.name(), call.typeSymbol());
+    } else {
+      code.with(element);
+    }
+  }
+
+  private CodeTransform createMeteringTransform(MethodModel method, boolean fillsCache) {
     MethodReference reference = MethodReference.of(method);
     boolean isCompact =
         compactsLargeMethods
             && method.findAttribute(Attributes.code()).orElseThrow().codeLength()
                 > LARGE_METHOD_BYTES;
     CallTransform calls = new CallTransform(reference, hierarchy, bridges, isCompact);
-    boolean fillsCache = LibraryCaches.isFiller(reference) || lazyFactories.contains(reference);
     return !reference.name().equals(ConstantDescs.CLASS_INIT_NAME)
             && !fillsCache
             && boundedMethods.isBounded(method)

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds the classes that may be initialized before their first use, because no code can observe
@@ -24,9 +25,13 @@ final class InitializationOrder {
   private final Map<String, ClassModel> classes;
   private final CallTargets targets;
   private final TypeMutability mutability;
+  private final Predicate<FieldModel> isReadOnly;
+  private final Map<FieldModel, Boolean> constancyByField = new HashMap<>();
   private final Map<String, Boolean> independenceByClass = new HashMap<>();
 
-  InitializationOrder(Map<String, ClassModel> classes) {
+  /** {@code isReadOnly} accepts a final field whose mutable content no code modifies. */
+  InitializationOrder(Map<String, ClassModel> classes, Predicate<FieldModel> isReadOnly) {
+    this.isReadOnly = isReadOnly;
     this.classes = classes;
     targets = new CallTargets(classes);
     mutability = new TypeMutability(classes);
@@ -65,7 +70,13 @@ final class InitializationOrder {
     }
   }
 
-  private static MethodReference getInitializer(String className) {
+  private boolean isConstant(FieldModel field) {
+    return field.flags().has(AccessFlag.FINAL)
+        && (mutability.getFieldTaint(field) == Taint.NONE
+            || constancyByField.computeIfAbsent(field, isReadOnly::test));
+  }
+
+  static MethodReference getInitializer(String className) {
     return new MethodReference(className, ConstantDescs.CLASS_INIT_NAME, "()V");
   }
 
@@ -73,7 +84,7 @@ final class InitializationOrder {
   private final class InitializerScan {
     final Set<String> triggeredClasses = new HashSet<>();
 
-    /** True if it accesses a static field of another class that is not deeply immutable. */
+    /** True if it accesses a static field of another class whose content can change. */
     boolean usesForeignVariable;
 
     private final String className;
@@ -115,9 +126,7 @@ final class InitializationOrder {
     private void scanStaticField(FieldModel field) {
       String owner = field.parent().orElseThrow().thisClass().asInternalName();
       addInitializerOwners(owner, triggeredClasses);
-      boolean isConstant =
-          field.flags().has(AccessFlag.FINAL) && mutability.getFieldTaint(field) == Taint.NONE;
-      usesForeignVariable |= !owner.equals(className) && !isConstant;
+      usesForeignVariable |= !owner.equals(className) && !isConstant(field);
     }
   }
 }

@@ -1,17 +1,20 @@
 package io.bumpless.engine.loader;
 
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
-import java.util.HashMap;
+import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Recognizes static fields that are assigned as {@code if (F == null) F = f();}. */
 final class LazyConstants {
@@ -29,35 +32,67 @@ final class LazyConstants {
   }
 
   /**
-   * Returns the methods that {@code model} calls only to compute its lazy constants. Which step
-   * does that differs between replicas.
+   * Returns the methods that {@code model} calls only to compute its private lazy constants. Which
+   * step does that differs between replicas. Other classes may call them for any purpose.
    */
-  static Set<MethodReference> findFactories(ClassModel model) {
-    Map<MethodReference, String> fieldsByFactory = new HashMap<>();
+  static Set<MethodReference> findFactories(ClassModel model, CodeArchive archive) {
+    Set<MethodReference> factories = new HashSet<>();
     Set<MethodReference> otherCallees = new HashSet<>();
-    Set<String> variables = new HashSet<>();
     for (MethodModel method : model.methods()) {
-      if (method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)) {
-        continue;
-      }
-      List<Instruction> code = ControlFlow.listInstructions(method);
+      List<Instruction> code = listCodeOutsideInitializer(method);
       for (int index = 0; index < code.size(); index++) {
-        Instruction instruction = code.get(index);
-        if (isLazyAssignment(code, index + 1)) {
-          FieldInstruction assignment = (FieldInstruction) code.get(++index);
-          fieldsByFactory.put(
-              MethodReference.of((InvokeInstruction) instruction), assignment.name().stringValue());
-        } else if (instruction instanceof FieldInstruction access
-            && access.opcode() == Opcode.PUTSTATIC) {
-          variables.add(access.name().stringValue());
-        } else {
-          otherCallees.addAll(MethodReference.findCallees(instruction));
-        }
+        boolean isFactoryCall =
+            isLazyAssignment(code, index + 1)
+                && isPrivateConstant(model, archive, (FieldInstruction) code.get(index + 1));
+        (isFactoryCall ? factories : otherCallees)
+            .addAll(MethodReference.findCallees(code.get(index)));
       }
     }
-    fieldsByFactory.values().removeAll(variables);
-    fieldsByFactory.keySet().removeAll(otherCallees);
-    return fieldsByFactory.keySet();
+    factories.removeAll(otherCallees);
+    factories.retainAll(
+        model.methods().stream()
+            .filter(method -> method.code().isPresent())
+            .map(MethodReference::of)
+            .toList());
+    return factories;
+  }
+
+  private static List<Instruction> listCodeOutsideInitializer(MethodModel method) {
+    return method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
+        ? List.of()
+        : ControlFlow.listInstructions(method);
+  }
+
+  private static boolean isPrivateConstant(
+      ClassModel model, CodeArchive archive, FieldInstruction assignment) {
+    return assignment.owner().equals(model.thisClass())
+        && model.fields().stream()
+            .anyMatch(
+                field ->
+                    field.fieldName().equals(assignment.name())
+                        && field.flags().has(AccessFlag.PRIVATE))
+        && listNestmates(model, archive)
+            .flatMap(nestmate -> nestmate.methods().stream())
+            .allMatch(method -> isLazyConstant(listCodeOutsideInitializer(method), assignment));
+  }
+
+  /** Returns the classes that can access the private fields of {@code model}, including itself. */
+  private static Stream<ClassModel> listNestmates(ClassModel model, CodeArchive archive) {
+    ClassModel host =
+        model
+            .findAttribute(Attributes.nestHost())
+            .flatMap(attribute -> readClass(archive, attribute.nestHost()))
+            .orElse(model);
+    return Stream.concat(
+        Stream.of(host),
+        host.findAttribute(Attributes.nestMembers()).stream()
+            .flatMap(attribute -> attribute.nestMembers().stream())
+            .flatMap(member -> readClass(archive, member).stream()));
+  }
+
+  private static Optional<ClassModel> readClass(CodeArchive archive, ClassEntry type) {
+    return Optional.ofNullable(archive.readEntry(type.asInternalName() + ".class"))
+        .map(ClassFile.of()::parse);
   }
 
   private static boolean isLazyAssignment(List<Instruction> code, int index) {
@@ -73,6 +108,7 @@ final class LazyConstants {
   private static boolean isAccess(Instruction instruction, Opcode opcode, FieldInstruction other) {
     return instruction instanceof FieldInstruction access
         && access.opcode() == opcode
-        && access.field().equals(other.field());
+        && access.owner().name().equalsString(other.owner().asInternalName())
+        && access.name().equalsString(other.name().stringValue());
   }
 }

@@ -3,6 +3,7 @@ package io.bumpless.engine.loader;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -96,7 +97,23 @@ final class ReachableCode {
 
   /** Returns those of {@code classNames} whose initialization may precede their first use. */
   List<String> findIndependentClasses(List<String> classNames) {
-    return classNames.stream().filter(new InitializationOrder(classes)::isIndependent).toList();
+    return classNames.stream()
+        .filter(new InitializationOrder(classes, this::isReadOnly)::isIndependent)
+        .toList();
+  }
+
+  /** Returns true if the content of the final {@code field} is constant once it is initialized. */
+  private boolean isReadOnly(FieldModel field) {
+    ClassModel owner = field.parent().orElseThrow();
+    if (!isOwnClass(owner)) {
+      return false;
+    }
+    // Unless the value is a literal, any other field of its class can be an alias of it.
+    Predicate<ClassModel> isTracked =
+        TypeMutability.isPrimitiveArrayLiteral(field) ? _ -> false : owner::equals;
+    StaticScratch analysis = createAnalysis(isTracked, _ -> true);
+    analysis.trackField(field);
+    return analyzeType(analysis, listOwnInitializers(isTracked.negate())) == StaticScratch.Use.READ;
   }
 
   private boolean isOwnClass(String className) {
@@ -161,24 +178,32 @@ final class ReachableCode {
 
   /** Each copy of the author's classes would repeat such a write. */
   private boolean initializesLibraryState() {
-    List<MethodReference> initializers =
-        classes.keySet().stream()
-            .filter(this::isOwnClass)
-            .map(name -> new MethodReference(name, ConstantDescs.CLASS_INIT_NAME, "()V"))
-            .toList();
-    return createAnalysis(model -> !isOwnClass(model), _ -> true).findUse(initializers)
+    return createAnalysis(model -> !isOwnClass(model), _ -> true)
+            .findUse(listOwnInitializers(_ -> true))
         == StaticScratch.Use.WRITE;
+  }
+
+  private List<MethodReference> listOwnInitializers(Predicate<ClassModel> isIncluded) {
+    return classes.values().stream()
+        .filter(isIncluded.and(this::isOwnClass))
+        .map(model -> InitializationOrder.getInitializer(model.thisClass().asInternalName()))
+        .toList();
   }
 
   private StaticScratch.Use analyzeSteps(
       Predicate<ClassModel> isTracked, Predicate<MethodModel> isFollowed) {
-    StaticScratch analysis = createAnalysis(isTracked, isFollowed);
+    return analyzeType(createAnalysis(isTracked, isFollowed), List.of());
+  }
+
+  private StaticScratch.Use analyzeType(
+      StaticScratch analysis, List<MethodReference> furtherRoots) {
     analysis.createObject(rootClass);
     classes.values().stream()
         .filter(model -> !isSupportedLibrary(model))
         .forEach(analysis::addInitializerObjects);
-    return analysis.findUse(
-        List.of(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V")));
+    List<MethodReference> roots = new ArrayList<>(furtherRoots);
+    roots.add(new MethodReference(rootClass, ConstantDescs.INIT_NAME, "()V"));
+    return analysis.findUse(roots);
   }
 
   private StaticScratch createAnalysis(

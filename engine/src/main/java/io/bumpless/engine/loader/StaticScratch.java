@@ -62,6 +62,7 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private final TypeMutability mutability;
   private final Predicate<ClassModel> isTracked;
   private final Predicate<MethodModel> isFollowed;
+  private final Set<FieldModel> trackedFields = new HashSet<>();
   private final List<Invocation> invocations = new ArrayList<>();
   private final Map<Invocation, Taint> results = new HashMap<>();
   private final Map<Capture, Taint> capturedTaints = new HashMap<>();
@@ -112,6 +113,11 @@ final class StaticScratch implements TaintInterpreter.Effects {
       }
     } while (hasChanged && use != Use.WRITE);
     return use;
+  }
+
+  /** Follows {@code field} too, even if its class is not tracked. */
+  void trackField(FieldModel field) {
+    trackedFields.add(field);
   }
 
   /** Follows what the static initializer of {@code model} creates, since the JDK can call it. */
@@ -172,9 +178,12 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   @Override
   public void writeField(FieldInstruction access, Taint receiver, Taint value) {
+    FieldModel field = findField(access);
     boolean isAssignment =
         access.opcode() == Opcode.PUTSTATIC
-            && isTracked(findField(access))
+            && field != null
+            && isTracked(field)
+            && !field.flags().has(AccessFlag.FINAL)
             && !LazyConstants.isLazyConstant(
                 ControlFlow.listInstructions(requireNonNull(currentMethod)), access);
     reportUse(isAssignment ? Taint.DEEP : receiver, Use.WRITE);
@@ -409,6 +418,7 @@ final class StaticScratch implements TaintInterpreter.Effects {
   }
 
   private boolean isTracked(@Nullable FieldModel field) {
-    return field != null && isTracked.test(field.parent().orElseThrow());
+    return field != null
+        && (trackedFields.contains(field) || isTracked.test(field.parent().orElseThrow()));
   }
 }

@@ -8,6 +8,7 @@ import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.Signature;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
@@ -16,6 +17,7 @@ import java.lang.reflect.AccessFlag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -53,7 +55,24 @@ final class TypeMutability {
         field, _ -> isEmptyArray(field) ? Taint.NONE : computeFieldTaint(field));
   }
 
+  /** Returns true if {@code field} is final, and is assigned a literal such as {@code {1, 2}}. */
+  static boolean isPrimitiveArrayLiteral(FieldModel field) {
+    return isFinalArrayAssignedBy(
+        field,
+        (_, last) -> last instanceof ArrayStoreInstruction && last.opcode() != Opcode.AASTORE);
+  }
+
   private static boolean isEmptyArray(FieldModel field) {
+    return isFinalArrayAssignedBy(
+        field,
+        (length, allocation) ->
+            length.opcode() == Opcode.ICONST_0
+                && List.of(Opcode.NEWARRAY, Opcode.ANEWARRAY).contains(allocation.opcode()));
+  }
+
+  /** {@code isMatch} tests the last two instructions before each assignment of {@code field}. */
+  private static boolean isFinalArrayAssignedBy(
+      FieldModel field, BiPredicate<Instruction, Instruction> isMatch) {
     if (!field.flags().has(AccessFlag.FINAL) || !field.fieldTypeSymbol().isArray()) {
       return false;
     }
@@ -77,11 +96,9 @@ final class TypeMutability {
         && assignmentIndexes.stream()
             .allMatch(
                 index ->
-                    code.get(index - 2) instanceof Instruction length
-                        && length.opcode() == Opcode.ICONST_0
-                        && code.get(index - 1) instanceof Instruction allocation
-                        && List.of(Opcode.NEWARRAY, Opcode.ANEWARRAY)
-                            .contains(allocation.opcode()));
+                    code.get(index - 2) instanceof Instruction first
+                        && code.get(index - 1) instanceof Instruction second
+                        && isMatch.test(first, second));
   }
 
   private Taint computeFieldTaint(FieldModel field) {

@@ -28,6 +28,9 @@ class InitializationOrderTest {
     @Override
     public Component create(Setup setup) {
       windowSize = 20;
+      Settings.GAINS[0] = 3;
+      Settings.OFFSETS_ALIAS[0] = 4;
+      Settings.BUFFER[0] = 5;
       String version = setup.getVersion();
       return step -> {
         SCRATCH[0] =
@@ -38,6 +41,10 @@ class InitializationOrderTest {
               case "indirectHolder" -> IndirectHolder.SIZE;
               case "registry" -> Registry.NAMES.size();
               case "plugin" -> Plugin.INDEX;
+              case "writtenLiteral" -> GainHolder.VALUE;
+              case "aliasedLiteral" -> OffsetHolder.VALUE;
+              case "alias" -> BufferHolder.VALUE;
+              case "derived" -> DerivedTable.VALUE;
               default -> Squares.VALUES[2];
             };
         byte[] text = Integer.toString(SCRATCH[0]).getBytes(StandardCharsets.UTF_8);
@@ -83,13 +90,46 @@ class InitializationOrderTest {
     static final int[] VALUES = {0, 1, Integer.parseInt("4")};
   }
 
+  static final class Settings {
+    static final int[] COEFFICIENTS = {2, 3};
+    static final int[] GAINS = {1};
+    static final int[] OFFSETS = {1};
+    static final int[] OFFSETS_ALIAS = OFFSETS;
+    static final int[] BUFFER = new int[1];
+    static final int[] BUFFER_ALIAS = BUFFER;
+  }
+
+  static final class GainHolder {
+    static final int VALUE = Settings.GAINS[0];
+  }
+
+  static final class OffsetHolder {
+    static final int VALUE = Settings.OFFSETS[0];
+  }
+
+  static final class BufferHolder {
+    static final int VALUE = Settings.BUFFER_ALIAS[0];
+  }
+
+  static final class Weights {
+    static final int[][] ROWS = {{7}};
+  }
+
+  static final class DerivedTable {
+    static final int VALUE = Settings.COEFFICIENTS[1] * Weights.ROWS[0][0];
+  }
+
   @ParameterizedTest
   @CsvSource({
     "cycleFromLimits, 97",
     "cycleFromBands, 48",
     "holder, 20",
     "indirectHolder, 21",
-    "registry, 0"
+    "registry, 0",
+    "writtenLiteral, 3",
+    "aliasedLiteral, 4",
+    "alias, 5",
+    "derived, 21"
   })
   void computesTheConstantsOfAPlainJvm(String version, String expectedOutput) {
     assertThat(
@@ -105,7 +145,10 @@ class InitializationOrderTest {
             CodeArchive.openClassPath(), getInternalName(ConstantsType.class));
 
     assertThat(code.findIndependentClasses(List.copyOf(code.getClassNames())))
-        .contains(getInternalName(Squares.class), getInternalName(Registry.class));
+        .contains(
+            getInternalName(Squares.class),
+            getInternalName(Registry.class),
+            getInternalName(DerivedTable.class));
   }
 
   private static String getInternalName(Class<?> type) {

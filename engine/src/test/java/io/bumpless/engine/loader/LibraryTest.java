@@ -125,6 +125,28 @@ class LibraryTest {
     private static final Map<Integer, byte[]> TABLES_BY_SIZE = new HashMap<>();
     private static byte @Nullable [] lazyTable;
     private static byte @Nullable [] resetTable;
+    private static byte @Nullable [] invalidatedTable;
+
+    private static final class NestedCaller {
+      static byte[] callFactory() {
+        return createLazyTable();
+      }
+
+      static void invalidateTable() {
+        invalidatedTable = null;
+      }
+    }
+
+    private static byte[] getInvalidatedTable() {
+      if (invalidatedTable == null) {
+        invalidatedTable = createInvalidatedTable();
+      }
+      return invalidatedTable;
+    }
+
+    private static byte[] createInvalidatedTable() {
+      return new byte[TABLE_SIZE];
+    }
 
     @Override
     public String getName() {
@@ -150,6 +172,11 @@ class LibraryTest {
                     .integrate(1000, x -> x * x, 0, 3));
         case "adams" -> AdamsNordsieckTransformer.getInstance(9) != null ? 1 : 0;
         case "lazyConstant" -> getLazyTable().length;
+        case "otherCaller" -> NestedCaller.callFactory().length;
+        case "nestmateVariable" -> {
+          NestedCaller.invalidateTable();
+          yield getInvalidatedTable().length;
+        }
         case "variable" -> {
           resetTable = null;
           yield getResetTable().length;
@@ -199,9 +226,10 @@ class LibraryTest {
     coldCacheFailsNoStepThatPassesWithAWarmOne("map");
   }
 
-  @Test
-  void chargesTheFactoryOfAFieldThatAStepResets() {
-    Instance instance = TestJars.loadInstance(ColdCacheType.class, "cold-cache", "variable");
+  @ParameterizedTest
+  @ValueSource(strings = {"variable", "nestmateVariable", "otherCaller"})
+  void chargesAFactoryCallThatComputesNoConstant(String cache) {
+    Instance instance = TestJars.loadInstance(ColdCacheType.class, "cold-cache", cache);
 
     assertThat(TestJars.runTextStep(instance, 1)).contains("execution budget exhausted");
   }

@@ -38,8 +38,10 @@ import org.ejml.dense.row.CommonOps_DDRM;
 import org.ejml.simple.SimpleMatrix;
 import org.example.library.Buffers;
 import org.example.library.LockedBuffers;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class named Writes* modifies the content of a static field. One named Reads* does not. */
 class StaticScratchTest {
@@ -52,6 +54,32 @@ class StaticScratchTest {
     assertThat(code.hasStaticScratch())
         .as(type.getSimpleName())
         .isEqualTo(type.getSimpleName().startsWith("Writes"));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 264: a toString that the JDK calls for create is not followed")
+  void findsSetupScratchInAToStringThatTheJdkCalls() {
+    assertThat(hasSetupScratch(PrintingSetupType.class)).isTrue();
+  }
+
+  private static boolean hasSetupScratch(Class<?> type) {
+    return ReachableCode.analyzeClass(CodeArchive.openClassPath(), type.getName().replace('.', '/'))
+        .hasStaticScratchInSetup();
+  }
+
+  public static final class PrintingSetupType implements ComponentType {
+    private static final Printer PRINTER = new Printer();
+
+    @Override
+    public String getName() {
+      return "printing-setup";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      int sizeBytes = ("" + PRINTER).length();
+      return step -> step.getOutput().allocate(sizeBytes);
+    }
   }
 
   static Stream<Class<?>> listTypes() {
