@@ -14,7 +14,7 @@ final class RateLimiter {
   static final int QUERY_UNITS = 50;
 
   /** An input costs one more unit for each of this many payload bytes. */
-  static final int BYTES_PER_UNIT = 4_096;
+  static final int BYTES_PER_UNIT = 8_192;
 
   /** A report of late cycles costs one more unit for each of this many cycles that it counts. */
   static final int LATE_CYCLES_PER_UNIT = 64;

@@ -176,6 +176,22 @@ class SubstationServerTest {
     assertThat(replies).noneMatch(SubstationReply.Rejected.class::isInstance);
   }
 
+  @Test
+  void admitsTheLargestInputsAt100HzBesideLateReportsAndQueries() {
+    for (int tick = 0; tick < 100; tick++) {
+      if (tick % 25 == 0) {
+        server.handleRequest(
+            "a",
+            new SubstationRequest.ReadCycles(SESSION_ID, 0, 1, List.of(new Binding(0, 1, "a"))));
+      }
+      server.handleRequest("a", createInputs(0, SubstationRequest.MAX_INPUT_BYTES));
+      server.handleRequest("a", new SubstationRequest.ReportLate(SESSION_ID, new int[1]));
+    }
+
+    assertThat(submittedSubstations).hasSize(100);
+    assertThat(replies).noneMatch(SubstationReply.Rejected.class::isInstance);
+  }
+
   /** The Python client sends this in one second with three gateways, after an outage. */
   @Test
   void admitsInputsBesideABacklogOfLateReports() {
