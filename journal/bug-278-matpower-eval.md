@@ -4,8 +4,10 @@
 
 **Cause.** The `=` in the string made the statement look like an assignment to an unrelated variable.
 
-**Fix.** A statement that calls `eval`, `evalc` or `feval` is refused with its line.
+**Fix.** A statement that calls `eval`, `evalc`, `evalin` or `feval`, also through `builtin`, is refused with its line.
+
+**Failed attempt.** The first fix missed `evalin` and `builtin`, and also searched strings, so it refused a bus named `Grand-eval (HV)`.
 
 **Cost.** A harmless call is refused too.
 
-**Test.** `MatpowerCaseTest.refusesWithTheLine`.
+**Test.** `MatpowerCaseTest.refusesWithTheLine` and `readsTheGridThatMatpowerReads`.

@@ -40,7 +40,13 @@ final class MatpowerReader {
   private static final Pattern ASSIGNMENT =
       Pattern.compile(
           "(?!(?:if|elseif|for|while|switch|case)\\b)(mpc\\.\\w+|\\w+)([({.][^=]*)?=(.*)");
-  private static final Pattern EVAL_CALL = Pattern.compile("\\b(?:f?eval|evalc)\\(");
+  private static final Pattern EVAL_CALL =
+      Pattern.compile("\\b(?:f?eval|evalc|evalin|builtin)\\s*\\(");
+
+  /** An apostrophe directly after an operand transposes it. */
+  private static final Pattern STRING_LITERAL =
+      Pattern.compile("(?<![\\w\\])}.])'[^']*+'|\"[^\"]*+\"");
+
   private static final Pattern TOPOLOGY_VARIABLE =
       Pattern.compile("mpc|mpc\\.bus|mpc\\.branch|BR_R|BR_X|BASE_KV");
   private static final Pattern IRRELEVANT =
@@ -118,7 +124,8 @@ final class MatpowerReader {
   private void evaluateStatement(Statement statement) {
     String text = normalizeText(statement);
     // The search for a plain string saves budget.
-    if (text.contains("eval") && EVAL_CALL.matcher(text).find()) {
+    if (text.contains("eval")
+        && EVAL_CALL.matcher(STRING_LITERAL.matcher(statement.text()).replaceAll("0")).find()) {
       throw createUnsupportedError(statement);
     }
     Matcher matrix = MATRIX.matcher(text);

@@ -32,6 +32,7 @@ class MatpowerCaseTest {
       quoteCharacter = '`',
       value = {
         "end => 0.6",
+        "mpc.note = {'it''s for eval (2019)' \"Grand-eval (HV)\"}; => 0.6",
         "retrieval(1) = 2; % eval(command) => 0.6",
         "mpc.branch(:, 3:4) = mpc.branch(:, 3:4) / 40; => 0.99",
         "[F_BUS, T_BUS, ...~ BR_R, BR_X] = idx_brch;~Vbase = mpc.bus(1, BASE_KV) * 1e3;~"
@@ -67,6 +68,9 @@ class MatpowerCaseTest {
         "text = evalc (['mpc.branch(1, 11)' '= 0']); => 10 => cannot be evaluated",
         "feval('eval', 'mpc.branch(1, 11) = 0'); => 10 => cannot be evaluated",
         "if isempty(evalc(command))~end => 10 => cannot be evaluated",
+        "evalin('caller', 'mpc.branch(1, 11) = 0'); => 10 => cannot be evaluated",
+        "builtin('eval', 'mpc.branch(1, 11) = 0'); => 10 => cannot be evaluated",
+        "total = row' * eval('mpc.branch(1, 11) = 0'); => 10 => cannot be evaluated",
         "convert_units => 10 => cannot be evaluated",
         "mpc.branch = [1 2 4 0 0 0 0 0 0 0 1] / 2; => 10 => cannot be evaluated",
         "mpc.bus = [1 2]'; => 10 => cannot be evaluated",
