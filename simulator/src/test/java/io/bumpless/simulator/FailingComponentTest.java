@@ -118,6 +118,19 @@ class FailingComponentTest {
         .contains("the change starts " + SavedStateFixture.COMPONENT + " from a saved state");
   }
 
+  @Test
+  void restoringRevertKeepsTheStateOfAComponentThatItsChangeRemovedAndAnotherAdded() {
+    Network first = createNetwork(1, Long.MAX_VALUE);
+    Network second = createNetwork(2, Long.MAX_VALUE);
+    fixture.applyNetwork(addSecondComponent(first, first, "north"));
+    fixture.applyNetwork(second);
+    fixture.applyNetwork(addSecondComponent(second, first, "north"));
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(revertWithRestore("undo").warnings())
+        .contains("the change starts " + SavedStateFixture.COMPONENT + " from a saved state");
+  }
+
   private ChangeStatus revertWithRestore(String id) {
     fixture.callLeader(
         service ->

@@ -100,7 +100,7 @@ final class StateReplacement {
         Set<String> names = new HashSet<>(getComponentNames(network));
         if (!diff.isEmpty()) {
           names.removeAll(findPartiallyRevertedNames(state.getChanges(), revert.revertedId()));
-          names.removeAll(findReaddedNames(state.getChanges(), revert.revertedId()));
+          names.removeAll(findReaddedNames(state, revert.revertedId()));
         }
         resolveRestorePoint(desired.savedStates(), revert.revertedId(), names);
       }
@@ -125,25 +125,19 @@ final class StateReplacement {
     return names;
   }
 
-  /** Returns the components that later changes have removed and added again, as new components. */
-  private static Set<String> findReaddedNames(ChangeQueue changes, String changeId) {
-    Set<String> removedNames = new HashSet<>();
-    Set<String> readdedNames = new HashSet<>();
-    changes.getRevertible().stream()
+  /** Returns the running components that later changes have added, as new components. */
+  private static Set<String> findReaddedNames(ClusterState state, String changeId) {
+    ChangeQueue changes = state.getChanges();
+    return changes.getRevertible().stream()
         .dropWhile(change -> !change.getId().equals(changeId))
         .skip(1)
         .filter(change -> !change.isRevert())
         .flatMap(change -> Stream.ofNullable(changes.findUnrevertedDiff(change.getId())))
         .flatMap(diff -> diff.components().stream())
-        .forEach(
-            edit -> {
-              if (edit.after() == null) {
-                removedNames.add(edit.name());
-              } else if (edit.before() == null && removedNames.contains(edit.name())) {
-                readdedNames.add(edit.name());
-              }
-            });
-    return readdedNames;
+        .filter(edit -> edit.before() == null)
+        .map(edit -> edit.name())
+        .filter(getComponentNames(state.getDesired().deployment().network())::contains)
+        .collect(Collectors.toSet());
   }
 
   private void resolveRestorePoint(SavedStates saved, String changeId, Set<String> names) {
