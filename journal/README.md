@@ -380,5 +380,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 280: a renumbered host gives its pipeline a second vote](bug-280-renumbered-host-votes-twice.md)
 - [Bug 281: a group that seals nothing stays healthy](bug-281-unsealed-group-stays-healthy.md)
 - [Bug 282: The buffered commands of a partly stalled group pause its gateway](bug-282-buffered-commands-pause-gateway.md)
+- [Bug 283: a partly reverted wave was shown as reverted](bug-283-partly-reverted-wave.md)
 - [Bug 284: a new subscription reported a dispute before its third copy](bug-284-new-subscription-reports-a-dispute.md)
 - [Bug 285: an activation joined a live replica to a lagging one](bug-285-activation-waits-for-a-lagging-replica.md)

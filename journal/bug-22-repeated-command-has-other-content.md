@@ -10,4 +10,7 @@ affect a change are now compared too.
 
 **Cost.** Repeating an id with other options, such as without `--hold`, is now an error.
 
+**Still open:** an earlier release stored no source hash, so repeating one of its rollouts or `set` commands after the upgrade fails as it did before. Nothing is applied twice.
+The hash cannot be computed afterwards, because the managers never had the source. `RolloutTest.acceptsTheRepetitionOfARolloutWithoutASourceHash` is expected to fail.
+
 **Test.** `OperatorCommandsTest.repeatedCommandsFollowTheirFirstSubmission` and `repeatedIdWithOtherOptionsIsRefused`.

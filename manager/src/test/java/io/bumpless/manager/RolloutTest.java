@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.SavedStates;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.GatewayReport.RecentCycles;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.RolloutStatus;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutTest {
   private static final int REGION_COUNT = 20;
@@ -67,6 +71,45 @@ class RolloutTest {
     assertThat(status.waves().getFirst().isReverted()).isTrue();
     assertThat(status.waves().get(1).state()).isNull();
     assertThat(countUpgradedRegions()).isZero();
+  }
+
+  @Test
+  void waveIsRevertedOnlyOnceAllItsEditsAreUndone() {
+    startRollout(List.of(2), List.of());
+    cluster.runSeconds(5);
+
+    cluster.log.propose(
+        VersionedCodec.ENTRY.encode(
+            new LogEntry.Revert(
+                new RevertRequest("partial", "upgrade-wave-1", false, ""),
+                new LogEntry.Origin(LogEntry.Origin.MANAGER, cluster.simulation.getUnixUs()),
+                FormatVersions.MANAGER_LOG,
+                List.of("filter-0"))));
+    cluster.runSeconds(5);
+
+    assertThat(countUpgradedRegions()).isOne();
+    assertThat(getRollout().waves().getFirst().isReverted()).isFalse();
+
+    cluster.submitRevert("remainder", "upgrade-wave-1", false);
+    cluster.awaitState("remainder", ChangeState.APPLIED);
+
+    assertThat(getRollout().waves().getFirst().isReverted()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 22: an earlier release stored no source hash, and the edits have changed")
+  void acceptsTheRepetitionOfARolloutWithoutASourceHash() {
+    ChangeRequest change = new ChangeRequest("upgrade", cluster.network.build(), null, false, "");
+    startRollout(change.withNetworks(cluster.getDeployment().network(), change.network()));
+    cluster.runSeconds(5);
+
+    RolloutStatus status =
+        startRollout(
+            change
+                .withDefaultSource()
+                .withNetworks(cluster.getDeployment().network(), change.network()));
+
+    assertThat(status.state()).isEqualTo(RolloutState.RUNNING);
   }
 
   @Test
@@ -268,6 +311,12 @@ class RolloutTest {
     return cluster.awaitResult(
         cluster.service.startRollout(
             ManagerFixture.USER, new RolloutRequest(change, 10_000, waveSizes, firstRegions)));
+  }
+
+  private RolloutStatus startRollout(ChangeRequest change) {
+    return cluster.awaitResult(
+        cluster.service.startRollout(
+            ManagerFixture.USER, new RolloutRequest(change, 10_000, List.of(), List.of())));
   }
 
   private RolloutStatus getRollout() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
-import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.RolloutStatus;
 import java.util.ArrayList;
@@ -48,8 +47,7 @@ public record Rollout(
               changeId,
               waves.get(index).regionNames(),
               change == null ? null : change.state(),
-              changes.findReverts(changeId).stream()
-                  .anyMatch(revert -> revert.state() == ChangeState.APPLIED)));
+              changes.findEffectiveRevert(changeId).isPresent()));
     }
     return new RolloutStatus(
         id, state, origin.user(), origin.unixUs(), comment, reason, waitMs, statuses);
