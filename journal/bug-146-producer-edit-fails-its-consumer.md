@@ -38,5 +38,8 @@ which form no loop (`checksAComponentDownstreamOfADelayedConsumer`). It costs th
 While a substation is silent, a valid edit is rolled back if a consumer rejects what it computes from its samples. The samples are the only evidence, and a defective edit gives the same.
 The reason names `writeSampleInput`, and the edit applies once inputs arrive (`namesTheSamplesIfOnlyTheirOutputsAreRejected`).
 
+A model found that an edit of both a same-tick and a delayed producer is rolled back if their consumer rejects the new value of one beside the old value of the other. That stays: the consumer gets this
+mixture at the activation tick, and the last release failed that cycle.
+
 **Still open.** The check ends at a second delayed input, which could lead it through every region. It also ends at a delayed consumer that is rehearsed itself, since the workers exchange one set of
 outputs per component. `ConsumerRehearsalTest.checksAComponentBehindTwoDelayedInputs` is expected to fail.
