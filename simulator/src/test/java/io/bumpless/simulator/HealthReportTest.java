@@ -74,7 +74,7 @@ class HealthReportTest {
         .forEach(name -> fixture.simulation.getNode(name).setMaxTaskNs(600_000_000_000L));
     fixture.runSeconds(6);
 
-    assertUnhealthy(Problem.Kind.COMMANDS_STOPPED, "a-group", "sealed no tick");
+    assertUnhealthy(Problem.Kind.COMMANDS_STOPPED, "a-group", "sealed no tick", "clocks");
   }
 
   @Test

@@ -149,7 +149,7 @@ public final class GroupHealth {
       problems.addProblem(
           Problem.Kind.COMMANDS_STOPPED,
           name,
-          "group %s gets no command on time: it has sealed no tick of the last %d s; check its gateways' disks and links"
+          "group %s gets no command on time: it has sealed no tick of the last %d s; check its gateways' clocks, disks and links"
               .formatted(name, getSealingLagUs() / 1_000_000));
     } else if (haveCommandsStopped()) {
       problems.addProblem(
