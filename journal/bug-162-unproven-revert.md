@@ -8,6 +8,7 @@ each period of 50 ms, on pinned workers.
 
 **Fixed in part.** A test showed that even an unpinned component stayed on the overloaded worker, because the planner rejected a move that proved no deadline. The backlog then
 had no bound. It now takes a move that ends the overload, proven or not. The neighbor is not moved if it is in another region.
+A model that tested this found that the move is not taken while any other worker is overloaded too, as after `--allow-unproven`. That is still open.
 
 **Why no fix is possible for pinned components.** Each worker has 50 ms per period, `nodes` allows no other worker, and the steps need 55 ms. So no schedule of that network keeps the
 deadlines, and a fix would have to prevent the network. Each way to do that breaks another promise:
@@ -21,4 +22,4 @@ deadlines, and a fix would have to prevent the network. Each way to do that brea
 
 An earlier attempt exempted such changes from P2; that weakened the promise, and is undone. A change that worsens nothing is a different case: its network was unproven already.
 
-**Tests.** `AdmittedLoadTest.revertMovesAnUnpinnedComponentOffAnOverloadedWorker`. `revertOfAProvenNetworkKeepsItsDeadlinesProven` is expected to fail.
+**Tests.** `AdmittedLoadTest.revertMovesAnUnpinnedComponentOffAnOverloadedWorker`. `revertOfAProvenNetworkKeepsItsDeadlinesProven` and `revertMovesAnUnpinnedComponentWhileAnUnrelatedWorkerIsOverloaded` are expected to fail.

@@ -2,9 +2,12 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -21,21 +24,7 @@ class AdmittedLoadTest {
     assertThat(cluster.awaitState("tight", ChangeState.REFUSED).reason())
         .contains("not proven", "--allow-unproven");
 
-    cluster.awaitResult(
-        cluster.service.submitChange(
-            ManagerFixture.USER,
-            new ChangeRequest(
-                "allowed",
-                cluster.network.build(),
-                null,
-                false,
-                "",
-                new TreeMap<>(),
-                false,
-                null,
-                true,
-                0)));
-    cluster.awaitState("allowed", ChangeState.APPLIED);
+    applyUnprovenChange();
     cluster.network.timing = TestNetwork.TIMING;
     cluster.applyChange("relaxed");
     cluster.submitRevert("revert", "relaxed", false);
@@ -107,6 +96,66 @@ class AdmittedLoadTest {
     cluster.runSeconds(5);
     assertThat(cluster.getHosts("filter-0"))
         .doesNotContainAnyElementsOf(cluster.getHosts("filter-1"));
+  }
+
+  @Test
+  void revertMovesAnUnpinnedComponentWhileAnUnrelatedWorkerIsBusy() {
+    checkMoveBesideUnrelatedLoad(40_000);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 162: the move is taken only if no worker at all stays overloaded")
+  void revertMovesAnUnpinnedComponentWhileAnUnrelatedWorkerIsOverloaded() {
+    checkMoveBesideUnrelatedLoad(60_000);
+  }
+
+  private void checkMoveBesideUnrelatedLoad(long unrelatedWcetUs) {
+    cluster.network.timing = new Timing(20, 100_000, 55_000);
+    cluster.network.components.values().forEach(component -> component.replicas = 1);
+    cluster.network.getComponent("filter-0").nodes = List.of();
+    cluster.network.getComponent("filter-0").wcetUs = 30_000;
+    cluster.applyChange("slow");
+    cluster.network.getComponent("filter-0").wcetUs = 500;
+    cluster.applyChange("fast");
+    String host = cluster.getHosts("filter-0").getFirst();
+    List<String> workers = new ArrayList<>(List.of("worker-0", "worker-1", "worker-2", "worker-3"));
+    Collections.swap(workers, 0, workers.indexOf(host));
+    List<Long> wcetsUs = List.of(25_000L, 18_500L, 18_500L, unrelatedWcetUs);
+    for (int index = 0; index < workers.size(); index++) {
+      String name = "load-" + index;
+      cluster.network.substations.put("sub-" + name, new SubstationSpec("sub-" + name, name, null));
+      cluster.network.addComponent(name, "sub-" + name);
+      TestNetwork.Component load = cluster.network.getComponent(name);
+      load.replicas = 1;
+      load.nodes = List.of(workers.get(index));
+      load.wcetUs = wcetsUs.get(index);
+    }
+    applyUnprovenChange();
+    assertThat(cluster.getHosts("filter-0")).as("before the revert").containsExactly(host);
+
+    cluster.submitRevert("revert", "fast", false);
+    cluster.awaitState("revert", ChangeState.APPLIED);
+    cluster.runSeconds(5);
+
+    assertThat(cluster.getHosts("filter-0")).as("after the revert").doesNotContain(host);
+  }
+
+  private void applyUnprovenChange() {
+    cluster.awaitResult(
+        cluster.service.submitChange(
+            ManagerFixture.USER,
+            new ChangeRequest(
+                "allowed",
+                cluster.network.build(),
+                null,
+                false,
+                "",
+                new TreeMap<>(),
+                false,
+                null,
+                true,
+                0)));
+    cluster.awaitState("allowed", ChangeState.APPLIED);
   }
 
   /** Returns the warnings of the revert. */
