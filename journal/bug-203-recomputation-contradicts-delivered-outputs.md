@@ -10,7 +10,7 @@ Two replicas must both report it, unless [one has not recorded that tick](bug-24
 The first version ignored the inputs. It had to exempt single replicas and regions with an earlier failure, and caused [bug 215](bug-215-transient-fault-fails-consumer.md).
 
 The second version stopped at the gap that a copied state leaves in a recording, so a rolling restart hid every later difference. The comparison now skips a gap, because the copied state
-followed from the same cut. A replica reports its gaps, and abstains on a tick in one. If a producer's replay differs only within a consumer's gaps, the producer is failed first.
+followed from the same cut. A replica reports its gaps, and abstains on a tick in one if it contradicts a later output too. At first it always abstained, and a model that tested the fix had one faulty worker fail a correct JAR against two healthy ones. `ReproductionTest` checks the rule. If a producer's replay differs only within a consumer's gaps, the producer is failed first.
 That alone failed on real workers, whose replays copy a state from each other on the way. Within one generation, the comparison now continues after such a copy too. Only real runs have shown this part.
 
 **Cost.** Two fields in node protocol 3. A single replica is failed also if its first step was the wrong one.

@@ -63,10 +63,15 @@ public record ReplicaReport(
       int contradictedHash) {
     public static final Reproduction NONE = new Reproduction(0, Map.of(), 0, 0);
 
-    public boolean hasRecorded(long tick) {
-      return tick < recordedEndTick
-          && gapEndTicks.entrySet().stream()
-              .noneMatch(gap -> tick >= gap.getKey() && tick < gap.getValue());
+    /**
+     * Returns true if this replica is no evidence against another's contradiction at {@code tick}.
+     * One that has reproduced the outputs after a gap is evidence for the gap too.
+     */
+    public boolean abstainsOn(long tick) {
+      return tick >= recordedEndTick
+          || (contradictedHash != 0
+              && gapEndTicks.entrySet().stream()
+                  .anyMatch(gap -> tick >= gap.getKey() && tick < gap.getValue()));
     }
   }
 }

@@ -83,7 +83,7 @@ final class RecomputationVote {
               reports.getOrDefault(host, Reproduction.NONE).contradictedHash()
                   == report.contradictedHash();
       Predicate<String> isAbstaining =
-          host -> !requireNonNull(reports.get(host)).hasRecorded(report.contradictedTick());
+          host -> requireNonNull(reports.get(host)).abstainsOn(report.contradictedTick());
       if (report.contradictedHash() != 0
           && (reports.keySet().stream().allMatch(isSupporting.or(isAbstaining))
               || (hosting.hasQuorum(isSupporting)
@@ -178,7 +178,7 @@ final class RecomputationVote {
             .mapToLong(Reproduction::contradictedTick)
             .anyMatch(
                 tick ->
-                    reproducing.stream().anyMatch(report -> report.hasRecorded(tick))
+                    reproducing.stream().anyMatch(report -> !report.abstainsOn(tick))
                         && new GatewayReaders(evidence).hasDeliveredStep(component, tick));
   }
 
