@@ -12,4 +12,6 @@ or a restart of the gateways, the managers let it count alone, and every later c
 
 **Cost.** If the peers of a repaired replica fail before that cut, the region waits for one of them, a repair, or a restart of its worker. The workers' status has one more field.
 
-**Test.** `OutvotedReplicaTest`.
+**Open.** A model that tested the fix found that a component without inputs computes no output, so its suspicion lasts. That stall is less harmful than the wrong commands, so the fix stays.
+
+**Test.** `OutvotedReplicaTest`. Its `countsAloneLongAfterTheRepairOfAnIdleComponent` is expected to fail.
