@@ -19,6 +19,7 @@ import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +46,12 @@ final class ReachableCode {
   private static final Pattern PARAMETERS_AFTER_SETUP =
       Pattern.compile("Lio/bumpless/sdk/(Step|Output|WritableBytes|MigrationPlan|Predecessor);");
 
+  private static final MethodReference ACCESS_ORDER_CONSTRUCTOR =
+      new MethodReference("java/util/LinkedHashMap", ConstantDescs.INIT_NAME, "(IFZ)V");
+
+  /** The array literals of a class, or all its fields. Each group costs an analysis of all code. */
+  private record FieldGroup(ClassModel owner, boolean isLiteral) {}
+
   private final CodeArchive archive;
   private final String rootClass;
   private final String authorDomain;
@@ -53,6 +60,7 @@ final class ReachableCode {
   private final Deque<MethodModel> pendingMethods = new ArrayDeque<>();
   private final Set<String> violations = new LinkedHashSet<>();
   private final List<MethodModel> scannedMethods = new ArrayList<>();
+  private final Map<FieldGroup, Boolean> readOnlyByFieldGroup = new HashMap<>();
 
   private ReachableCode(CodeArchive archive, String rootClass) {
     this.archive = archive;
@@ -108,12 +116,36 @@ final class ReachableCode {
     if (!isOwnClass(owner)) {
       return false;
     }
-    // Unless the value is a literal, any other field of its class can be an alias of it.
-    Predicate<ClassModel> isTracked =
-        TypeMutability.isPrimitiveArrayLiteral(field) ? _ -> false : owner::equals;
+    boolean isLiteral = TypeMutability.isPrimitiveArrayLiteral(field);
+    return readOnlyByFieldGroup.computeIfAbsent(
+            new FieldGroup(owner, isLiteral), this::isGroupReadOnly)
+        || (isLiteral && isOnlyRead(_ -> false, List.of(field)));
+  }
+
+  private boolean isGroupReadOnly(FieldGroup group) {
+    ClassModel owner = group.owner();
+    // Unless a value is a literal, any other field of its class can be an alias of it.
+    return group.isLiteral()
+        ? isOnlyRead(
+            _ -> false,
+            owner.fields().stream().filter(TypeMutability::isPrimitiveArrayLiteral).toList())
+        : !isModifiedByReads(owner) && isOnlyRead(owner::equals, List.of());
+  }
+
+  private boolean isOnlyRead(Predicate<ClassModel> isTracked, List<FieldModel> furtherFields) {
     StaticScratch analysis = createAnalysis(isTracked, _ -> true);
-    analysis.trackField(field);
+    furtherFields.forEach(analysis::trackField);
     return analyzeType(analysis, listOwnInitializers(isTracked.negate())) == StaticScratch.Use.READ;
+  }
+
+  /** Returns true if a field of {@code owner} may be an iterator or a map in access order. */
+  private boolean isModifiedByReads(ClassModel owner) {
+    return owner.fields().stream()
+            .anyMatch(field -> field.fieldType().stringValue().contains("Iterator"))
+        || scannedMethods.stream()
+            .flatMap(method -> ControlFlow.listInstructions(method).stream())
+            .flatMap(instruction -> MethodReference.findCallees(instruction).stream())
+            .anyMatch(ACCESS_ORDER_CONSTRUCTOR::equals);
   }
 
   private boolean isOwnClass(String className) {

@@ -7,7 +7,9 @@ import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +151,46 @@ class InitializationOrderTest {
             getInternalName(Squares.class),
             getInternalName(Registry.class),
             getInternalName(DerivedTable.class));
+  }
+
+  /** Its {@code create} changes the order of a static map by reading it. */
+  public static final class AccessOrderType implements ComponentType {
+    private static final int[] SCRATCH = new int[1];
+
+    @Override
+    public String getName() {
+      return "access-order";
+    }
+
+    @Override
+    public Component create(Setup setup) {
+      int offset = RecentKeys.VALUES.getOrDefault(1, 1);
+      return step -> {
+        SCRATCH[0] = OldestKey.VALUE + offset;
+        step.getOutput().allocate(1).setByte(0, (byte) ('0' + SCRATCH[0]));
+      };
+    }
+  }
+
+  static final class RecentKeys {
+    static final Map<Integer, Integer> VALUES = new LinkedHashMap<>(4, 1, true);
+
+    static {
+      VALUES.put(1, 0);
+      VALUES.put(7, 0);
+    }
+  }
+
+  static final class OldestKey {
+    static final int VALUE = RecentKeys.VALUES.keySet().iterator().next();
+  }
+
+  @Test
+  void initializesTheReaderOfAMapInAccessOrderAtItsFirstUse() {
+    assertThat(
+            TestJars.runTextStep(
+                TestJars.loadInstance(AccessOrderType.class, "access-order", "1"), 0))
+        .isEqualTo("7");
   }
 
   private static String getInternalName(Class<?> type) {
