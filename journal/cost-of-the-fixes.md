@@ -14,7 +14,7 @@
 No command was wrong. The second run of a484ee3 exceeded the miss limit, with about one core stolen. In the other two, the p99.9 outside changes is about 4 ms
 higher than before.
 
-One run of f5eaecb6 missed no cycle, at 2,922 cycles/s per core and a p99.9 of 40 ms inside and 26 ms outside changes. Its virtual CPUs waited for 25 s.
+With all fixes, the p99.9 outside changes is about twice that of `3c718a5`; [Performance](../docs/performance.md#changes-under-load) has those runs.
 
 ## CPU time
 
