@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       CommandTimeCommand.class,
       CompareCommand.class,
       GenerateCommand.class,
+      GenerateIrregularCommand.class,
       PlotCommand.class,
       JarSwapCommand.class,
       RooflineCommand.class,

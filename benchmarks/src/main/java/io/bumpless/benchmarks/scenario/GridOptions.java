@@ -91,7 +91,7 @@ public final class GridOptions implements Cloneable {
     checkMinimum("--skew", skew, 1);
   }
 
-  private static void checkMinimum(String option, int value, int minimum) {
+  static void checkMinimum(String option, int value, int minimum) {
     if (value < minimum) {
       throw new IllegalArgumentException(
           "%s=%d must be at least %d".formatted(option, value, minimum));

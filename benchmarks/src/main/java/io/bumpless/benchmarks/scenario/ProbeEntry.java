@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One editable {@code probe} component of a {@link Grid}. */
+/** One editable {@code probe} component of a generated network. */
 final class ProbeEntry {
   private static final long BASE_WCET_US = 5;
 
@@ -18,6 +18,10 @@ final class ProbeEntry {
   List<String> workers;
   boolean isPinned;
   int version = 1;
+
+  /** The part of the declared step time that a step does not consume. */
+  long unusedUs;
+
   @Nullable String artifact;
 
   ProbeEntry(String name, List<String> workers, boolean isPinned) {
@@ -37,6 +41,7 @@ final class ProbeEntry {
     document.put(
         "wcet_us",
         BASE_WCET_US
+            + unusedUs
             + parameters.getOrDefault("writes_per_tick", 0L)
             + parameters.getOrDefault("busy_us", 0L));
     document.put("params", parameters);

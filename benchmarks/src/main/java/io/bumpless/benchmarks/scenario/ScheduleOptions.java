@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The timeline of a generated scenario: warm-up, steady load, then one change after another. */
@@ -79,15 +78,6 @@ public final class ScheduleOptions {
     String id = "%d-%s-%s".formatted(index + 1, parts[0], parts[1]);
     StandardChange.SWAP_50.editGrid(grid);
     writer.addChange(id, atS);
-    writer.addEvent(
-        Map.of(
-            "when",
-            Map.of("change", id, "state", "committed"),
-            "fault",
-            parts[0],
-            "nodes",
-            List.of(parts[1]),
-            "for_s",
-            faultS));
+    writer.addFaultAtCommit(id, parts[0], parts[1], faultS);
   }
 }
