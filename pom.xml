@@ -5,7 +5,7 @@
 
   <groupId>io.bumpless</groupId>
   <artifactId>bumpless</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Deadline-safe live reconfiguration of replicated control networks</description>
 

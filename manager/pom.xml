@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.bumpless</groupId>
     <artifactId>bumpless</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>bumpless-manager</artifactId>

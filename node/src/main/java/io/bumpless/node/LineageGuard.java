@@ -51,7 +51,7 @@ final class LineageGuard implements Role {
   static Role guardRole(Role role, NodeRole nodeRole, Environment environment, Path dataDirectory)
       throws IOException {
     long tick =
-        AssignmentStore.readOutdated(environment.storage()).stream()
+        AssignmentStore.readOutdated(environment.storage(), LAST_UNOWNED_FORMAT_VERSION).stream()
             .flatMap(assignment -> decodeEpochs(nodeRole, assignment))
             .mapToLong(Epoch::activationTick)
             .filter(each -> each != Epoch.NOT_ACTIVATED)

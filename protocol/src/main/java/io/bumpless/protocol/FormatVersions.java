@@ -6,7 +6,7 @@ package io.bumpless.protocol;
  */
 public final class FormatVersions {
   /** Messages between nodes. Nodes with different versions refuse each other. */
-  public static final int NODE_PROTOCOL = 3;
+  public static final int NODE_PROTOCOL = 4;
 
   public static final int SUBSTATION_PROTOCOL = 1;
 
@@ -14,7 +14,7 @@ public final class FormatVersions {
   public static final int ASSIGNMENT = NODE_PROTOCOL;
 
   /** The managers' log entries and snapshots. */
-  public static final int MANAGER_LOG = 3;
+  public static final int MANAGER_LOG = 4;
 
   public static final int SEAL_LOG = 2;
   public static final int RESULT_LOG = 3;

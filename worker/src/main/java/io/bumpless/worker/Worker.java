@@ -5,6 +5,7 @@ import io.bumpless.engine.WarmUp;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.TransferMessage;
@@ -105,7 +106,9 @@ public final class Worker implements Role {
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
     scheduleCheck(ARCHIVE_CHECK_INTERVAL_NS, archiveRepair::startPeriodicPass);
-    if (AssignmentStore.readOutdated(services.environment().storage()).isPresent()) {
+    if (AssignmentStore.readOutdated(
+            services.environment().storage(), FormatVersions.ASSIGNMENT - 1)
+        .isPresent()) {
       disk.markUpgrade();
     }
     assignments.load();

@@ -44,9 +44,10 @@ class ReleasedClusterTest {
     System.clearProperty(SystemClock.OFFSET_FILE_PROPERTY);
   }
 
-  @Test
-  void restoresABackupAndImportsAnExportedState() throws Exception {
-    var expected = extractArchive("format-2.zip");
+  @ParameterizedTest
+  @ValueSource(strings = {"format-2.zip", "format-3.zip"})
+  void restoresABackupAndImportsAnExportedState(String archiveName) throws Exception {
+    var expected = extractArchive(archiveName);
     try (InProcessCluster cluster =
         new InProcessCluster(root.resolve("new"), ReleaseFixture.SIZE)) {
       cluster.runForJson("restore", root.resolve("backup"), "--timeout=60");
@@ -66,10 +67,11 @@ class ReleasedClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.zip", "format-2.zip"})
+  @ValueSource(strings = {"format-1.zip", "format-2.zip", "format-3.zip"})
   void keepsStateResultsAndHistory(String archiveName) throws Exception {
     ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
     var expected = extractArchive(archiveName);
+    clearOwners(directory);
     setClock(expected.stopUs() + DOWNTIME_US);
 
     try (InProcessCluster cluster = new InProcessCluster(directory, ReleaseFixture.SIZE)) {
@@ -154,6 +156,26 @@ class ReleasedClusterTest {
 
       assertThat(first.getTermination()).isNotDone();
       assertThat(second.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void readsTheOwnerOfAReleasedDirectory() throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
+    extractArchive("format-3.zip");
+
+    assertThatThrownBy(
+            () -> Node.start(directory, "worker-1", directory.getDataDirectory("worker-0")))
+        .hasMessageContaining("it has node=worker-0 authority_sha256=");
+  }
+
+  /** The archives have no credentials, so this is the step for a replaced certificate authority. */
+  private static void clearOwners(ClusterDirectory directory) throws IOException {
+    for (String name : ReleaseFixture.SIZE.getNames()) {
+      Path owner = directory.getDataDirectory(name).resolve("owner");
+      if (Files.exists(owner)) {
+        Files.write(owner, new byte[0]);
+      }
     }
   }
 

@@ -40,10 +40,13 @@ public final class AssignmentStore<T> {
   }
 
   /**
-   * Returns the bytes of the stored assignment, if an earlier release wrote it. Blocks on storage.
+   * Returns the bytes of the stored assignment, if its format version is at most {@code
+   * lastVersion}. Blocks on storage.
    */
-  public static Optional<byte[]> readOutdated(Storage storage) throws IOException {
-    return createFile(storage).readOutdated().map(content -> CODEC.decode(content).assignment());
+  public static Optional<byte[]> readOutdated(Storage storage, int lastVersion) throws IOException {
+    return createFile(storage)
+        .readOutdated(lastVersion)
+        .map(content -> CODEC.decode(content).assignment());
   }
 
   /** Returns 0 without an assignment. */

@@ -24,15 +24,15 @@ public final class AtomicFile {
 
   /** Returns the content, or nothing if the file is missing, corrupt or of an older version. */
   public Optional<ByteBuffer> read() throws IOException {
-    return read(false);
+    return read(formatVersion, formatVersion);
   }
 
-  /** Returns the content only if it has an older version. */
-  public Optional<ByteBuffer> readOutdated() throws IOException {
-    return read(true);
+  /** Returns the content only if its version is at most {@code lastVersion}. */
+  public Optional<ByteBuffer> readOutdated(int lastVersion) throws IOException {
+    return read(1, lastVersion);
   }
 
-  private Optional<ByteBuffer> read(boolean expectsOutdated) throws IOException {
+  private Optional<ByteBuffer> read(int firstVersion, int lastVersion) throws IOException {
     if (!storage.list(name).contains(name)) {
       return Optional.empty();
     }
@@ -43,14 +43,11 @@ public final class AtomicFile {
         return Optional.empty();
       }
       int version = ChecksummedFrame.checkVersion(name, payload.getInt(), formatVersion);
-      if (expectsOutdated) {
-        return Optional.of(payload).filter(_ -> version < formatVersion);
-      }
-      if (version < formatVersion) {
+      if (version < firstVersion) {
         LOGGER.info("Ignoring {}: it has the older format version {}", name, version);
         return Optional.empty();
       }
-      return Optional.of(payload);
+      return Optional.of(payload).filter(_ -> version <= lastVersion);
     }
   }
 
