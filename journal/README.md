@@ -383,3 +383,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 283: a partly reverted wave was shown as reverted](bug-283-partly-reverted-wave.md)
 - [Bug 284: a new subscription reported a dispute before its third copy](bug-284-new-subscription-reports-a-dispute.md)
 - [Bug 285: an activation joined a live replica to a lagging one](bug-285-activation-waits-for-a-lagging-replica.md)
+- [Bug 296: retired workers stayed problems, and delayed every repair](bug-296-retired-workers.md)
+- [Bug 299: a request that changed nothing succeeded without a majority](bug-299-request-without-majority.md)

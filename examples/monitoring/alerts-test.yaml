@@ -119,6 +119,8 @@ tests:
     input_series:
       - {series: 'bumpless_node_up{node="gateway-0"}', values: '0x20'}
       - {series: 'bumpless_node_up{node="gateway-1"}', values: '1x20'}
+      - {series: 'bumpless_node_up{node="worker-9"}', values: '0x20'}
+      - {series: 'bumpless_node_retired{node="worker-9"}', values: '1x20'}
       - {series: 'bumpless_node_divergences_total{node="gateway-0"}', values: '4x5 5x15'}
       - {series: 'bumpless_node_divergences_total{node="gateway-1"}', values: '4x20'}
       - {series: 'bumpless_node_retained_bytes{node="gateway-0"}', values: '81x20'}

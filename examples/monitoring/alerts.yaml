@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Region {{ $labels.region }} lacks a replica"}
       - alert: BumplessNodeDown
-        expr: max by (node, role) (bumpless_node_up) == 0
+        expr: max by (node, role) (bumpless_node_up) == 0 unless on (node) bumpless_node_retired == 1
         for: 1m
         keep_firing_for: 15s
         labels: {severity: warning}

@@ -119,7 +119,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     LOGGER
         .atLevel(decoded instanceof LogEntry.Maintain ? Level.DEBUG : Level.INFO)
         .log("Log entry {}: {}", index, decoded.getClass().getSimpleName());
-    watchers.checkAll();
+    watchers.checkAll(decoded);
     if (leader != null) {
       leader.requestAdvance();
     }

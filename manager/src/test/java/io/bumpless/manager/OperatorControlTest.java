@@ -107,6 +107,18 @@ class OperatorControlTest {
   }
 
   @Test
+  void aRequestThatChangesNothingStillNeedsAMajority() {
+    cluster.log.isLost = _ -> true;
+
+    assertThatThrownBy(() -> setSafeguard(Safeguard.FREEZE, false))
+        .hasMessageContaining("no majority");
+    assertThatThrownBy(
+            () ->
+                cluster.awaitResult(cluster.service.setDrained("administrator", "worker-3", false)))
+        .hasMessageContaining("no majority");
+  }
+
+  @Test
   void admitsOnlyRevertsDuringAFreeze() {
     cluster.applyChange("swap");
     cluster.holdChange("held");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StopVerdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,50 @@ class RepairTest {
     assertThat(cluster.getDeployment().components().values())
         .noneMatch(component -> component.hosting().hosts().contains("worker-0"));
     assertThat(checkSafeToStop("worker-0").isSafe()).isTrue();
+  }
+
+  @Test
+  void retiredWorkersAreNoProblemAndDelayNoRepair() {
+    ManagerFixture large = new ManagerFixture(9);
+    large.applyChange("initial");
+    String[] retired = {"worker-4", "worker-5", "worker-6", "worker-7", "worker-8"};
+    for (String worker : retired) {
+      large.awaitResult(large.service.setDrained("administrator", worker, true));
+    }
+    large.runSeconds(5);
+    large.crashNodes(retired);
+    large.runSeconds(3);
+    assertThat(large.awaitResult(large.service.getStatus()).problems())
+        .noneMatch(problem -> problem.kind() == Problem.Kind.NODE_DOWN);
+
+    large.crashNodes("worker-0");
+    large.runSeconds(REPAIR_SECONDS);
+
+    assertThat(large.getHosts("filter-0")).hasSize(2).doesNotContain("worker-0");
+  }
+
+  @Test
+  void aDrainedWorkerThatStopsWithReplicasIsAProblem() {
+    cluster.workers.forEach(worker -> worker.transferring.add("filter-0"));
+    cluster.awaitResult(cluster.service.setDrained("administrator", "worker-0", true));
+    cluster.crashNodes("worker-0");
+    cluster.runSeconds(3);
+
+    assertThat(cluster.awaitResult(cluster.service.getStatus()).problems())
+        .anyMatch(problem -> problem.kind() == Problem.Kind.NODE_DOWN);
+  }
+
+  @Test
+  void workersThatWereLostLongAgoDelayNoRepair() {
+    ManagerFixture large = new ManagerFixture(9);
+    large.applyChange("initial");
+    large.crashNodes("worker-4", "worker-5", "worker-6", "worker-7", "worker-8");
+    large.runSeconds(12 * REPAIR_SECONDS);
+
+    large.crashNodes("worker-0");
+    large.runSeconds(REPAIR_SECONDS);
+
+    assertThat(large.getHosts("filter-0")).hasSize(2).doesNotContain("worker-0");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.bumpless.manager.cluster;
 
 import io.bumpless.model.NodeRole;
-import io.bumpless.model.Topology;
 import io.bumpless.runtime.Clock;
 import java.time.Duration;
 import java.util.Collection;
@@ -35,15 +34,12 @@ final class FailureDetector {
   private static final int MIN_ZONE_OUTAGE_WORKERS = 3;
 
   private final Clock clock;
-  private final Topology topology;
   private final Collection<NodeState> nodes;
   private final long repairDelayNs;
   private final long startNs;
 
-  FailureDetector(
-      Clock clock, Topology topology, Collection<NodeState> nodes, Duration repairDelay) {
+  FailureDetector(Clock clock, Collection<NodeState> nodes, Duration repairDelay) {
     this.clock = clock;
-    this.topology = topology;
     this.nodes = nodes;
     repairDelayNs = repairDelay.toNanos();
     startNs = clock.getMonotonicNs();
@@ -51,7 +47,7 @@ final class FailureDetector {
 
   boolean isInGracePeriod() {
     return clock.getMonotonicNs() - startNs < 2 * FAILURE_TIMEOUT_NS
-        && !nodes.stream().allMatch(this::isUp);
+        && !nodes.stream().allMatch(state -> isUp(state) || state.isRetired);
   }
 
   boolean hasUndecidedNodes() {
@@ -60,10 +56,9 @@ final class FailureDetector {
 
   /** Records which workers are down together with others. */
   void recordOutages() {
-    List<NodeState> workers =
-        nodes.stream().filter(state -> state.node.role() == NodeRole.WORKER).toList();
+    List<NodeState> workers = nodes.stream().filter(this::isWorkerInService).toList();
     workers.stream()
-        .filter(state -> !isUp(state) && isCorrelatedFailure(state))
+        .filter(state -> !isUp(state) && isCorrelatedFailure(state, workers))
         .forEach(state -> state.lastCorrelatedFailureNs = clock.getMonotonicNs());
     recordOutage(workers, 1);
     workers.stream()
@@ -87,15 +82,22 @@ final class FailureDetector {
         || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
   }
 
-  private boolean isCorrelatedFailure(NodeState failed) {
+  /** A worker that is retired, or has outlasted the longest repair delay, is in no outage. */
+  private boolean isWorkerInService(NodeState state) {
+    return state.node.role() == NodeRole.WORKER
+        && !state.isRetired
+        && getSilenceNs(state) <= OUTAGE_DELAY_FACTOR * repairDelayNs;
+  }
+
+  private boolean isCorrelatedFailure(NodeState failed, List<NodeState> workers) {
     long failureCount =
-        nodes.stream()
+        workers.stream()
             .filter(state -> state.workerStatus != null && !isUp(state))
             .filter(
                 state ->
                     Math.abs(state.answeredPollNs - failed.answeredPollNs) < FAILURE_TIMEOUT_NS)
             .count();
-    return failureCount > 1 && 3 * failureCount >= topology.getNames(NodeRole.WORKER).size();
+    return failureCount > 1 && 3 * failureCount >= workers.size();
   }
 
   private void recordOutage(List<NodeState> workers, int minDownCount) {

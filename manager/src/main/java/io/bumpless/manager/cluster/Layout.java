@@ -131,6 +131,11 @@ public final class Layout {
     return usedNodes;
   }
 
+  /** Returns true if {@code node} is drained and holds no component, so it may stay down. */
+  public boolean isRetired(String node) {
+    return desired.drainedNodes().contains(node) && !usedNodes.contains(node);
+  }
+
   public SavedStateLayout getSavedStates() {
     return savedStates;
   }

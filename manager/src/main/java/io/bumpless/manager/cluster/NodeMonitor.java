@@ -44,8 +44,7 @@ public final class NodeMonitor {
         nodes.put(node.name(), new NodeState(environment, node));
       }
     }
-    failures =
-        new FailureDetector(environment.clock(), topology, nodes.values(), settings.repairDelay());
+    failures = new FailureDetector(environment.clock(), nodes.values(), settings.repairDelay());
   }
 
   public ReportTotals getTotals() {
@@ -223,6 +222,7 @@ public final class NodeMonitor {
     layout = built;
     totals.retainComponents(built.getDesired().deployment().components().keySet());
     for (NodeState state : nodes.values()) {
+      state.isRetired = built.isRetired(state.node.name());
       if (state.sender.updateAssignment(built) && failures.isUp(state)) {
         state.sender.sendIfDue();
       }

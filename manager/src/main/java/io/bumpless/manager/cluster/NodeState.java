@@ -15,6 +15,10 @@ final class NodeState {
   long lastCorrelatedFailureNs = Long.MIN_VALUE / 2;
   long clockOffsetUs;
   long clusterRevision;
+
+  /** See {@link Layout#isRetired}. */
+  boolean isRetired;
+
   WorkerReport.@Nullable Status workerStatus;
   GatewayReport.@Nullable Status gatewayStatus;
 

@@ -227,6 +227,9 @@ public record ClusterHealth(
     if (isUp(name)) {
       return node.role() == NodeRole.GATEWAY ? findVoterProblem(name) : Optional.empty();
     }
+    if (layout.isRetired(name)) {
+      return Optional.empty();
+    }
     String description =
         name
             + " is down"

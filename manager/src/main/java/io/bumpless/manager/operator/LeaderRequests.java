@@ -2,6 +2,7 @@ package io.bumpless.manager.operator;
 
 import io.bumpless.manager.Leader;
 import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.api.ApiException;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,16 @@ final class LeaderRequests {
     return runRequest(context -> CompletableFuture.completedFuture(query.apply(context)));
   }
 
+  /**
+   * Proposes {@code entry}, and completes once it is applied. A request that another can undo needs
+   * this, because the state may have its effect only until an earlier proposal is applied.
+   */
+  CompletableFuture<?> commitEntry(LeaderContext context, LogEntry entry) {
+    context.propose(entry);
+    return waitForProposal(() -> watchers.isLastApplied(entry));
+  }
+
+  /** Completes once {@code isApplied} holds, which no earlier proposal may be able to undo. */
   CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
     return watchers
         .waitUntil(isApplied, PROPOSAL_TIMEOUT_MS)

@@ -218,9 +218,8 @@ public final class ManagerOperatorService implements OperatorService {
     return requests.runRequest(
         context -> {
           LeaderRequests.checkWorker(context, node);
-          context.propose(new LogEntry.Drain(node, isDrained, context.createOrigin(user)));
-          return requests.waitForProposal(
-              () -> context.getState().getDesired().drainedNodes().contains(node) == isDrained);
+          return requests.commitEntry(
+              context, new LogEntry.Drain(node, isDrained, context.createOrigin(user)));
         });
   }
 
@@ -239,16 +238,11 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public CompletableFuture<Administration> setSafeguard(String user, SafeguardRequest request) {
     return requests.runRequest(
-        context -> {
-          Supplier<Administration> current =
-              () -> context.getState().getAdministration().createSnapshot();
-          context.propose(new LogEntry.SetSafeguard(request, context.createOrigin(user)));
-          return requests
-              .waitForProposal(
-                  () ->
-                      current.get().safeguards().contains(request.safeguard()) == request.enabled())
-              .thenApply(_ -> current.get());
-        });
+        context ->
+            requests
+                .commitEntry(
+                    context, new LogEntry.SetSafeguard(request, context.createOrigin(user)))
+                .thenApply(_ -> context.getState().getAdministration().createSnapshot()));
   }
 
   @Override

@@ -153,12 +153,9 @@ final class ManagerStateService implements StateService {
   @Override
   public CompletableFuture<?> deleteImport(String user, long id) {
     return requests.runRequest(
-        context -> {
-          context.propose(new LogEntry.DeleteImport(id, context.createOrigin(user)));
-          return requests.waitForProposal(
-              () ->
-                  context.getState().listImports().stream().noneMatch(stored -> stored.id() == id));
-        });
+        context ->
+            requests.commitEntry(
+                context, new LogEntry.DeleteImport(id, context.createOrigin(user))));
   }
 
   @Override

@@ -67,17 +67,14 @@ final class RolloutRequests {
     return requests.runRequest(
         context -> {
           getRollout(context, id);
-          context.propose(
+          LogEntry entry =
               new LogEntry.SetRolloutState(
                   id,
                   state,
                   state == RolloutState.RUNNING ? "" : "requested by " + user,
-                  context.createOrigin(user)));
+                  context.createOrigin(user));
           return requests
-              .waitForProposal(
-                  () ->
-                      getRollout(context, id).state() == state
-                          || getRollout(context, id).state().isFinal())
+              .commitEntry(context, entry)
               .thenApply(
                   _ -> {
                     RolloutStatus status = describeRollout(context, id);

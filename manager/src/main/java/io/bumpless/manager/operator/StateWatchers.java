@@ -1,11 +1,13 @@
 package io.bumpless.manager.operator;
 
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Operator requests that wait for the replicated state to meet a condition. */
 public final class StateWatchers {
@@ -13,12 +15,15 @@ public final class StateWatchers {
 
   private final Scheduler scheduler;
   private final List<Watcher> watchers = new ArrayList<>();
+  private @Nullable LogEntry lastEntry;
 
   public StateWatchers(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  public void checkAll() {
+  /** Checks every condition, after {@code entry} has been applied. */
+  public void checkAll(LogEntry entry) {
+    lastEntry = entry;
     for (Watcher watcher : List.copyOf(watchers)) {
       if (watcher.condition().getAsBoolean()) {
         complete(watcher, true);
@@ -30,6 +35,10 @@ public final class StateWatchers {
     List<Watcher> failed = List.copyOf(watchers);
     watchers.clear();
     failed.forEach(watcher -> watcher.result().completeExceptionally(cause));
+  }
+
+  boolean isLastApplied(LogEntry entry) {
+    return entry.equals(lastEntry);
   }
 
   /** Completes with true once {@code condition} holds, or with false after {@code timeoutMs}. */

@@ -52,7 +52,7 @@ public final class ApiServer implements AutoCloseable {
     SSLContext sslContext = credential.createSslContext(_ -> true);
     Dispatcher dispatcher =
         new Dispatcher(routes, credential.createTrustManager(_ -> true), origins);
-    server = HttpsServer.create(address, 0, "/", dispatcher);
+    server = HttpsServer.create(address, MAX_CONNECTIONS, "/", dispatcher);
     server.setExecutor(executor);
     server.setHttpsConfigurator(
         new HttpsConfigurator(sslContext) {

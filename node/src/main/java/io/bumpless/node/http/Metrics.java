@@ -94,6 +94,10 @@ final class Metrics {
                     / 1e6);
     new Series<>(status.nodes(), Metrics::createLabels)
         .addGauge("node_up", "1 if the node answers the leader", node -> node.isUp() ? 1 : 0)
+        .addGauge(
+            "node_retired",
+            "1 if the worker is drained and has no replica",
+            node -> node.isDrained() && node.replicaCount() == 0 ? 1 : 0)
         .addGauge("node_replicas", "Hosted components or input groups", Node::replicaCount)
         .addGauge(
             "node_clock_offset_seconds",

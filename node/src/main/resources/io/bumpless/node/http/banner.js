@@ -4,19 +4,21 @@ import {formatCount, formatDuration, formatEnum} from "./format.js";
 
 const STALE_AGE_MS = 2500;
 
+const isRetired = node => node.is_drained && node.replica_count === 0;
+
 function summarizeStatus({regions, nodes, problems}) {
   const countRegions = health => regions.filter(region => region.health === health).length;
   const findings = [
     [countRegions("unavailable"), "region", "unavailable"],
     [countRegions("degraded"), "region", "degraded"],
-    [nodes.filter(node => !node.is_up).length, "node", "down"],
+    [nodes.filter(node => !node.is_up && !isRetired(node)).length, "node", "down"],
   ].filter(([count]) => count > 0).map(([count, noun, state]) => `${formatCount(count, noun)} ${state}`).join(", ");
   if (countRegions("unavailable") > 0) return ["critical", `Outage: ${findings}`];
   if (problems.some(problem => problem.kind === "cycles_missed")) return ["critical", `Cycles are being missed: ${findings}`];
   if (findings) return ["warning", `Needs attention: ${findings}`];
   if (problems.some(problem => problem.severity !== "notice")) return ["warning", `Needs attention: ${formatEnum(problems[0].kind)}`];
   if (regions.length === 0) return ["notice", "All nodes are up, and no network is applied"];
-  return ["healthy", `All is well: ${formatCount(regions.length, "region")} on time, ${formatCount(nodes.length, "node")} up`];
+  return ["healthy", `All is well: ${formatCount(regions.length, "region")} on time, ${formatCount(nodes.filter(node => node.is_up).length, "node")} up`];
 }
 
 /** Shows `status`, which is `ageMs` old or null. `failure` says why there is no newer one. */
