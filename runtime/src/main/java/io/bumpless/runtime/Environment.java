@@ -1,5 +1,6 @@
 package io.bumpless.runtime;
 
+import io.bumpless.runtime.trace.Tracer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,9 +15,11 @@ public record Environment(
     Transport transport,
     Storage storage,
     RandomGenerator random,
-    PathCounter pathCounter) {
+    PathCounter pathCounter,
+    Tracer tracer) {
+  private static final int DEFAULT_TRACE_CAPACITY = 1 << 10;
 
-  /** Creates an environment that counts no paths. */
+  /** Creates an environment that counts no paths, and retains few trace events. */
   public Environment(
       String nodeName,
       Clock clock,
@@ -24,6 +27,14 @@ public record Environment(
       Transport transport,
       Storage storage,
       RandomGenerator random) {
-    this(nodeName, clock, scheduler, transport, storage, random, PathCounter.NONE);
+    this(
+        nodeName,
+        clock,
+        scheduler,
+        transport,
+        storage,
+        random,
+        PathCounter.NONE,
+        new Tracer(clock, DEFAULT_TRACE_CAPACITY));
   }
 }

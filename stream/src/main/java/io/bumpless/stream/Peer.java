@@ -5,6 +5,8 @@ import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.EntrySender;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,7 @@ final class Peer {
 
   private final Transport transport;
   private final Clock clock;
+  private final Tracer tracer;
   private final StreamHub hub;
   private final EntrySender batchSender;
   private final FrameBatch batch = new FrameBatch();
@@ -48,6 +51,7 @@ final class Peer {
     this.hub = hub;
     transport = environment.transport();
     clock = environment.clock();
+    tracer = environment.tracer();
     isLocal = name.equals(environment.nodeName());
     batchSender = isLocal ? this::deliverLocally : transport.getEntrySender(name);
   }
@@ -59,6 +63,7 @@ final class Peer {
   }
 
   void addFrame(int subscriptionId, int pipeline, Frame frame) {
+    tracer.recordRange(EventKind.FRAME_SENT, subscriptionId, frame.tick, frame.endTick, name);
     batch.addFrame(subscriptionId, pipeline, frame);
     requestFlush();
   }

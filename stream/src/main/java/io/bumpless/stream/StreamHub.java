@@ -4,6 +4,7 @@ import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.trace.Tracer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -228,6 +229,10 @@ public final class StreamHub {
 
   void addBufferedBytes(int byteCount) {
     bufferedBytes += byteCount;
+  }
+
+  Tracer getTracer() {
+    return environment.tracer();
   }
 
   String getNodeName() {

@@ -3,6 +3,7 @@ package io.bumpless.stream;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
+import io.bumpless.runtime.trace.EventKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -213,6 +214,13 @@ public final class Subscription {
     voter.addCopy(publisher, frame, isTrustedAlone);
     hub.addBufferedBytes(getBufferedBytes() - previousBytes);
     if (getEndTick() != endTick) {
+      hub.getTracer()
+          .recordRange(
+              EventKind.FRAME_ACCEPTED,
+              id,
+              Math.max(endTick, getFirstTick()),
+              getEndTick(),
+              sender.name);
       isStalled = false;
       extendWindow();
       onFrames.run();

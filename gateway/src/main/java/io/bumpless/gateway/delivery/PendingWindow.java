@@ -12,6 +12,7 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.ResultEntry;
+import io.bumpless.runtime.trace.EventKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -285,6 +286,8 @@ final class PendingWindow implements CommandFeeds.Receiver {
       activity.recordFailedCommand();
     }
     if (pending.acceptedCount > 0) {
+      String substation = pending.revision.substations().get(index).name();
+      context.environment().tracer().recordEvent(EventKind.COMMAND_SENT, groupId, tick, substation);
       recordArrival(pending, index, kind);
     }
     return commandEndTick;

@@ -10,6 +10,8 @@ import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
@@ -26,6 +28,7 @@ final class DelayedInputs {
   private final int groupId;
   private final StreamHub hub;
   private final EpochBarriers barriers;
+  private final Tracer tracer;
   private final InputCollector collector;
   private final Runnable onInput;
   private final Frame frame = new Frame();
@@ -35,6 +38,7 @@ final class DelayedInputs {
   DelayedInputs(int groupId, SealingContext context, InputCollector collector, Runnable onInput) {
     this.groupId = groupId;
     hub = context.hub();
+    tracer = context.environment().tracer();
     barriers = context.barriers();
     this.collector = collector;
     this.onInput = onInput;
@@ -139,6 +143,7 @@ final class DelayedInputs {
         nextTick = frame.getEndTick();
         frame.readValue(0, value);
         presentEndTick = value.kind() == ValueKind.PRESENT ? nextTick : presentEndTick;
+        tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, groupId, nextTick, link.producer());
         collector.addInput(nextTick, link.sealedStreamId(), value);
       }
       subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));

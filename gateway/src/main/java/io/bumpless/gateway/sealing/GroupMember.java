@@ -15,6 +15,8 @@ import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.runtime.Clock;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ final class GroupMember implements Proposer.Host {
 
   private final int groupId;
   private final Clock clock;
+  private final Tracer tracer;
   private final SealLog sealLog;
   private final InputAdmission admission;
   private final MemberTime time;
@@ -66,6 +69,7 @@ final class GroupMember implements Proposer.Host {
       Consumer<GroupMember> pollQueue) {
     this.groupId = plan.groupId();
     this.clock = context.environment().clock();
+    this.tracer = context.environment().tracer();
     this.sealLog = context.sealLog();
     this.pollQueue = pollQueue;
     members = new Members(plan, context.environment().nodeName(), context.links());
@@ -84,7 +88,7 @@ final class GroupMember implements Proposer.Host {
     recovery = new VoterRecovery(members, acceptor, decided, context);
     fetcher = new DecisionFetcher(members, decided);
     activation = new ActivationParticipant(groupId, decided, context);
-    streams = new SealedStreams(context.hub(), decided, timeline);
+    streams = new SealedStreams(context.hub(), tracer, decided, timeline);
     announcedState = decided.getState();
   }
 
@@ -117,6 +121,7 @@ final class GroupMember implements Proposer.Host {
     for (int index = 0; streamIds != null && index < streamIds.size(); index++) {
       collector.storeInput(tick, streamIds.getInt(index), payload);
     }
+    tracer.recordLatest(EventKind.INPUT_RECEIVED, groupId, tick, substation);
     time.recordInput(tick);
     requestPoll();
   }
@@ -270,6 +275,8 @@ final class GroupMember implements Proposer.Host {
 
   @Override
   public SealRecord createRecord(long tick, boolean isLast) {
+    tracer.recordEvent(
+        isComplete(tick) ? EventKind.PROPOSED : EventKind.PROPOSED_INCOMPLETE, groupId, tick);
     ActivationAttempt.Outcome outcome = isLast ? activation.proposeOutcome(tick) : null;
     ActivationAttempt attempt =
         isLast
@@ -283,6 +290,7 @@ final class GroupMember implements Proposer.Host {
 
   @Override
   public void acceptLocally(GroupMessage.Accept request) {
+    traceVoteStart(members.getOwnIndex(), request);
     acceptor.accept(request, this::castVote);
   }
 
@@ -364,9 +372,19 @@ final class GroupMember implements Proposer.Host {
   private void handleAccept(int sender, GroupMessage.Accept request) {
     acceptor.learnDecisions();
     fetcher.fetchIfBehind(sender, request.records().getFirst().tick(), clock.getMonotonicNs());
+    traceVoteStart(sender, request);
     if (recovery.isVoter() && !acceptor.accept(request, this::castVote)) {
       members.send(sender, createProgress());
     }
+  }
+
+  private void traceVoteStart(int proposerIndex, GroupMessage.Accept request) {
+    tracer.recordRange(
+        EventKind.VOTE_STARTED,
+        groupId,
+        request.records().getFirst().tick(),
+        request.records().getLast().tick() + 1,
+        members.getName(proposerIndex));
   }
 
   private void handlePrepare(int sender, GroupMessage.Prepare request) {
@@ -377,6 +395,12 @@ final class GroupMember implements Proposer.Host {
   }
 
   private void countVote(int memberIndex, GroupMessage.Accepted vote) {
+    tracer.recordRange(
+        EventKind.VOTE_COUNTED,
+        groupId,
+        vote.firstTick(),
+        vote.endTick(),
+        members.getName(memberIndex));
     acceptor.countVote(memberIndex, vote);
     voteLags.recordVote(memberIndex, vote.endTick(), clock.getMonotonicNs(), timeline.getTiming());
   }

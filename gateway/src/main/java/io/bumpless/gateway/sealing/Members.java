@@ -29,6 +29,10 @@ final class Members {
     return ownIndex;
   }
 
+  String getName(int memberIndex) {
+    return names.get(memberIndex);
+  }
+
   /** Returns -1 for a gateway that is not a member. */
   int getIndex(String name) {
     return names.indexOf(name);

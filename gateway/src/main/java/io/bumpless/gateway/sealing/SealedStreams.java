@@ -4,6 +4,8 @@ import io.bumpless.model.Value;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.SealRecord;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import io.bumpless.stream.ActivationFrames;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
@@ -20,14 +22,16 @@ import java.util.TreeMap;
  */
 final class SealedStreams {
   private final StreamHub hub;
+  private final Tracer tracer;
   private final DecidedLog decided;
   private final GroupTimeline timeline;
   private final Publication epochPublication;
   private final SortedMap<Long, Publication> publicationsByEpoch = new TreeMap<>();
   private long publishedEndTick;
 
-  SealedStreams(StreamHub hub, DecidedLog decided, GroupTimeline timeline) {
+  SealedStreams(StreamHub hub, Tracer tracer, DecidedLog decided, GroupTimeline timeline) {
     this.hub = hub;
+    this.tracer = tracer;
     this.decided = decided;
     this.timeline = timeline;
     epochPublication = hub.publish(new int[] {timeline.getPlan().groupId()}, new EpochSource());
@@ -58,6 +62,8 @@ final class SealedStreams {
       return false;
     }
     long firstEpoch = decided.getEpochAt(Math.min(publishedEndTick, endTick - 1)).number();
+    tracer.recordRange(
+        EventKind.SEALED, timeline.getPlan().groupId(), publishedEndTick, endTick, Tracer.NO_PEER);
     publishedEndTick = endTick;
     publicationsByEpoch
         .subMap(firstEpoch, decided.getEpochAt(endTick - 1).number() + 1)

@@ -2,6 +2,7 @@ package io.bumpless.runtime.host;
 
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.PathCounter;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.cluster.Cluster;
@@ -9,6 +10,7 @@ import io.bumpless.runtime.cluster.ClusterFileWatcher;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
+import io.bumpless.runtime.trace.Tracer;
 import io.bumpless.runtime.transport.NettyTransport;
 import io.bumpless.runtime.transport.TransportThreads;
 import java.io.IOException;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs one {@link Role} on real threads, sockets and files. */
 public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Holds over a second of the events of a gateway with 2,000 substations at 20 Hz. */
+  private static final int TRACE_CAPACITY = 1 << 17;
 
   private final HostThreads threads;
   private volatile @Nullable Role startedRole;
@@ -51,9 +56,18 @@ public final class RoleHost implements Executor, AutoCloseable {
     transport =
         new NettyTransport(
             cluster, credential, random.nextLong(), transportThreads, this::deliverMessage);
+    SystemClock clock = new SystemClock();
+    Tracer tracer = new Tracer(clock, credential.identity().kind().isNode() ? TRACE_CAPACITY : 1);
     environment =
         new Environment(
-            credential.identity().name(), new SystemClock(), roleLoop, transport, storage, random);
+            credential.identity().name(),
+            clock,
+            roleLoop,
+            transport,
+            storage,
+            random,
+            PathCounter.NONE,
+            tracer);
   }
 
   /** Creates the host of the node that {@code credential} names, and locks its data directory. */

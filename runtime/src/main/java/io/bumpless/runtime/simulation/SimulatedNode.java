@@ -1,17 +1,24 @@
 package io.bumpless.runtime.simulation;
 
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.trace.Tracer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A machine of a {@link Simulation}: its disk and clock, and the process that runs its role. */
 public final class SimulatedNode {
+  private static final int TRACE_CAPACITY = 1 << 12;
+
   private final Simulation simulation;
   private final String name;
   private final Function<Environment, ? extends Role> roleFactory;
   private MemoryStorage storage = new MemoryStorage();
   private @Nullable SimulatedProcess process;
+  private @Nullable Tracer tracer;
   private long clockOffsetUs;
   private double stepTimeFactor;
   private long turnNs = 50_000;
@@ -109,6 +116,16 @@ public final class SimulatedNode {
    */
   public void setTurnNs(long turnNs) {
     this.turnNs = turnNs;
+  }
+
+  /** Returns the trace of the newest process. */
+  public Tracer getTracer() {
+    return requireNonNull(tracer, name + " has never been started");
+  }
+
+  Tracer createTracer(Clock clock) {
+    tracer = new Tracer(clock, TRACE_CAPACITY);
+    return tracer;
   }
 
   long getTurnNs() {

@@ -53,7 +53,8 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
             this,
             node.getStorage(),
             random.split(),
-            simulation::countPath);
+            simulation::countPath,
+            node.createTracer(this));
     runOnEventLoop(
         () -> {
           role = roleFactory.apply(environment);

@@ -5,6 +5,8 @@ import io.bumpless.protocol.FormatVersions;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -26,6 +28,7 @@ public final class AssignmentStore<T> {
   private record Versioned(long version, byte[] assignment) {}
 
   private final Scheduler scheduler;
+  private final Tracer tracer;
   private final AtomicFile file;
   private final Decoder<T> decoder;
   private final Consumer<T> onAssignment;
@@ -34,6 +37,7 @@ public final class AssignmentStore<T> {
 
   public AssignmentStore(Environment environment, Decoder<T> decoder, Consumer<T> onAssignment) {
     this.scheduler = environment.scheduler();
+    this.tracer = environment.tracer();
     this.file = createFile(environment.storage());
     this.decoder = decoder;
     this.onAssignment = onAssignment;
@@ -67,6 +71,7 @@ public final class AssignmentStore<T> {
   public void receive(long version, byte[] assignment) {
     if (version > receivedVersion) {
       receivedVersion = version;
+      tracer.recordEvent(EventKind.ASSIGNMENT_RECEIVED, assignment.length, version);
       scheduler.submit(
           Scheduler.Lane.CONTROL,
           () -> {
@@ -84,5 +89,6 @@ public final class AssignmentStore<T> {
   private void apply(long version, T decoded) {
     appliedVersion = version;
     onAssignment.accept(decoded);
+    tracer.recordEvent(EventKind.ASSIGNMENT_APPLIED, 0, version);
   }
 }

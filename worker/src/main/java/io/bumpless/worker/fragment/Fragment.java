@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
@@ -49,6 +51,7 @@ public final class Fragment extends Job {
   private @Nullable FragmentOutputs outputs;
   private long nextTick;
   private long endTick;
+  private long readyEndTick;
   private long maxLiveBacklogTicks;
   private long lastCheckedTick;
   private boolean isLive;
@@ -220,6 +223,7 @@ public final class Fragment extends Job {
     for (Replica replica : replicas) {
       replica.startTick();
     }
+    traceEvent(EventKind.FRAGMENT_STARTED, nextTick, nextTick + 1);
     host.handleTickStart();
     return true;
   }
@@ -292,6 +296,7 @@ public final class Fragment extends Job {
   }
 
   private void publishFrame(Frame frame) {
+    traceEvent(EventKind.FRAGMENT_FINISHED, nextTick, frame.getEndTick());
     if (recorder != null) {
       recorder.recordSteps(requireNonNull(program), isLive);
     }
@@ -361,9 +366,20 @@ public final class Fragment extends Job {
     if (recorder != null && replicas[0].getNextTick() >= nextTick) {
       recorder.recordInputs(nextTick, replicas[0].getPlan().cutTick());
     }
-    if (getBacklogTicks() > 0) {
+    long backlogTicks = getBacklogTicks();
+    if (backlogTicks > 0) {
+      traceEvent(
+          EventKind.FRAGMENT_READY, Math.max(nextTick, readyEndTick), nextTick + backlogTicks);
+      readyEndTick = nextTick + backlogTicks;
       services.jobs().scheduleJob(this);
     }
+  }
+
+  private void traceEvent(EventKind kind, long fromTick, long toTick) {
+    services
+        .environment()
+        .tracer()
+        .recordRange(kind, replicas[0].getStreamId(), fromTick, toTick, Tracer.NO_PEER);
   }
 
   /** Each step must run the revision that belongs to the epoch of its inputs. */

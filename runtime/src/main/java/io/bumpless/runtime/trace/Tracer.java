@@ -1,0 +1,106 @@
+package io.bumpless.runtime.trace;
+
+import io.bumpless.runtime.Clock;
+import java.util.Arrays;
+
+/**
+ * A ring buffer of the times at which ticks passed each phase on this node. Recording reads the
+ * monotonic clock once, and neither allocates nor blocks. Only the event loop may record.
+ */
+public final class Tracer {
+  /** The peer of an event that has none. */
+  public static final String NO_PEER = "";
+
+  /** A longer range of ticks is a recovery, and only its newest ticks can be in time. */
+  private static final int MAX_RANGE_TICKS = 8;
+
+  private static final EventKind[] KINDS = EventKind.values();
+
+  /** Takes events in the order in which they were recorded. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visitEvent(EventKind kind, int id, long tick, String peer, long monotonicNs);
+  }
+
+  private final Clock clock;
+  private final int slotMask;
+  private final byte[] kinds;
+  private final int[] ids;
+  private final long[] ticks;
+  private final String[] peers;
+  private final long[] timesNs;
+  private long endIndex;
+
+  /** The events before this index may have been read, so they no longer change. */
+  private long publishedEndIndex;
+
+  /** Creates a buffer of the newest {@code capacity} events, which must be a power of two. */
+  public Tracer(Clock clock, int capacity) {
+    if (Integer.bitCount(capacity) != 1) {
+      throw new IllegalArgumentException("capacity=" + capacity + " is not a power of two");
+    }
+    this.clock = clock;
+    slotMask = capacity - 1;
+    kinds = new byte[capacity];
+    ids = new int[capacity];
+    ticks = new long[capacity];
+    peers = new String[capacity];
+    timesNs = new long[capacity];
+    Arrays.fill(peers, NO_PEER);
+  }
+
+  public void recordEvent(EventKind kind, int id, long tick) {
+    recordEvent(kind, id, tick, NO_PEER);
+  }
+
+  public void recordEvent(EventKind kind, int id, long tick, String peer) {
+    int slot = (int) endIndex++ & slotMask;
+    kinds[slot] = (byte) kind.ordinal();
+    ids[slot] = id;
+    ticks[slot] = tick;
+    peers[slot] = peer;
+    timesNs[slot] = clock.getMonotonicNs();
+  }
+
+  /** Records one event for each of the newest ticks in [{@code firstTick}, {@code endTick}). */
+  public void recordRange(EventKind kind, int id, long firstTick, long endTick, String peer) {
+    for (long tick = Math.max(firstTick, endTick - MAX_RANGE_TICKS); tick < endTick; tick++) {
+      recordEvent(kind, id, tick, peer);
+    }
+  }
+
+  /** Records an event, in place of the previous one if that has the same kind, id and tick. */
+  public void recordLatest(EventKind kind, int id, long tick, String peer) {
+    int slot = (int) (endIndex - 1) & slotMask;
+    if (endIndex > publishedEndIndex
+        && kinds[slot] == kind.ordinal()
+        && ids[slot] == id
+        && ticks[slot] == tick) {
+      endIndex--;
+    }
+    recordEvent(kind, id, tick, peer);
+  }
+
+  /** Returns the index of the oldest event that has not been overwritten. */
+  public long getFirstIndex() {
+    return Math.max(0, endIndex - kinds.length);
+  }
+
+  /** Makes all recorded events immutable, and returns the index after the last one. */
+  public long publishEvents() {
+    publishedEndIndex = endIndex;
+    return endIndex;
+  }
+
+  /**
+   * Passes the published events in [{@code fromIndex}, {@code toIndex}) to {@code visitor}. A lane
+   * may call it; its result is valid if {@link #getFirstIndex} is still at most {@code fromIndex}
+   * afterwards.
+   */
+  public void readEvents(long fromIndex, long toIndex, Visitor visitor) {
+    for (long index = fromIndex; index < toIndex; index++) {
+      int slot = (int) index & slotMask;
+      visitor.visitEvent(KINDS[kinds[slot]], ids[slot], ticks[slot], peers[slot], timesNs[slot]);
+    }
+  }
+}
