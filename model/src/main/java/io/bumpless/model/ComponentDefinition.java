@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param delayedInputs components, read at the previous tick
  * @param wcetUs declared worst-case execution time of one step
  * @param params scalar values as text, and lists or maps as JSON text
+ * @param semanticsVersion the {@link SemanticsVersion} under which the component runs
  */
 public record ComponentDefinition(
     String name,
@@ -25,7 +26,8 @@ public record ComponentDefinition(
     long wcetUs,
     SortedMap<String, String> params,
     FailedInputPolicy onFailedInput,
-    boolean stepWhenAbsent) {
+    boolean stepWhenAbsent,
+    @Since(4) int semanticsVersion) {
 
   /** What a component does at a tick for which one of its inputs failed. */
   public enum FailedInputPolicy {
@@ -33,6 +35,47 @@ public record ComponentDefinition(
     FAIL,
     /** Treats that input as absent. */
     ABSENT
+  }
+
+  /** Creates a definition with the current semantics. */
+  public ComponentDefinition(
+      String name,
+      String type,
+      @Nullable String artifactSha256,
+      String version,
+      List<String> inputs,
+      List<String> delayedInputs,
+      long wcetUs,
+      SortedMap<String, String> params,
+      FailedInputPolicy onFailedInput,
+      boolean stepWhenAbsent) {
+    this(
+        name,
+        type,
+        artifactSha256,
+        version,
+        inputs,
+        delayedInputs,
+        wcetUs,
+        params,
+        onFailedInput,
+        stepWhenAbsent,
+        SemanticsVersion.CURRENT);
+  }
+
+  public ComponentDefinition withSemanticsVersion(int newSemanticsVersion) {
+    return new ComponentDefinition(
+        name,
+        type,
+        artifactSha256,
+        version,
+        inputs,
+        delayedInputs,
+        wcetUs,
+        params,
+        onFailedInput,
+        stepWhenAbsent,
+        newSemanticsVersion);
   }
 
   public ComponentDefinition withArtifact(String sha256) {
@@ -46,7 +89,8 @@ public record ComponentDefinition(
         wcetUs,
         params,
         onFailedInput,
-        stepWhenAbsent);
+        stepWhenAbsent,
+        semanticsVersion);
   }
 
   public ComponentDefinition withInputsOf(ComponentDefinition source) {
@@ -60,7 +104,8 @@ public record ComponentDefinition(
         wcetUs,
         params,
         onFailedInput,
-        stepWhenAbsent);
+        stepWhenAbsent,
+        semanticsVersion);
   }
 
   public ComponentDefinition withParams(SortedMap<String, String> newParams) {
@@ -74,6 +119,7 @@ public record ComponentDefinition(
         wcetUs,
         newParams,
         onFailedInput,
-        stepWhenAbsent);
+        stepWhenAbsent,
+        semanticsVersion);
   }
 }

@@ -12,6 +12,11 @@ public record ComponentSpec(ComponentDefinition definition, int replicas, List<S
     return definition.name();
   }
 
+  ComponentSpec withCurrentSemantics() {
+    return new ComponentSpec(
+        definition.withSemanticsVersion(SemanticsVersion.CURRENT), replicas, nodes);
+  }
+
   public boolean hasSamePlacement(ComponentSpec other) {
     return replicas == other.replicas && nodes.equals(other.nodes);
   }

@@ -30,6 +30,10 @@ public final class Provenance {
     appendFields(text, definition.delayedInputs());
     appendFields(text, definition.params().keySet());
     appendFields(text, definition.params().values());
+    // Stored results have the identities of definitions without this field.
+    if (definition.semanticsVersion() != SemanticsVersion.INITIAL) {
+      text.append(definition.semanticsVersion());
+    }
     String sha256 = Sha256.computeHex(text.toString().getBytes(StandardCharsets.UTF_8));
     return HexFormat.fromHexDigitsToLong(sha256, 0, 2 * Long.BYTES);
   }

@@ -38,6 +38,7 @@ class ProvenanceTest {
             5,
             new TreeMap<>(params),
             ComponentDefinition.FailedInputPolicy.FAIL,
-            false));
+            false,
+            SemanticsVersion.INITIAL));
   }
 }

@@ -11,6 +11,14 @@ public interface Setup {
 
   String getVersion();
 
+  /**
+   * Returns the version of the runtime's semantics under which this definition was applied: 0 for
+   * release 0.1.0, and 1 for 0.2.0. A built-in type enables each correction from one version on, so
+   * that a replay computes the outputs that were delivered. The code of a JAR is pinned by its
+   * hash, and has no use for it.
+   */
+  int getSemanticsVersion();
+
   /** Returns the parameters. One that {@link ComponentType#create} does not read is refused. */
   Parameters getParameters();
 

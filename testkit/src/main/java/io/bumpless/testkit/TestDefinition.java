@@ -3,6 +3,7 @@ package io.bumpless.testkit;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.SemanticsVersion;
 import io.bumpless.sdk.ComponentType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ public final class TestDefinition {
   private List<String> delayedInputs = List.of();
   private long wcetUs = 1000;
   private boolean stepWhenAbsent;
+  private int semanticsVersion = SemanticsVersion.CURRENT;
 
   private TestDefinition(String typeName, Function<ComponentDefinition, Instance> loader) {
     this.typeName = typeName;
@@ -78,6 +80,12 @@ public final class TestDefinition {
     return this;
   }
 
+  /** Runs the component as an earlier release did; the default is the current semantics. */
+  public TestDefinition setSemanticsVersion(int semanticsVersion) {
+    this.semanticsVersion = semanticsVersion;
+    return this;
+  }
+
   /** Sets a parameter to the text of {@code value}. */
   public TestDefinition setParameter(String parameterName, Object value) {
     parameters.put(parameterName, value.toString());
@@ -96,6 +104,7 @@ public final class TestDefinition {
             wcetUs,
             new TreeMap<>(parameters),
             ComponentDefinition.FailedInputPolicy.FAIL,
-            stepWhenAbsent));
+            stepWhenAbsent,
+            semanticsVersion));
   }
 }

@@ -121,6 +121,11 @@ final class Declarations implements Setup {
   }
 
   @Override
+  public int getSemanticsVersion() {
+    return definition.semanticsVersion();
+  }
+
+  @Override
   public Parameters getParameters() {
     return parameters;
   }

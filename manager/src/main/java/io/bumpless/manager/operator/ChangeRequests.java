@@ -35,7 +35,7 @@ final class ChangeRequests {
 
   CompletableFuture<ChangePreview> previewChange(String user, ChangeRequest request) {
     RequestChecks.checkUniqueNames(request);
-    ChangeRequest edits = request.withoutUneditedEntries();
+    ChangeRequest edits = request.withCurrentSemantics().withoutUneditedEntries();
     return requests.runRequest(
         _ -> {
           CompletableFuture<ChangePreview> preview = new CompletableFuture<>();
@@ -51,7 +51,7 @@ final class ChangeRequests {
   CompletableFuture<ChangeStatus> submitChange(String user, ChangeRequest request) {
     RequestChecks.checkId(request.id());
     RequestChecks.checkUniqueNames(request);
-    ChangeRequest edits = request.withoutUneditedEntries();
+    ChangeRequest edits = request.withCurrentSemantics().withoutUneditedEntries();
     CompletableFuture<StoredChange> result =
         requests.runRequest(
             context ->

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * field or its whole entry is absent.
  *
  * @param name the component or substation; empty for a field of the network itself
- * @param field a key of the network file, or {@code params.KEY}
+ * @param field a key of the network file, {@code params.KEY} or {@code semantics_version}
  */
 public record FieldEdit(
     Kind kind, String name, String field, @Nullable String before, @Nullable String after) {
@@ -46,6 +46,14 @@ public record FieldEdit(
       edits.addAll(
           compareFields(
               Kind.COMPONENT, edit.name(), getFields(edit.before()), getFields(edit.after())));
+      if (edit.before() != null && edit.after() != null) {
+        edits.addAll(
+            compareFields(
+                Kind.COMPONENT,
+                edit.name(),
+                getAssignedFields(edit.before()),
+                getAssignedFields(edit.after())));
+      }
     }
     return edits;
   }
@@ -115,6 +123,11 @@ public record FieldEdit(
       definition.params().forEach((key, value) -> fields.put("params." + key, value));
     }
     return fields;
+  }
+
+  /** Returns the fields that the managers assign, which no addition or removal lists. */
+  private static Map<String, String> getAssignedFields(ComponentSpec component) {
+    return Map.of("semantics_version", Integer.toString(component.definition().semanticsVersion()));
   }
 
   private static void putList(Map<String, String> fields, String field, List<String> names) {

@@ -61,7 +61,8 @@ public final class FormatTwoReversal {
             definition.wcetUs(),
             definition.params(),
             definition.onFailedInput(),
-            definition.stepWhenAbsent()),
+            definition.stepWhenAbsent(),
+            definition.semanticsVersion()),
         spec.replicas(),
         spec.nodes());
   }

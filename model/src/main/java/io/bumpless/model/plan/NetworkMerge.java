@@ -94,17 +94,19 @@ public final class NetworkMerge {
   /** Returns a conflict for each field, or one for a whole entry that either side removes. */
   public static List<Conflict> findConflicts(NetworkDiff edits, Network running) {
     Set<String> names = edits.collectNames();
+    // No user has edited the semantics version, so it conflicts with nothing.
     NetworkDiff drift =
         NetworkDiff.compute(
-            edits.createOldEntries(),
+            edits.createOldEntries().withCurrentSemantics(),
             new Network(
-                running.timing(),
-                running.substations().stream()
-                    .filter(entry -> names.contains(entry.name()))
-                    .toList(),
-                running.components().stream()
-                    .filter(entry -> names.contains(entry.name()))
-                    .toList()));
+                    running.timing(),
+                    running.substations().stream()
+                        .filter(entry -> names.contains(entry.name()))
+                        .toList(),
+                    running.components().stream()
+                        .filter(entry -> names.contains(entry.name()))
+                        .toList())
+                .withCurrentSemantics());
     Map<String, List<FieldEdit>> driftByEntry = new HashMap<>();
     for (FieldEdit edit : FieldEdit.listAll(drift)) {
       driftByEntry.computeIfAbsent(edit.formatEntry(), _ -> new ArrayList<>()).add(edit);
@@ -180,7 +182,7 @@ public final class NetworkMerge {
   private static ComponentSpec mergeComponent(
       Versions<ComponentSpec> spec, Function<Versions<List<String>>, List<String>> inputMerger) {
     Versions<ComponentDefinition> definition = spec.selectField(ComponentSpec::definition);
-    return new ComponentSpec(
+    ComponentDefinition merged =
         new ComponentDefinition(
             spec.edited().name(),
             definition.mergeField(ComponentDefinition::type),
@@ -191,7 +193,12 @@ public final class NetworkMerge {
             definition.mergeField(ComponentDefinition::wcetUs),
             mergeParams(definition.selectField(ComponentDefinition::params)),
             definition.mergeField(ComponentDefinition::onFailedInput),
-            definition.mergeField(ComponentDefinition::stepWhenAbsent)),
+            definition.mergeField(ComponentDefinition::stepWhenAbsent),
+            definition.mergeField(ComponentDefinition::semanticsVersion));
+    // A component that is redefined anyway gets the corrections of the request's release.
+    int newestVersion = Math.max(merged.semanticsVersion(), definition.edited().semanticsVersion());
+    return new ComponentSpec(
+        merged.equals(definition.running()) ? merged : merged.withSemanticsVersion(newestVersion),
         spec.mergeField(ComponentSpec::replicas),
         spec.mergeField(ComponentSpec::nodes));
   }

@@ -36,7 +36,8 @@ record Reversal<T>(T before, T after, T current) {
             definition.chooseSource(ComponentDefinition::wcetUs).wcetUs(),
             revertParams(definition.selectField(ComponentDefinition::params)),
             definition.chooseSource(ComponentDefinition::onFailedInput).onFailedInput(),
-            definition.chooseSource(ComponentDefinition::stepWhenAbsent).stepWhenAbsent()),
+            definition.chooseSource(ComponentDefinition::stepWhenAbsent).stepWhenAbsent(),
+            definition.chooseSource(ComponentDefinition::semanticsVersion).semanticsVersion()),
         placement.replicas(),
         placement.nodes());
   }

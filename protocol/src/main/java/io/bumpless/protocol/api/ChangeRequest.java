@@ -130,6 +130,12 @@ public record ChangeRequest(
         });
   }
 
+  /** Returns this request as the managers log it, whichever semantics the client has named. */
+  public ChangeRequest withCurrentSemantics() {
+    return withNetworks(
+        base == null ? null : base.withCurrentSemantics(), network.withCurrentSemantics());
+  }
+
   public ChangeRequest withBaseEpoch(@Nullable Long newBaseEpoch) {
     return copyWith(copy -> copy.baseEpoch = newBaseEpoch);
   }

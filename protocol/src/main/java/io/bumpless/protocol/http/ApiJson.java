@@ -41,6 +41,7 @@ public final class ApiJson {
           "restoreState",
           "importedStates",
           "saveState",
+          "semanticsVersion",
           "sourceSha256");
 
   private static final JsonMapper RESPONSE_MAPPER =
