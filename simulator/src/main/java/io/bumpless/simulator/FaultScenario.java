@@ -2,6 +2,7 @@ package io.bumpless.simulator;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayCommand;
 import java.time.Duration;
@@ -27,6 +28,7 @@ final class FaultScenario {
   private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
   private final Testbed testbed;
+  private final Disturbance disturbance;
   private final SimulatedOperator operator;
   private final RandomGenerator random;
   private final NetworkGenerator generator;
@@ -34,8 +36,9 @@ final class FaultScenario {
   private final SavedStateMonitor savedStates = new SavedStateMonitor();
   private Set<String> componentNames = Set.of();
 
-  FaultScenario(Testbed testbed, int minReplicas) {
+  FaultScenario(Testbed testbed, Disturbance disturbance, int minReplicas) {
     this.testbed = testbed;
+    this.disturbance = disturbance;
     operator = testbed.operator;
     random = testbed.simulation.splitRandom();
     generator =
@@ -59,8 +62,8 @@ final class FaultScenario {
     runRounds(() -> injectFaultIfSafe(Fault.DISK_LOSSES));
     long outageTick = testbed.getCurrentTick();
     faults.crashAllNodes();
-    checkRecovery(
-        outageTick - NetworkGenerator.TIMING.countTicks(NetworkGenerator.TIMING.deadlineUs()));
+    Timing timing = testbed.feed.getTiming();
+    checkRecovery(outageTick - timing.countTicks(timing.deadlineUs()));
   }
 
   void runWrongMemory(boolean hasOtherFaults) {
@@ -144,6 +147,8 @@ final class FaultScenario {
 
   private void runRounds(Runnable injectFaults) {
     applyValidChange();
+    Runnable stopDisturbance =
+        disturbance.startOn(testbed.simulation, testbed.cluster.getTopology());
     for (int round = 0; round < ROUND_COUNT; round++) {
       if (round == 0 || random.nextInt(50) == 0) {
         faults.copyDisks();
@@ -154,6 +159,7 @@ final class FaultScenario {
       testbed.simulation.runFor(ROUND);
       injectFaults.run();
     }
+    stopDisturbance.run();
   }
 
   private void injectFaultIfSafe(List<Fault> candidates) {
@@ -163,8 +169,12 @@ final class FaultScenario {
     }
   }
 
-  /** Cycles may be missed only from {@code firstExemptTick} until the end of the recovery time. */
-  private void checkRecovery(long firstExemptTick) {
+  /**
+   * Cycles may be missed only until the end of the recovery time: from {@code firstFaultyTick} on,
+   * or from the start under a disturbance.
+   */
+  private void checkRecovery(long firstFaultyTick) {
+    long firstExemptTick = disturbance.equals(Disturbance.NONE) ? firstFaultyTick : 0;
     testbed.waitUntil(() -> faults.isHealedFor(Duration.ZERO), () -> "a fault has not ended");
     testbed.simulation.runFor(RECOVERY_TIME);
     long recoveredTick = testbed.getCurrentTick();

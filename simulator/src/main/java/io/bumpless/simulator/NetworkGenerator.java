@@ -82,7 +82,7 @@ final class NetworkGenerator {
                   chooseNeighbours(name, componentNames, 1).getFirst(),
                   "g" + getGroup(name)));
     }
-    return new Network(TIMING, substations, components);
+    return new Network(current.timing(), substations, components);
   }
 
   /** Returns {@code current} with random edits of one group's entries. It is usually valid. */
@@ -112,7 +112,7 @@ final class NetworkGenerator {
         index,
         placement.placeComponent(
             createDefinition(old.name(), old.inputs(), old.delayedInputs(), params)));
-    return new Network(TIMING, network.substations(), components);
+    return new Network(network.timing(), network.substations(), components);
   }
 
   private List<String> chooseNames(String prefix, int maxCount, Set<String> oldNames) {

@@ -45,14 +45,20 @@ enum Scenario {
     return BY_LAST_DIGIT.get(Math.floorMod(seed, BY_LAST_DIGIT.size()));
   }
 
-  void runOn(Testbed testbed) {
+  /** Returns true if the scenario has its own network, and runs without a {@link Disturbance}. */
+  boolean hasFixedNetwork() {
+    return this == DEFECTIVE_VERSION || this == OVERLOAD;
+  }
+
+  void runOn(Testbed testbed, Disturbance disturbance) {
     switch (this) {
-      case NO_FAULT -> new FaultScenario(testbed, 1).runWithoutFaults();
-      case SINGLE_FAULTS -> new FaultScenario(testbed, 2).runSingleFaults();
-      case DISK_LOSSES -> new FaultScenario(testbed, 2).runDiskLosses();
-      case WRONG_MEMORY -> new FaultScenario(testbed, 3).runWrongMemory(false);
-      case WRONG_MEMORY_AND_FAULTS -> new FaultScenario(testbed, 3).runWrongMemory(true);
-      case MULTIPLE_FAULTS -> new FaultScenario(testbed, 1).runMultipleFaults();
+      case NO_FAULT -> new FaultScenario(testbed, disturbance, 1).runWithoutFaults();
+      case SINGLE_FAULTS -> new FaultScenario(testbed, disturbance, 2).runSingleFaults();
+      case DISK_LOSSES -> new FaultScenario(testbed, disturbance, 2).runDiskLosses();
+      case WRONG_MEMORY -> new FaultScenario(testbed, disturbance, 3).runWrongMemory(false);
+      case WRONG_MEMORY_AND_FAULTS ->
+          new FaultScenario(testbed, disturbance, 3).runWrongMemory(true);
+      case MULTIPLE_FAULTS -> new FaultScenario(testbed, disturbance, 1).runMultipleFaults();
       case DEFECTIVE_VERSION -> new DefectScenario(testbed).run();
       case OVERLOAD -> new OverloadScenario(testbed).run();
     }

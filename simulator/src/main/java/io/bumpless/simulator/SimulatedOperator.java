@@ -51,7 +51,7 @@ final class SimulatedOperator {
   private final Map<String, ChangeTracker> trackersById = new LinkedHashMap<>();
   private final List<AppliedChange> appliedInBatch = new ArrayList<>();
   private final List<ChangeRequest> conflictingInBatch = new ArrayList<>();
-  private Network running = new Network(NetworkGenerator.TIMING, List.of(), List.of());
+  private Network running;
   private @Nullable RolloutTracker rollout;
   private @Nullable Network completedRolloutNetwork;
   private String lastBatchDescription = "";
@@ -64,6 +64,7 @@ final class SimulatedOperator {
     this.feed = feed;
     this.log = log;
     random = simulation.splitRandom();
+    running = new Network(feed.getTiming(), List.of(), List.of());
     coverage = new ChangeCoverage(log);
   }
 

@@ -35,19 +35,24 @@ public final class SimulationRun {
   /** Runs {@code seed}, with the virtual time in each line of the process's log. */
   static Result replaySeed(long seed) {
     Simulation simulation = new Simulation(seed);
-    System.setErr(new PrefixedLog(simulation));
+    System.setErr(new PrefixedLog(simulation, RunConditions.selectBySeed(seed).timing()));
     return runSeed(seed, simulation);
   }
 
   private static Result runSeed(long seed, Simulation simulation) {
-    Testbed testbed = new Testbed(simulation, chooseTopology(simulation.splitRandom()));
+    RunConditions conditions = RunConditions.selectBySeed(seed);
+    Testbed testbed =
+        new Testbed(simulation, chooseTopology(simulation.splitRandom()), conditions.timing());
     Scenario scenario = Scenario.selectBySeed(seed);
-    testbed.log.addEvent(scenario + " on " + testbed.cluster.getTopology());
-    scenario.runOn(testbed);
+    testbed.log.addEvent(
+        scenario + " under " + conditions + " on " + testbed.cluster.getTopology());
+    scenario.runOn(testbed, conditions.disturbance());
+    String label =
+        scenario + (conditions.disturbance().equals(Disturbance.NONE) ? "" : " and stalls");
     for (CycleResult result : testbed.feed.getResults().values()) {
       if (result.input() != InputAnswer.UNSENT) {
         String outcome = SubstationFeed.isMissed(result) ? "missed" : "on time";
-        testbed.log.incrementCounter("cycle " + outcome + " with " + scenario);
+        testbed.log.incrementCounter("cycle " + outcome + " with " + label);
       }
     }
     testbed.cluster.reportCounters(testbed.log);

@@ -1,11 +1,15 @@
 package io.bumpless.simulator;
 
+import java.util.Arrays;
+import picocli.CommandLine;
+
 /** The command line of the simulator. */
 public final class SimulatorMain {
   private static final String USAGE =
       """
       usage: scripts/simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]]
-             scripts/simulate --machines MACHINE_COUNT...    (10 to 9999)""";
+             scripts/simulate --machines MACHINE_COUNT...    (10 to 9999)
+             scripts/simulate --latency NETWORK [OPTION...]""";
 
   private SimulatorMain() {}
 
@@ -20,6 +24,10 @@ public final class SimulatorMain {
       for (int index = 1; index < arguments.length; index++) {
         System.out.println(ScaleRun.runCluster(Integer.parseInt(arguments[index])).formatReport());
       }
+    } else if (commandLine.startsWith("--latency")) {
+      System.exit(
+          new CommandLine(new LatencyCommand())
+              .execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
     } else if (commandLine.matches("\\d{1,18}( [1-9]\\d{0,8}( [1-9]\\d{0,2})?)?")) {
       SeedRange range =
           new SeedRange(

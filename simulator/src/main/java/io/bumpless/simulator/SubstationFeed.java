@@ -9,6 +9,7 @@ import io.bumpless.client.substation.SensorInput;
 import io.bumpless.client.substation.SubstationListener;
 import io.bumpless.client.substation.SubstationOptions;
 import io.bumpless.client.substation.SubstationRole;
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
@@ -24,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays the substations through the production client, and records what they send and receive. */
 final class SubstationFeed implements SubstationListener {
-  private static final double DROP_PROBABILITY = 0.03;
-
   record CycleId(String substation, long tick) {}
 
   private final Simulation simulation;
+  private final Timing timing;
   private final RandomGenerator random;
   private final SimulatedNode node;
   private final Map<CycleId, byte[]> sentPayloads = new LinkedHashMap<>();
@@ -39,26 +39,41 @@ final class SubstationFeed implements SubstationListener {
 
   private @Nullable SubstationRole role;
   private List<String> substations = List.of();
+  private double dropProbability = 0.03;
   private long lastTick;
 
   SubstationFeed(Simulation simulation, List<String> gateways) {
+    this(simulation, gateways, TIMING);
+  }
+
+  SubstationFeed(Simulation simulation, List<String> gateways, Timing timing) {
     this.simulation = simulation;
+    this.timing = timing;
     random = simulation.splitRandom();
     node =
         simulation.addNode(
             "client",
             environment -> {
-              role = new SubstationRole(environment, new SubstationOptions(gateways, TIMING), this);
+              role = new SubstationRole(environment, new SubstationOptions(gateways, timing), this);
               return role;
             });
     node.start();
-    scheduleTick(TIMING.getTickAt(simulation.getUnixUs()) + 1);
+    scheduleTick(timing.getTickAt(simulation.getUnixUs()) + 1);
   }
 
   /** Feeds exactly {@code substations} from now on, each once the client has located it. */
   void setSubstations(List<String> substations) {
     this.substations = substations;
     unregisteredSubstations.addAll(substations);
+  }
+
+  /** Sets the share of inputs that are not sent. */
+  void setDropProbability(double dropProbability) {
+    this.dropProbability = dropProbability;
+  }
+
+  Timing getTiming() {
+    return timing;
   }
 
   Map<CycleId, byte[]> getSentPayloads() {
@@ -74,11 +89,16 @@ final class SubstationFeed implements SubstationListener {
     return lastTick;
   }
 
-  /** A command is rightly absent when the inputs that it depends on were not sent. */
+  /** Judges {@code result} by the deadline of {@link NetworkGenerator#TIMING}. */
   static boolean isMissed(CycleResult result) {
+    return isMissed(result, TIMING);
+  }
+
+  /** A command is rightly absent when the inputs that it depends on were not sent. */
+  static boolean isMissed(CycleResult result, Timing timing) {
     return result.input() != InputAnswer.UNSENT
         && (result.input() != InputAnswer.ACCEPTED
-            || (result.command() != null && result.command().receivedUs() > TIMING.deadlineUs()));
+            || (result.command() != null && result.command().receivedUs() > timing.deadlineUs()));
   }
 
   /** Stops sending, and runs the simulation until every sent cycle has its result. */
@@ -116,7 +136,7 @@ final class SubstationFeed implements SubstationListener {
   }
 
   private void scheduleTick(long tick) {
-    long delayUs = TIMING.getStartUs(tick) - simulation.getUnixUs();
+    long delayUs = timing.getStartUs(tick) - simulation.getUnixUs();
     simulation.schedule(
         1000 * delayUs,
         () -> {
@@ -128,7 +148,7 @@ final class SubstationFeed implements SubstationListener {
   private void sendInputs(long tick) {
     SubstationRole client = requireNonNull(role);
     for (String substation : substations) {
-      if (client.isLocated(substation) && random.nextDouble() >= DROP_PROBABILITY) {
+      if (client.isLocated(substation) && random.nextDouble() >= dropProbability) {
         byte[] payload = new byte[random.nextInt(1, 40)];
         random.nextBytes(payload);
         sentPayloads.put(new CycleId(substation, tick), payload);

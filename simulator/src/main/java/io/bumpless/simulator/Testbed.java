@@ -3,6 +3,7 @@ package io.bumpless.simulator;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
@@ -30,15 +31,24 @@ final class Testbed {
   final SimulatedOperator operator;
 
   Testbed(Simulation simulation, Topology topology) {
-    this(simulation, topology, SimulatedCluster.MANAGER_SETTINGS);
+    this(simulation, topology, NetworkGenerator.TIMING);
+  }
+
+  Testbed(Simulation simulation, Topology topology, Timing timing) {
+    this(simulation, topology, SimulatedCluster.MANAGER_SETTINGS, timing);
   }
 
   Testbed(Simulation simulation, Topology topology, ManagerSettings managerSettings) {
+    this(simulation, topology, managerSettings, NetworkGenerator.TIMING);
+  }
+
+  private Testbed(
+      Simulation simulation, Topology topology, ManagerSettings managerSettings, Timing timing) {
     this.simulation = simulation;
     log = new RunLog(simulation);
     simulation.getNetwork().addFilter(new SealingMonitor(simulation));
     cluster = new SimulatedCluster(simulation, topology, managerSettings);
-    feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY));
+    feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY), timing);
     operator = new SimulatedOperator(simulation, cluster, feed, log);
   }
 
@@ -47,7 +57,7 @@ final class Testbed {
   }
 
   long getCurrentTick() {
-    return NetworkGenerator.TIMING.getTickAt(simulation.getUnixUs());
+    return feed.getTiming().getTickAt(simulation.getUnixUs());
   }
 
   /** Repeats {@code call} on every manager until one answers. */
@@ -112,7 +122,10 @@ final class Testbed {
   /** Checks that {@code isCovered} accepts some cycles, and that none of them was missed. */
   void checkDeadlines(Predicate<CycleResult> isCovered) {
     List<CycleResult> covered = feed.getResults().values().stream().filter(isCovered).toList();
-    List<CycleResult> missed = covered.stream().filter(SubstationFeed::isMissed).toList();
+    List<CycleResult> missed =
+        covered.stream()
+            .filter(result -> SubstationFeed.isMissed(result, feed.getTiming()))
+            .toList();
     if (covered.isEmpty()) {
       throw new AssertionError("no progress: no cycle that must be on time has a result");
     }

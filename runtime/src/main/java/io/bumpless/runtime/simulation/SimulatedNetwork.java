@@ -2,6 +2,7 @@ package io.bumpless.runtime.simulation;
 
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
+import io.bumpless.runtime.Transport.TrafficClass;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries encoded messages between the nodes of a {@link Simulation}, with faults. */
 public final class SimulatedNetwork {
   private static final Codec<Message> CODEC = Codec.of(Message.class);
+  private static final int PACKET_PAYLOAD_BYTES = 1448;
 
   /** What happens to each message. Independent delays reorder messages. */
   public record Conditions(
@@ -29,6 +31,8 @@ public final class SimulatedNetwork {
     boolean acceptMessage(String sender, String receiver, Message message);
   }
 
+  private record ConnectionId(String sender, String receiver, TrafficClass trafficClass) {}
+
   private final Simulation simulation;
   private final SplittableRandom random;
   private final List<Filter> filters = new ArrayList<>();
@@ -36,9 +40,11 @@ public final class SimulatedNetwork {
   private final Map<String, Map<String, Long>> lastArrivalsNs = new HashMap<>();
   private final Map<String, Long> sendBytesPerSecond = new HashMap<>();
   private final Map<String, Long> sendEndsNs = new HashMap<>();
+  private final Map<ConnectionId, LossyConnection> lossyConnections = new HashMap<>();
   private final CRC32C trafficChecksum = new CRC32C();
   private Conditions conditions = Conditions.HEALTHY;
   private ToLongBiFunction<String, String> linkDelaysNs = (_, _) -> 0;
+  private double packetLossProbability;
 
   SimulatedNetwork(Simulation simulation, SplittableRandom random) {
     this.simulation = simulation;
@@ -58,6 +64,14 @@ public final class SimulatedNetwork {
   /** Adds a constant one-way delay, by sender and receiver, to that of the conditions. */
   public void setLinkDelaysNs(ToLongBiFunction<String, String> linkDelaysNs) {
     this.linkDelaysNs = linkDelaysNs;
+  }
+
+  /**
+   * Loses each packet between two nodes with {@code probability}. Unlike a loss of {@link
+   * Conditions}, that only delays the connection until TCP has retransmitted the packet.
+   */
+  public void setPacketLossProbability(double probability) {
+    packetLossProbability = probability;
   }
 
   /** Limits what {@code node} sends to other nodes. Its messages wait in one queue. */
@@ -89,6 +103,10 @@ public final class SimulatedNetwork {
   }
 
   public void sendMessage(String sender, String receiver, Message message) {
+    sendMessage(sender, receiver, TrafficClass.CYCLE, message);
+  }
+
+  void sendMessage(String sender, String receiver, TrafficClass trafficClass, Message message) {
     boolean isAccepted = true;
     for (int i = 0; i < filters.size(); i++) {
       isAccepted &= filters.get(i).acceptMessage(sender, receiver, message);
@@ -101,9 +119,10 @@ public final class SimulatedNetwork {
             : nodeConditions.getOrDefault(
                 sender, nodeConditions.getOrDefault(receiver, conditions));
     if (isAccepted && random.nextDouble() >= link.lossProbability()) {
-      scheduleArrival(sender, receiver, bytes, link);
+      ConnectionId connection = new ConnectionId(sender, receiver, trafficClass);
+      scheduleArrival(connection, bytes, link);
       if (random.nextDouble() < link.duplicateProbability()) {
-        scheduleArrival(sender, receiver, bytes, link);
+        scheduleArrival(connection, bytes, link);
       }
     }
   }
@@ -126,7 +145,9 @@ public final class SimulatedNetwork {
     return endNs;
   }
 
-  private void scheduleArrival(String sender, String receiver, byte[] bytes, Conditions link) {
+  private void scheduleArrival(ConnectionId connection, byte[] bytes, Conditions link) {
+    String sender = connection.sender();
+    String receiver = connection.receiver();
     long arrivalNs =
         reserveSendTimeNs(sender, receiver, bytes.length)
             + linkDelaysNs.applyAsLong(sender, receiver)
@@ -137,13 +158,22 @@ public final class SimulatedNetwork {
               .computeIfAbsent(sender, _ -> new HashMap<>())
               .merge(receiver, arrivalNs, Math::max);
     }
-    simulation.schedule(
-        arrivalNs - simulation.getNowNs(),
+    long delayNs = arrivalNs - simulation.getNowNs();
+    Runnable delivery =
         () -> {
           SimulatedProcess process = simulation.findProcess(receiver);
           if (process != null) {
             process.deliverMessage(sender, CODEC.decode(bytes));
           }
-        });
+        };
+    if (packetLossProbability == 0 || sender.equals(receiver) || !link.equals(Conditions.HEALTHY)) {
+      simulation.schedule(delayNs, delivery);
+      return;
+    }
+    int packetCount = Math.ceilDiv(bytes.length, PACKET_PAYLOAD_BYTES);
+    boolean isLost = random.nextDouble() >= Math.pow(1 - packetLossProbability, packetCount);
+    lossyConnections
+        .computeIfAbsent(connection, _ -> new LossyConnection(simulation))
+        .sendMessage(delayNs, isLost, delivery);
   }
 }

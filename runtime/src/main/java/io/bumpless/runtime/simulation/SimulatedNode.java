@@ -21,6 +21,7 @@ public final class SimulatedNode {
   private @Nullable Tracer tracer;
   private long clockOffsetUs;
   private double stepTimeFactor;
+  private long messageCpuNs;
   private long turnNs = 50_000;
   private long maxTaskNs = 1_000_000;
 
@@ -70,6 +71,13 @@ public final class SimulatedNode {
     }
   }
 
+  /** Stops the process for {@code durationNs}, independently of {@link #setPaused}. */
+  public void stallProcess(long durationNs) {
+    if (process != null) {
+      process.stall(durationNs);
+    }
+  }
+
   /** Runs {@code action} on the node's event loop, if the node is running. */
   public void execute(Runnable action) {
     if (process != null) {
@@ -104,6 +112,15 @@ public final class SimulatedNode {
    */
   public void setStepTimeFactor(double stepTimeFactor) {
     this.stepTimeFactor = stepTimeFactor;
+  }
+
+  /** Makes each message that the node sends or receives occupy its event loop. The default is 0. */
+  public void setMessageCpuNs(long messageCpuNs) {
+    this.messageCpuNs = messageCpuNs;
+  }
+
+  long getMessageCpuNs() {
+    return messageCpuNs;
   }
 
   double getStepTimeFactor() {

@@ -33,6 +33,7 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   private @Nullable Role role;
   private long busyUntilNs;
   private long cpuNs;
+  private int stallCount;
   private boolean isOnEventLoop;
   private boolean isPaused;
   private boolean isTurnOpen;
@@ -65,13 +66,25 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
 
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
-    while (!this.isPaused && !suspendedActions.isEmpty()) {
-      suspendedActions.remove().run();
-    }
+    runSuspendedActions();
+  }
+
+  void stall(long durationNs) {
+    stallCount++;
+    simulation.schedule(
+        durationNs,
+        () -> {
+          stallCount--;
+          runSuspendedActions();
+        });
   }
 
   void deliverMessage(String sender, Message message) {
-    runInTurn(() -> requireNonNull(role).handleMessage(sender, message));
+    runInTurn(
+        () -> {
+          occupyEventLoop(node.getMessageCpuNs());
+          requireNonNull(role).handleMessage(sender, message);
+        });
   }
 
   @Override
@@ -109,20 +122,19 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
 
   @Override
   public void chargeCpu(long durationNs) {
-    long chargedNs = isOnEventLoop ? Math.round(durationNs * node.getStepTimeFactor()) : 0;
-    busyUntilNs = simulation.getNowNs() + getBusyNs() + chargedNs;
-    cpuNs += chargedNs;
+    occupyEventLoop(Math.round(durationNs * node.getStepTimeFactor()));
   }
 
   @Override
   public void send(String peer, TrafficClass trafficClass, Message message) {
     SimulatedNetwork network = simulation.getNetwork();
+    occupyEventLoop(node.getMessageCpuNs());
     if (node.getStepTimeFactor() == 0 || !isOnEventLoop) {
-      network.sendMessage(node.getName(), peer, message);
+      network.sendMessage(node.getName(), peer, trafficClass, message);
     } else {
       // A real loop flushes after the turn, so later steps of this turn delay the message.
       Message copy = SimulatedNetwork.copyMessage(message);
-      unflushedSends.add(() -> network.sendMessage(node.getName(), peer, copy));
+      unflushedSends.add(() -> network.sendMessage(node.getName(), peer, trafficClass, copy));
     }
   }
 
@@ -148,6 +160,23 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
 
   private interface Action {
     void run() throws Exception;
+  }
+
+  private void occupyEventLoop(long durationNs) {
+    if (isOnEventLoop) {
+      busyUntilNs = simulation.getNowNs() + getBusyNs() + durationNs;
+      cpuNs += durationNs;
+    }
+  }
+
+  private boolean isSuspended() {
+    return isPaused || stallCount > 0;
+  }
+
+  private void runSuspendedActions() {
+    while (!isSuspended() && !suspendedActions.isEmpty()) {
+      suspendedActions.remove().run();
+    }
   }
 
   /** Returns how far the charged CPU time is ahead of the simulation's time. */
@@ -207,7 +236,7 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
     if (node.getProcess() != this) {
       return;
     }
-    if (isPaused) {
+    if (isSuspended()) {
       suspendedActions.add(() -> runTask(action));
       return;
     }

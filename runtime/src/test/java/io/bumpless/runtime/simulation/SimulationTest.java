@@ -11,6 +11,7 @@ import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +97,41 @@ class SimulationTest {
     simulation.getNode("a").setPaused(false);
     simulation.runFor(SECOND);
     assertThat(receivedCounts).isEqualTo(Map.of("a", 100, "b", 0));
+  }
+
+  @Test
+  void endOfAStallDoesNotEndAPause() {
+    Simulation simulation = startPair(1);
+    simulation.getNode("a").stallProcess(SECOND.toNanos() / 2);
+    simulation.getNode("b").stallProcess(SECOND.toNanos() / 4);
+    simulation.getNode("b").setPaused(true);
+    simulation.runFor(SECOND);
+    assertThat(receivedCounts).isEqualTo(Map.of("a", 0, "b", 0));
+
+    simulation.getNode("b").setPaused(false);
+    assertThat(receivedCounts).containsEntry("b", 51);
+  }
+
+  @Test
+  void lostPacketDelaysItsConnectionUntilTheRetransmission() {
+    Simulation simulation = new Simulation(1);
+    LossyConnection connection = new LossyConnection(simulation);
+    List<String> deliveries = new ArrayList<>();
+    BiConsumer<String, Boolean> send =
+        (name, isLost) ->
+            connection.sendMessage(
+                5_000_000,
+                isLost,
+                () -> deliveries.add(name + " at " + simulation.getNowNs() / 1_000_000));
+
+    send.accept("lost", true);
+    simulation.runFor(Duration.ofMillis(50));
+    send.accept("following", false);
+    simulation.runFor(Duration.ofMillis(950));
+    send.accept("last", true);
+    simulation.runFor(SECOND);
+
+    assertThat(deliveries).containsExactly("lost at 65", "following at 65", "last at 1215");
   }
 
   @Test

@@ -1,0 +1,29 @@
+package io.bumpless.simulator;
+
+import io.bumpless.model.Timing;
+
+/** The tick rate and the disturbance under which a seed runs its {@link Scenario}. */
+record RunConditions(Timing timing, Disturbance disturbance) {
+  private static final RunConditions DEFAULT =
+      new RunConditions(NetworkGenerator.TIMING, Disturbance.NONE);
+
+  /** Selects by the second digit from the right, because the last one selects the scenario. */
+  static RunConditions selectBySeed(long seed) {
+    if (Scenario.selectBySeed(seed).hasFixedNetwork()) {
+      return DEFAULT;
+    }
+    return switch (Math.floorMod(seed / 10, 10)) {
+      case 4 -> new RunConditions(createTiming(10), Disturbance.NONE);
+      case 5 -> new RunConditions(createTiming(60), Disturbance.NONE);
+      case 6 -> new RunConditions(NetworkGenerator.TIMING, new Disturbance(1, 0));
+      case 7 -> new RunConditions(NetworkGenerator.TIMING, new Disturbance(2, 0.001));
+      case 8 -> new RunConditions(createTiming(50), new Disturbance(1, 0.01));
+      default -> DEFAULT;
+    };
+  }
+
+  private static Timing createTiming(int rateHz) {
+    return new Timing(
+        rateHz, NetworkGenerator.TIMING.deadlineUs(), NetworkGenerator.TIMING.inputWaitUs());
+  }
+}
