@@ -4,11 +4,10 @@
 
 **Cause.** That fix rounded the predicted timestamp to the nearest fraction. The frame at 50 ms then seemed the last before 66.7 ms, although one stamped 66 ms followed.
 
-**Fix.** `TimestampRounding` learns from the timestamps whether the device rounds down, to the nearest fraction or up.
+**First fix.** A class learned from the timestamps whether the device rounds down, to the nearest fraction or up. Before the rounding was known, the sampler could wait for a
+frame that turned out to belong to the next tick, so one of the first ticks lacked its input.
 
-**Cost.** A tick among the first few frames of a stream can lack its input.
+**Fix.** The question was wrong: a frame stamped 66 or 67 ms was measured at 66.67 ms either way. Frames divide the second evenly, so the decoder undoes the rounding, and the
+sampler assigns the exact instant to a tick. Nothing has to be learned, and devices that round differently now give a tick frames of the same instant.
 
-**Test.** `ConfigurationTest.eachTickGetsItsLastFrameWithAnyRounding`.
-
-**Still open.** Before the rounding is known, the sampler can wait for a frame that turns out to belong to the next tick. Assuming another rounding would send a wrong frame instead.
-`ConfigurationTest.firstTicksGetTheirLastFramesIfTimestampsAreRoundedUp` is expected to fail.
+**Test.** `ConfigurationTest.eachTickGetsItsLastFrameWithAnyRounding`, from the first frame on. It now expects the frame by its index, and no longer by its rounded timestamp.

@@ -32,7 +32,7 @@ turn, and checks that the next frame is decoded at once. What still gets through
 | --- | --- |
 | The nearest frame | It can be up to half a frame interval after the tick's start, which uses up `input_wait_ms`. |
 | The newest frame that has arrived when the tick starts | It depends on network delay, so two adapters for one PMU could send different inputs. |
-| The last frame not after the tick's start (chosen) | It follows from the timestamp and DATA_RATE alone, so it is sent on arrival. If that frame is lost, the tick has no input. |
+| The last frame not after the tick's start (chosen) | It follows from the timestamp and DATA_RATE alone, so it is sent on arrival. If that frame is lost, the tick has no input. The frames before it [go with it](bug-290-frames-between-ticks.md). |
 
 ## A configuration change moved the channels
 

@@ -18,5 +18,11 @@
       <artifactId>bumpless-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.bumpless</groupId>
+      <artifactId>bumpless-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -40,7 +40,7 @@ class ArchitectureTest {
     "manager, model protocol runtime",
     "client, model protocol runtime",
     "node, model protocol runtime engine gateway worker manager",
-    "pmu, model client",
+    "pmu, model protocol runtime client",
     "rig, model protocol runtime sdk engine client pmu node"
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {

@@ -1,5 +1,6 @@
 package io.bumpless.components;
 
+import io.bumpless.components.phasor.EarlierFrames;
 import io.bumpless.components.phasor.PhasorFrame;
 import io.bumpless.components.phasor.Quality;
 import io.bumpless.components.protection.ProtectionPayloads;
@@ -37,12 +38,16 @@ public final class PayloadFormatter {
   }
 
   private static Optional<String> formatFrame(ByteBuffer frame) {
-    int headerBytes = PhasorFrame.getSizeBytes(0);
-    int phasorCount =
-        Math.max(0, frame.limit() - headerBytes) / (PhasorFrame.getSizeBytes(1) - headerBytes);
-    if (frame.limit() != PhasorFrame.getSizeBytes(phasorCount)) {
+    int totalCount = PhasorFrame.countPhasors(frame.limit());
+    if (!PhasorFrame.hasWholePhasors(frame.limit())) {
       return Optional.empty();
     }
+    int phasorCount =
+        totalCount == 0
+            ? 0
+            : EarlierFrames.getPhasorCount(
+                totalCount, (int) frame.getDouble(frame.limit() - Double.BYTES));
+    frame.limit(PhasorFrame.getSizeBytes(phasorCount));
     StringJoiner text = new StringJoiner("; ");
     text.add(
         String.format(Locale.ROOT, "%.3f Hz, %.3f Hz/s", frame.getDouble(), frame.getDouble()));
@@ -70,6 +75,9 @@ public final class PayloadFormatter {
       text.add(
           String.format(
               Locale.ROOT, "%.3f to %.3f pu", goodMagnitudes.getMin(), goodMagnitudes.getMax()));
+    }
+    if (totalCount > phasorCount) {
+      text.add((totalCount / (phasorCount + 1) - 1) + " earlier frames");
     }
     return Optional.of(text.toString());
   }

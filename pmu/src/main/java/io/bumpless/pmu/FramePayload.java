@@ -2,17 +2,20 @@ package io.bumpless.pmu;
 
 import io.bumpless.pmu.frame.DataFrame;
 import io.bumpless.pmu.frame.StationChannels;
+import io.bumpless.protocol.SubstationRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /**
  * Encodes a frame as a sensor payload of little-endian doubles. Each PMU contributes its quality,
  * frequency, rate of change of frequency, the angle and magnitude of each phasor, its analog values
- * and its digital words. A {@link QualityMarker} follows them all for each range of flagged PMUs.
+ * and its digital words. The tick's earlier frames follow, and then a {@link QualityMarker} for
+ * each range of flagged PMUs.
  *
  * <p>Components address these values by index, so the layout is fixed. If the device's
  * configuration changes, each channel is found by its identity, and one that is gone or ambiguous
@@ -50,7 +53,13 @@ public final class FramePayload {
           List.of(),
           List.of());
 
+  private static final int MAX_WORD_COUNT = SubstationRequest.MAX_INPUT_BYTES / Double.BYTES;
+
+  /** The checksum and the marker of the earlier frames. */
+  private static final int TRAILER_WORD_COUNT = 2;
+
   private final List<StationChannels> layout;
+  private long omittedFrameCount;
 
   public FramePayload(List<StationChannels> layout) {
     this.layout = List.copyOf(layout);
@@ -84,10 +93,56 @@ public final class FramePayload {
     return names;
   }
 
+  /** Returns how many earlier frames exceeded the size limit of an input since the last call. */
+  public long takeOmittedFrameCount() {
+    long count = omittedFrameCount;
+    omittedFrameCount = 0;
+    return count;
+  }
+
   public byte[] encodeFrame(DataFrame frame) {
+    return encodeFrames(frame, List.of(), frame.unixUs());
+  }
+
+  /**
+   * Encodes {@code frame}, and as many of the first {@code earlierFrames} as fit into an input.
+   * Each of those starts with its age at {@code tickStartUs}.
+   */
+  byte[] encodeFrames(DataFrame frame, List<DataFrame> earlierFrames, long tickStartUs) {
     List<Number> values = new ArrayList<>();
-    int[] stationIndexes = findStations(frame);
     List<QualityMarker> markers = new ArrayList<>();
+    addFrame(frame, values, markers);
+    int columnCount = values.size();
+    // Each station can need a marker.
+    int maxFrameWordCount = 1 + columnCount + layout.size();
+    for (DataFrame earlier : earlierFrames) {
+      if (values.size() + markers.size() + maxFrameWordCount + TRAILER_WORD_COUNT
+          > MAX_WORD_COUNT) {
+        omittedFrameCount++;
+      } else {
+        values.add(tickStartUs - earlier.nominalUnixUs());
+        addFrame(earlier, values, markers);
+      }
+    }
+    boolean hasEarlierFrames = values.size() > columnCount;
+    int wordCount = values.size() + (hasEarlierFrames ? TRAILER_WORD_COUNT : 0) + markers.size();
+    ByteBuffer buffer =
+        ByteBuffer.allocate(wordCount * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    // The canonical NaN keeps the checksum valid when a component copies the values as doubles.
+    values.forEach(value -> buffer.putLong(Double.doubleToLongBits(value.doubleValue())));
+    if (hasEarlierFrames) {
+      CRC32 checksum = new CRC32();
+      checksum.update(buffer.array(), 0, buffer.position());
+      buffer.putDouble((double) checksum.getValue());
+      buffer.putLong(
+          new QualityMarker(QualityMarker.EARLIER_FRAMES, columnCount, values.size()).encodeBits());
+    }
+    markers.forEach(marker -> buffer.putLong(marker.encodeBits()));
+    return buffer.array();
+  }
+
+  private void addFrame(DataFrame frame, List<Number> values, List<QualityMarker> markers) {
+    int[] stationIndexes = findStations(frame);
     for (int index = 0; index < layout.size(); index++) {
       DataFrame.Station station =
           stationIndexes[index] < 0 ? ABSENT_STATION : frame.stations().get(stationIndexes[index]);
@@ -99,11 +154,6 @@ public final class FramePayload {
         new QualityMarker(quality, startIndex, values.size()).appendTo(markers);
       }
     }
-    byte[] payload = new byte[(values.size() + markers.size()) * Double.BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
-    values.forEach(value -> buffer.putDouble(value.doubleValue()));
-    markers.forEach(marker -> buffer.putLong(marker.encodeBits()));
-    return payload;
   }
 
   private static void addValues(

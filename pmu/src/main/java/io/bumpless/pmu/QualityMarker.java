@@ -8,6 +8,9 @@ import java.util.List;
  * values start. Unlike a NaN, it keeps its bits when a component copies it as a double.
  */
 record QualityMarker(int quality, int startIndex, int endIndex) {
+  /** The quality of the range that holds a tick's earlier frames. */
+  static final int EARLIER_FRAMES = 8;
+
   private static final long PREFIX = 0x01AB5L << 44;
   private static final int INDEX_BITS = 20;
 

@@ -3,12 +3,15 @@ package io.bumpless.pmu;
 import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
 import io.bumpless.pmu.frame.DataFrame;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks each tick's input: the last frame measured after the start of the previous tick and not
- * after its own start. The configured frame rate identifies that frame, so it is sent on arrival.
+ * Collects each tick's input: the frames measured after the start of the previous tick and not
+ * after its own start. The configured frame rate identifies the last, so it is sent on arrival.
  */
 public final class TickSampler {
   /** Absorbs the rounding of timestamps that coincide with the start of a tick. */
@@ -20,6 +23,7 @@ public final class TickSampler {
   private final String substation;
   private final Timing timing;
   private final int delayTicks;
+  private final NavigableMap<Long, DataFrame> unsentFramesByUs = new TreeMap<>();
   private @Nullable FramePayload payload;
   private long lastTick = -1;
 
@@ -51,18 +55,32 @@ public final class TickSampler {
     this.payload = payload;
   }
 
-  /** Returns the input for which {@code frame} stands, if it is the last before a tick. */
+  /**
+   * Returns a tick's input if {@code frame} is the last before that tick, and otherwise keeps it
+   * for that input. If the last frame is lost, the others go with the next tick.
+   */
   public Optional<SensorInput> sampleFrame(DataFrame frame) {
     if (payload == null) {
       payload = new FramePayload(FramePayload.getLayout(frame));
     }
-    long tick = getNextTick(frame.unixUs());
+    long frameUs = frame.nominalUnixUs();
+    long tick = getNextTick(frameUs);
     // Only a repetition is skipped, so that one timestamp in the future cannot silence the stream.
-    if (frame.isInLeapSecond() || tick == lastTick || tick == getNextTick(frame.nextUnixUs())) {
+    if (frame.isInLeapSecond() || tick == lastTick) {
       return Optional.empty();
     }
+    long startUs = timing.getStartUs(tick);
+    unsentFramesByUs.keySet().removeIf(us -> getNextTick(us) < tick - 1 || getNextTick(us) > tick);
+    if (tick == getNextTick(frameUs + frame.intervalUs())) {
+      unsentFramesByUs.put(frameUs, frame);
+      return Optional.empty();
+    }
+    List<DataFrame> earlierFrames =
+        List.copyOf(unsentFramesByUs.headMap(frameUs, false).descendingMap().values());
+    unsentFramesByUs.clear();
     lastTick = tick;
-    return Optional.of(new SensorInput(substation, tick + delayTicks, payload.encodeFrame(frame)));
+    byte[] bytes = payload.encodeFrames(frame, earlierFrames, startUs);
+    return Optional.of(new SensorInput(substation, tick + delayTicks, bytes));
   }
 
   private long getNextTick(long unixUs) {

@@ -40,6 +40,7 @@ final class ForwardingMonitor implements SubstationListener {
   private LongSummaryStatistics arrivalsUs = new LongSummaryStatistics();
   private long missedCount;
   private long earlyCount;
+  private long omittedCount;
   private List<String> missingChannels = List.of();
 
   ForwardingMonitor(Timing timing, int delayTicks) {
@@ -62,6 +63,11 @@ final class ForwardingMonitor implements SubstationListener {
     return !isEarly;
   }
 
+  /** Records that {@code count} earlier frames of a tick did not fit into its input. */
+  synchronized void recordOmittedFrames(long count) {
+    omittedCount += count;
+  }
+
   @Override
   public synchronized void handleStatus(String substation, long tick, CycleStatus status) {
     cycleCounts.merge(status, 1L, Long::sum);
@@ -82,6 +88,12 @@ final class ForwardingMonitor implements SubstationListener {
           "%d frames were skipped, because their timestamps are up to %s ahead of this machine's clock. Check that both use UTC."
               .formatted(earlyCount, Text.formatDuration(-arrivalsUs.getMin())));
     }
+    if (omittedCount > 0) {
+      problems.add(
+          omittedCount
+              + " frames were omitted, because a tick's frames exceed the size limit of an input."
+              + " Remove unused channels from the channel file, or split the stream.");
+    }
     if (!missingChannels.isEmpty()) {
       problems.add(
           "The device's configuration differs from the channel file. Channels sent as absent: "
@@ -91,6 +103,7 @@ final class ForwardingMonitor implements SubstationListener {
     arrivalsUs = new LongSummaryStatistics();
     missedCount = 0;
     earlyCount = 0;
+    omittedCount = 0;
     return new Report(frames, new EnumMap<>(cycleCounts), problems);
   }
 

@@ -128,6 +128,7 @@ final class PmuForwardCommand implements Callable<Integer> {
                   sampler.setPayload(payload);
                 }
                 SensorInput input = sampler.sampleFrame(frame).orElse(null);
+                monitor.recordOmittedFrames(payload.takeOmittedFrameCount());
                 if (input != null
                     && monitor.recordInput(
                         input.tick(),

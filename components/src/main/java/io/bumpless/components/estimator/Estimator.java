@@ -15,12 +15,14 @@ final class Estimator implements Component {
 
   private final MeasurementModel model;
   private final Readings readings;
+  private final EarlierEstimates earlierEstimates;
   private final DerivedCache<LeastSquares> equations;
   private final BusVoltages buses;
 
   Estimator(Setup setup) {
     model = MeasurementModel.readSetup(setup);
     readings = new Readings(model);
+    earlierEstimates = new EarlierEstimates(model, readings);
     Jacobian jacobian = Jacobian.fromModel(model);
     equations = setup.declareCache(goodBits -> new LeastSquares(jacobian, goodBits));
     buses = new BusVoltages(setup, model, BusVoltages.VOLTAGE_BYTES);
@@ -33,7 +35,7 @@ final class Estimator implements Component {
     readings.readInputs(step);
     LeastSquares solution = equations.get(readings.getGoodBits());
     solution.solveVoltages(readings.getWeightedValues());
-    WritableBytes frame = readings.allocateOutput(step);
+    WritableBytes frame = earlierEstimates.allocateOutput(step);
     for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
       int quality =
           (solution.isObservable(busIndex) ? Quality.GOOD : Quality.STALE)
@@ -44,6 +46,7 @@ final class Estimator implements Component {
         buses.repeatEstimate(frame, busIndex, quality);
       }
     }
+    earlierEstimates.writeEstimates(frame, solution, LeastSquares::isAccurate);
   }
 
   @Override

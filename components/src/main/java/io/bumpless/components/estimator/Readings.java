@@ -1,14 +1,13 @@
 package io.bumpless.components.estimator;
 
+import io.bumpless.components.phasor.FrameView;
 import io.bumpless.components.phasor.Median;
 import io.bumpless.components.phasor.PhasorFrame;
-import io.bumpless.components.phasor.Quality;
 import io.bumpless.sdk.Input;
 import io.bumpless.sdk.Step;
-import io.bumpless.sdk.WritableBytes;
 import java.util.Arrays;
 
-/** One tick's measured values. It is scratch space: each step overwrites all of it. */
+/** One instant's measured values. It is scratch space: each step overwrites all of it. */
 final class Readings {
   private final MeasurementModel model;
   private final double[] weightedValues;
@@ -24,17 +23,24 @@ final class Readings {
     rocof = new Median(model.phasorCounts().size());
   }
 
-  void readInputs(Step step) {
+  void clear() {
     Arrays.fill(goodBits, 0);
     Arrays.fill(weightedValues, 0);
     frequency.clear();
     rocof.clear();
+  }
+
+  /** Reads the newest frame of each input. */
+  void readInputs(Step step) {
+    clear();
     int firstIndex = 0;
     for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
       Input frame = step.getInput(inputIndex);
       int phasorCount = model.phasorCounts().get(inputIndex);
       if (frame.isPresent()) {
-        if (frame.getSizeBytes() != PhasorFrame.getSizeBytes(phasorCount)) {
+        FrameView newest = FrameView.ofNewest(frame);
+        if (newest.phasorCount() != phasorCount
+            || !PhasorFrame.hasWholePhasors(frame.getSizeBytes())) {
           throw new IllegalArgumentException(
               "input "
                   + inputIndex
@@ -42,7 +48,7 @@ final class Readings {
                   + phasorCount
                   + " phasors of its measurements");
         }
-        readFrame(frame, firstIndex, phasorCount);
+        readFrame(newest, firstIndex);
       }
       firstIndex += phasorCount;
     }
@@ -62,21 +68,29 @@ final class Readings {
     goodBits[index / Long.SIZE] &= ~(1L << index);
   }
 
-  WritableBytes allocateOutput(Step step) {
-    return PhasorFrame.allocateFrame(
-        step.getOutput(), model.busCount(), frequency.computeValue(), rocof.computeValue());
+  boolean isUsed(int index) {
+    return (goodBits[index / Long.SIZE] & (1L << index)) != 0;
   }
 
-  private void readFrame(Input frame, int firstIndex, int phasorCount) {
-    frequency.add(PhasorFrame.getFrequencyHz(frame));
-    rocof.add(PhasorFrame.getRocof(frame));
-    for (int phasorIndex = 0; phasorIndex < phasorCount; phasorIndex++) {
-      if (PhasorFrame.getQuality(frame, phasorIndex) == Quality.GOOD) {
+  Median getFrequency() {
+    return frequency;
+  }
+
+  Median getRocof() {
+    return rocof;
+  }
+
+  /** Adds the values of one input, whose first measurement has {@code firstIndex}. */
+  void readFrame(FrameView frame, int firstIndex) {
+    frequency.add(frame.getFrequencyHz());
+    rocof.add(frame.getRocof());
+    for (int phasorIndex = 0; phasorIndex < frame.phasorCount(); phasorIndex++) {
+      if (frame.isGood(phasorIndex)) {
         int index = firstIndex + phasorIndex;
         double weight = model.measurements().get(index).weight();
         goodBits[index / Long.SIZE] |= 1L << index;
-        weightedValues[2 * index] = weight * PhasorFrame.getReal(frame, phasorIndex);
-        weightedValues[2 * index + 1] = weight * PhasorFrame.getImaginary(frame, phasorIndex);
+        weightedValues[2 * index] = weight * frame.getReal(phasorIndex);
+        weightedValues[2 * index + 1] = weight * frame.getImaginary(phasorIndex);
       }
     }
   }

@@ -26,6 +26,7 @@ final class RobustEstimator implements Component {
 
   private final MeasurementModel model;
   private final Readings readings;
+  private final EarlierEstimates earlierEstimates;
   private final long holdTicks;
   private final DerivedCache<LeastSquares> equations;
   private final DerivedCache<LeastSquares> reducedEquations;
@@ -36,6 +37,7 @@ final class RobustEstimator implements Component {
   RobustEstimator(Setup setup) {
     model = MeasurementModel.readSetup(setup);
     readings = new Readings(model);
+    earlierEstimates = new EarlierEstimates(model, readings);
     holdTicks = setup.getParameters().getLong("hold_ticks", 0, Integer.MAX_VALUE, 20);
     Jacobian jacobian = Jacobian.fromModel(model);
     equations = setup.declareCache(goodBits -> new LeastSquares(jacobian, goodBits));
@@ -61,11 +63,12 @@ final class RobustEstimator implements Component {
         solution.solveVoltages(readings.getWeightedValues());
       }
     }
-    int quality = solution.isAccurate() && !hasBadData(solution) ? Quality.GOOD : Quality.SUSPECT;
-    WritableBytes frame = readings.allocateOutput(step);
+    int quality = isConsistent(solution) ? Quality.GOOD : Quality.SUSPECT;
+    WritableBytes frame = earlierEstimates.allocateOutput(step);
     for (int busIndex = 0; busIndex < model.busCount(); busIndex++) {
       updateBus(frame, busIndex, solution, quality);
     }
+    earlierEstimates.writeEstimates(frame, solution, RobustEstimator::isConsistent);
   }
 
   @Override
@@ -91,6 +94,10 @@ final class RobustEstimator implements Component {
     } else {
       buses.repeatEstimate(frame, busIndex, quality);
     }
+  }
+
+  private static boolean isConsistent(LeastSquares solution) {
+    return solution.isAccurate() && !hasBadData(solution);
   }
 
   /** Compares with the Wilson-Hilferty approximation of the chi-square quantile. */

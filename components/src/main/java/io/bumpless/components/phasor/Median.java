@@ -22,6 +22,15 @@ public final class Median {
     }
   }
 
+  public int getValueCount() {
+    return valueCount;
+  }
+
+  /** Returns the median, or NaN with fewer than {@code minCount} values. */
+  public double computeValue(int minCount) {
+    return valueCount < minCount ? Double.NaN : computeValue();
+  }
+
   /** Returns the median, or NaN without values. */
   public double computeValue() {
     Arrays.sort(values, 0, valueCount);

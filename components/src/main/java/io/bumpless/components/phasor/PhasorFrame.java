@@ -7,7 +7,7 @@ import io.bumpless.sdk.WritableBytes;
 /**
  * The payload type of aggregators and estimators. It is a sequence of doubles: the frequency in Hz,
  * its rate of change in Hz/s, then each phasor's real part, imaginary part and {@link Quality}.
- * Phasors are per unit. An unknown frequency or rate is NaN.
+ * Phasors are per unit. An unknown frequency or rate is NaN. {@link EarlierFrames} can follow.
  */
 public final class PhasorFrame {
   public static final String TYPE = "phasors/1";
@@ -20,6 +20,15 @@ public final class PhasorFrame {
 
   public static int getSizeBytes(int phasorCount) {
     return HEADER_BYTES + phasorCount * PHASOR_BYTES;
+  }
+
+  /** Returns how many phasors fit into {@code sizeBytes}. */
+  public static int countPhasors(int sizeBytes) {
+    return Math.max(0, sizeBytes - HEADER_BYTES) / PHASOR_BYTES;
+  }
+
+  public static boolean hasWholePhasors(int sizeBytes) {
+    return sizeBytes == getSizeBytes(countPhasors(sizeBytes));
   }
 
   public static WritableBytes allocateFrame(

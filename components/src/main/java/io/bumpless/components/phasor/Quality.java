@@ -16,5 +16,8 @@ public final class Quality {
   /** An estimate from measurements that contradict each other. */
   public static final int SUSPECT = 32;
 
+  /** A phasor of one of the {@link EarlierFrames}. */
+  public static final int EARLIER = 64;
+
   private Quality() {}
 }

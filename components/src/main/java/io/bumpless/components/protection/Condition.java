@@ -1,6 +1,6 @@
 package io.bumpless.components.protection;
 
-import io.bumpless.sdk.ReadableBytes;
+import io.bumpless.components.phasor.FrameView;
 import java.util.BitSet;
 import java.util.function.ToDoubleFunction;
 
@@ -9,22 +9,22 @@ interface Condition {
   int ANY = 1;
 
   /** Returns a new set of the measurements that are beyond the threshold. */
-  BitSet findPickups(ReadableBytes frame);
+  BitSet findPickups(FrameView frame);
 
   /** Returns true if that measurement is missing or not good. */
-  boolean isUnknown(ReadableBytes frame, int measurementId);
+  boolean isUnknown(FrameView frame, int measurementId);
 
   /** A single measurement. Its margin is negative beyond the threshold, and NaN if unknown. */
-  record Margin(ToDoubleFunction<ReadableBytes> function) implements Condition {
+  record Margin(ToDoubleFunction<FrameView> function) implements Condition {
     @Override
-    public BitSet findPickups(ReadableBytes frame) {
+    public BitSet findPickups(FrameView frame) {
       BitSet pickupIds = new BitSet();
       pickupIds.set(ANY, function.applyAsDouble(frame) < 0);
       return pickupIds;
     }
 
     @Override
-    public boolean isUnknown(ReadableBytes frame, int measurementId) {
+    public boolean isUnknown(FrameView frame, int measurementId) {
       return Double.isNaN(function.applyAsDouble(frame));
     }
   }

@@ -1,10 +1,11 @@
 package io.bumpless.components.protection;
 
+import io.bumpless.components.phasor.EarlierFrames;
+import io.bumpless.components.phasor.FrameView;
 import io.bumpless.components.phasor.PhasorFrame;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.Input;
 import io.bumpless.sdk.Output;
-import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import java.util.ArrayDeque;
@@ -25,7 +26,7 @@ final class Relay implements Component {
   private final long maxGapTicks;
   private final RelayTimer timer;
 
-  Relay(Setup setup, ToDoubleFunction<ReadableBytes> marginFunction) {
+  Relay(Setup setup, ToDoubleFunction<FrameView> marginFunction) {
     this(setup, 0, new Condition.Margin(marginFunction));
   }
 
@@ -46,8 +47,9 @@ final class Relay implements Component {
 
   @Override
   public void step(Step step) {
-    Input frame = step.getInput(0);
-    RelayState state = frame.isPresent() ? advanceTimer(step.getTick(), frame) : RelayState.UNKNOWN;
+    Input input = step.getInput(0);
+    RelayState state =
+        input.isPresent() ? evaluateFrames(step.getTick(), input) : RelayState.UNKNOWN;
     state.writeTo(step.getOutput());
   }
 
@@ -56,16 +58,48 @@ final class Relay implements Component {
     PhasorFrame.allocateFrame(sample, samplePhasorCount, 50, 0);
   }
 
-  private RelayState advanceTimer(long tick, ReadableBytes frame) {
-    List<Pickup> previous = timer.readPickups();
+  /**
+   * A frame between two ticks can reset the timer, and trip a stage without delay. It cannot end a
+   * delay, which counts whole ticks.
+   */
+  private RelayState evaluateFrames(long tick, Input input) {
+    Collection<FrameView> earlierFrames = EarlierFrames.readFrames(input).values();
+    boolean hasPickup = false;
+    for (FrameView frame : earlierFrames) {
+      hasPickup |= !condition.findPickups(frame).isEmpty();
+    }
+    // The checksum covers the whole payload, so it is verified only if those frames have an effect.
+    boolean hasEffect = hasPickup || (!earlierFrames.isEmpty() && !timer.readPickups().isEmpty());
+    if (!hasEffect || !EarlierFrames.isIntact(input)) {
+      return advanceTimer(tick, FrameView.ofNewest(input));
+    }
+    for (FrameView frame : earlierFrames) {
+      if (condition.findPickups(frame).isEmpty()) {
+        endNormalPickups(frame);
+      }
+    }
+    RelayState state = advanceTimer(tick, FrameView.ofNewest(input));
+    if (!hasPickup || state == RelayState.TRIPPED) {
+      return state;
+    }
+    return delayTicks == 0 ? RelayState.TRIPPED : RelayState.PICKED_UP;
+  }
+
+  /** Only normal values of the measurements that picked up reset the timer. */
+  private void endNormalPickups(FrameView frame) {
+    List<Pickup> pickups = timer.readPickups();
+    if (pickups.removeIf(pickup -> !condition.isUnknown(frame, pickup.id()))) {
+      timer.writeState(pickups, timer.getPickupTick(), timer.getLastTick());
+    }
+  }
+
+  private RelayState advanceTimer(long tick, FrameView frame) {
     BitSet pickupIds = condition.findPickups(frame);
     if (pickupIds.isEmpty()) {
-      // Only normal values of the measurements that picked up reset the timer.
-      if (previous.removeIf(pickup -> !condition.isUnknown(frame, pickup.id()))) {
-        timer.writeState(previous, timer.getPickupTick(), timer.getLastTick());
-      }
+      endNormalPickups(frame);
       return condition.isUnknown(frame, Condition.ANY) ? RelayState.UNKNOWN : RelayState.NORMAL;
     }
+    List<Pickup> previous = timer.readPickups();
     long gapTicks = tick - timer.getLastTick() - 1;
     // A state that was imported from a cluster with a higher rate_hz has ticks in the future.
     previous.removeIf(
@@ -79,7 +113,7 @@ final class Relay implements Component {
    * The gap of a pickup ends only if its own measurement returns. The latest pickup of an earlier
    * release names no measurement, so any pickup ends its gap.
    */
-  private long countMissingTicks(Pickup pickup, long gapTicks, ReadableBytes frame) {
+  private long countMissingTicks(Pickup pickup, long gapTicks, FrameView frame) {
     boolean isGapOpen =
         (pickup.id() != Condition.ANY || pickup.ageTicks() > 0)
             && condition.isUnknown(frame, pickup.id());
@@ -88,7 +122,7 @@ final class Relay implements Component {
 
   /** Orders the pickups for storage: one that is current, then the earlier ones, then the rest. */
   private Collection<Pickup> mergePickups(
-      List<Pickup> previous, BitSet pickupIds, long elapsedTicks, ReadableBytes frame) {
+      List<Pickup> previous, BitSet pickupIds, long elapsedTicks, FrameView frame) {
     Deque<Pickup> merged = new ArrayDeque<>();
     for (Pickup pickup : previous) {
       long ageTicks = pickup.ageTicks() + elapsedTicks;

@@ -1,6 +1,5 @@
 package io.bumpless.components.protection;
 
-import io.bumpless.components.phasor.PhasorFrame;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
@@ -15,6 +14,6 @@ public final class UnderFrequencyType implements ComponentType {
   @Override
   public Component create(Setup setup) {
     double thresholdHz = setup.getParameters().getDouble("threshold_hz", 0, 1000);
-    return new Relay(setup, frame -> PhasorFrame.getFrequencyHz(frame) - thresholdHz);
+    return new Relay(setup, frame -> frame.getFrequencyHz() - thresholdHz);
   }
 }

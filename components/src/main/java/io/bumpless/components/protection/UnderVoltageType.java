@@ -1,11 +1,10 @@
 package io.bumpless.components.protection;
 
+import io.bumpless.components.phasor.FrameView;
 import io.bumpless.components.phasor.Indexes;
 import io.bumpless.components.phasor.PhasorFrame;
-import io.bumpless.components.phasor.Quality;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
-import io.bumpless.sdk.ReadableBytes;
 import io.bumpless.sdk.Setup;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,7 +31,7 @@ public final class UnderVoltageType implements ComponentType {
     private static final int FIRST_PHASOR_ID = ANY + 1;
 
     @Override
-    public BitSet findPickups(ReadableBytes frame) {
+    public BitSet findPickups(FrameView frame) {
       BitSet pickupIds = new BitSet();
       for (int index : phasorIndexes) {
         if (readMagnitude(frame, index) < thresholdPu) {
@@ -43,7 +42,7 @@ public final class UnderVoltageType implements ComponentType {
     }
 
     @Override
-    public boolean isUnknown(ReadableBytes frame, int measurementId) {
+    public boolean isUnknown(FrameView frame, int measurementId) {
       if (measurementId != ANY) {
         int index = measurementId - FIRST_PHASOR_ID;
         return Arrays.binarySearch(phasorIndexes, index) >= 0
@@ -58,9 +57,9 @@ public final class UnderVoltageType implements ComponentType {
     }
 
     /** Returns NaN if the phasor is not good. */
-    private static double readMagnitude(ReadableBytes frame, int index) {
-      return PhasorFrame.getQuality(frame, index) == Quality.GOOD
-          ? Math.hypot(PhasorFrame.getReal(frame, index), PhasorFrame.getImaginary(frame, index))
+    private static double readMagnitude(FrameView frame, int index) {
+      return frame.isGood(index)
+          ? Math.hypot(frame.getReal(index), frame.getImaginary(index))
           : Double.NaN;
     }
   }

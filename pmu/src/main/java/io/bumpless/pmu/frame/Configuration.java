@@ -39,22 +39,31 @@ record Configuration(int timeBase, List<StationLayout> stations, int dataRate) {
   }
 
   /** Decodes a data frame of {@link #getDataFrameBytes}, positioned after its header. */
-  DataFrame decodeData(ByteBuffer frame, TimestampRounding rounding)
-      throws MalformedFrameException {
+  DataFrame decodeData(ByteBuffer frame) throws MalformedFrameException {
     int fractionField = frame.getInt(Frames.FRACTION_OFFSET);
     int fraction = fractionField & Frames.LOW_24_BITS;
     if (fraction > timeBase) {
       throw new MalformedFrameException("FRACSEC=" + fraction + " exceeds TIME_BASE=" + timeBase);
     }
     long seconds = Integer.toUnsignedLong(frame.getInt(Frames.SECONDS_OFFSET));
-    double interval = dataRate > 0 ? (double) timeBase / dataRate : (double) timeBase * -dataRate;
-    long nextFraction = rounding.predictNextFraction(fraction, interval);
     return new DataFrame(
         frame.getChar(Frames.ID_CODE_OFFSET),
         TimeUnit.SECONDS.toMicros(seconds) + Math.round(fraction * 1e6 / timeBase),
         Math.round(dataRate > 0 ? 1e6 / dataRate : -1e6 * dataRate),
-        TimeUnit.SECONDS.toMicros(seconds) + Math.round(nextFraction * 1e6 / timeBase),
+        TimeUnit.SECONDS.toMicros(seconds) + computeNominalUs(fraction),
         fractionField >>> 24,
         stations.stream().map(station -> station.decodeData(frame)).toList());
+  }
+
+  /**
+   * Undoes the device's rounding of {@code fraction}, in any direction: frames divide the second
+   * evenly. A timestamp that is a whole fraction or more from such an instant is kept.
+   */
+  private long computeNominalUs(int fraction) {
+    long framesPerSecond = Math.max(dataRate, 1);
+    long frameIndex = Math.round((double) fraction * framesPerSecond / timeBase);
+    boolean isRounded =
+        Math.abs(fraction * framesPerSecond - frameIndex * timeBase) < framesPerSecond;
+    return Math.round(isRounded ? frameIndex * 1e6 / framesPerSecond : fraction * 1e6 / timeBase);
   }
 }

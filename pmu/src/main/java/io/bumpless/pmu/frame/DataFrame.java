@@ -2,6 +2,7 @@ package io.bumpless.pmu.frame;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -9,17 +10,19 @@ import java.util.concurrent.TimeUnit;
  * The measurements of a stream at one instant, in engineering units. An absent value is NaN.
  *
  * @param intervalUs the configured time between frames
- * @param nextUnixUs the expected timestamp of the next frame
+ * @param nominalUnixUs the instant of the measurement: {@code unixUs} before the device rounded it
  * @param timeQuality the high byte of FRACSEC
  */
 public record DataFrame(
     int idCode,
     long unixUs,
     long intervalUs,
-    @JsonIgnore long nextUnixUs,
+    @JsonIgnore long nominalUnixUs,
     int timeQuality,
     List<Station> stations) {
   private static final int CONFIGURATION_CHANGE_FLAG = 1 << 10;
+  private static final int INVALID_DATA_FLAG = 1 << 15;
+  private static final int UNDEFINED_STATUS = 0xFFFF;
   private static final int LEAP_PENDING = 0x10;
   private static final int LEAP_OCCURRED = 0x20;
   private static final int LEAP_DELETION = 0x40;
@@ -38,6 +41,12 @@ public record DataFrame(
     public String getName() {
       return identity.name();
     }
+
+    /** Returns false for a concentrator's filler, whose STAT says nothing about the absent PMU. */
+    private boolean hasOwnStatus() {
+      return status != UNDEFINED_STATUS
+          && ((status & INVALID_DATA_FLAG) == 0 || !Double.isNaN(frequencyHz));
+    }
   }
 
   /** A voltage or current, with its RMS {@code magnitude}. */
@@ -46,7 +55,7 @@ public record DataFrame(
   /** Creates a frame of a stream whose timestamps are not rounded. */
   public DataFrame(
       int idCode, long unixUs, long intervalUs, int timeQuality, List<Station> stations) {
-    this(idCode, unixUs, intervalUs, unixUs + intervalUs, timeQuality, stations);
+    this(idCode, unixUs, intervalUs, unixUs, timeQuality, stations);
   }
 
   /**
@@ -60,9 +69,14 @@ public record DataFrame(
         || (leapFlags == (LEAP_PENDING | LEAP_OCCURRED) && secondOfDay == SECONDS_PER_DAY - 1);
   }
 
-  List<Boolean> getConfigurationChangeFlags() {
-    return stations.stream()
-        .map(station -> (station.status & CONFIGURATION_CHANGE_FLAG) != 0)
-        .toList();
+  /** Returns a bit for each station. An absent one keeps its bit of {@code previousFlags}. */
+  BitSet getConfigurationChangeFlags(BitSet previousFlags) {
+    BitSet flags = previousFlags.get(0, stations.size());
+    for (int index = 0; index < stations.size(); index++) {
+      if (stations.get(index).hasOwnStatus()) {
+        flags.set(index, (stations.get(index).status & CONFIGURATION_CHANGE_FLAG) != 0);
+      }
+    }
+    return flags;
   }
 }

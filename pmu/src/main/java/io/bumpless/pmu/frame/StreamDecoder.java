@@ -1,7 +1,7 @@
 package io.bumpless.pmu.frame;
 
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +26,13 @@ public final class StreamDecoder {
 
   private final Consumer<DataFrame> listener;
   private final Consumer<ByteBuffer> configurationListener;
-  private final TimestampRounding rounding = new TimestampRounding();
   private final ByteBuffer buffer = ByteBuffer.allocate(Frames.MAX_SIZE_BYTES);
   private final AtomicLong dataCount = new AtomicLong();
   private final AtomicLong malformedCount = new AtomicLong();
   private final AtomicLong unconfiguredCount = new AtomicLong();
   private @Nullable Configuration configuration;
   private int idCode;
-  private @Nullable List<Boolean> changeFlags;
+  private @Nullable BitSet changeFlags;
   private boolean isResynchronizing;
 
   public StreamDecoder(Consumer<DataFrame> listener) {
@@ -146,9 +145,10 @@ public final class StreamDecoder {
 
   private void handleData(ByteBuffer frame) throws MalformedFrameException {
     if (configuration != null) {
-      DataFrame data = configuration.decodeData(frame, rounding);
-      List<Boolean> previousFlags = changeFlags;
-      changeFlags = data.getConfigurationChangeFlags();
+      DataFrame data = configuration.decodeData(frame);
+      BitSet previousFlags = changeFlags;
+      changeFlags =
+          data.getConfigurationChangeFlags(previousFlags == null ? new BitSet() : previousFlags);
       if (previousFlags == null || previousFlags.equals(changeFlags)) {
         dataCount.incrementAndGet();
         listener.accept(data);

@@ -20,11 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigurationTest {
-  private final TimestampRounding rounding = new TimestampRounding();
-
   @Test
   void eachTickGetsItsLastFrameDespiteMillisecondTimestamps() throws MalformedFrameException {
     Configuration configuration = new Configuration(1000, List.of(), 30);
@@ -33,7 +30,7 @@ class ConfigurationTest {
     for (int milliseconds : new int[] {0, 33, 67, 100, 133, 167, 200, 933, 967}) {
       ByteBuffer frame = ByteBuffer.wrap(SampleFrames.createData(milliseconds, 0));
       sampler
-          .sampleFrame(configuration.decodeData(frame, rounding))
+          .sampleFrame(configuration.decodeData(frame))
           .ifPresent(_ -> sampledMs.add(milliseconds));
     }
 
@@ -47,24 +44,12 @@ class ConfigurationTest {
     "60, 30, CEILING",
     "120, 60, FLOOR",
     "120, 60, HALF_UP",
+    "120, 60, CEILING",
+    "60, 20, CEILING",
+    "50, 20, FLOOR",
     "30, 15, FLOOR"
   })
   void eachTickGetsItsLastFrameWithAnyRounding(int frameRate, int rateHz, RoundingMode mode)
-      throws MalformedFrameException {
-    // The first frames reveal the rounding.
-    checkSampledFrames(frameRate, rateHz, mode, 2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 193: the first frames are sampled before the rounding is known",
-      withExceptions = AssertionError.class)
-  void firstTicksGetTheirLastFramesIfTimestampsAreRoundedUp() throws MalformedFrameException {
-    checkSampledFrames(60, 30, RoundingMode.CEILING, 0);
-  }
-
-  private void checkSampledFrames(
-      int frameRate, int rateHz, RoundingMode mode, int skippedTickCount)
       throws MalformedFrameException {
     Configuration configuration = new Configuration(1000, List.of(), frameRate);
     Timing timing = new Timing(rateHz, 0, 0);
@@ -75,17 +60,16 @@ class ConfigurationTest {
       int milliseconds =
           BigDecimal.valueOf(1000L * index).divide(BigDecimal.valueOf(frameRate), mode).intValue();
       DataFrame frame =
-          configuration.decodeData(
-              ByteBuffer.wrap(SampleFrames.createData(milliseconds, 0)), rounding);
-      expectedUsByTick.put(timing.getTickAt(frame.unixUs() - 100) + 1, frame.unixUs());
+          configuration.decodeData(ByteBuffer.wrap(SampleFrames.createData(milliseconds, 0)));
+      expectedUsByTick.put(
+          SampleFrames.UNIX_SECONDS * rateHz + Math.ceilDiv(index * rateHz, frameRate),
+          frame.unixUs());
       sampler
           .sampleFrame(frame)
           .ifPresent(input -> sampledUsByTick.put(input.tick(), frame.unixUs()));
     }
 
-    long firstTick = expectedUsByTick.firstKey() + skippedTickCount;
-    assertThat(sampledUsByTick.tailMap(firstTick)).isEqualTo(expectedUsByTick.tailMap(firstTick));
-    assertThat(expectedUsByTick).containsAllEntriesOf(sampledUsByTick);
+    assertThat(sampledUsByTick).isEqualTo(expectedUsByTick);
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamDecoderTest {
   private final List<DataFrame> frames = new ArrayList<>();
@@ -79,6 +81,21 @@ class StreamDecoderTest {
     decodeBytes(createConfiguration(1), createData(40, 0, 1));
 
     assertThat(decoder.getCounts()).isEqualTo(new StreamDecoder.Counts(2, 0, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0xFFFF", "0x0400, 0xFFFF", "0x0400, 0x8000"})
+  void absentUnitIsNoConfigurationChange(int status, int absentStatus) {
+    byte[] absent = createData(20, absentStatus, 15);
+    ByteBuffer buffer = ByteBuffer.wrap(absent).putFloat(Frames.HEADER_BYTES + 10, Float.NaN);
+    buffer.putChar(absent.length - 2, Frames.computeCrc(buffer.slice(0, absent.length - 2)));
+
+    decodeBytes(
+        createConfiguration(15), createData(0, status, 15), absent, createData(40, status, 15));
+    assertThat(decoder.getCounts()).isEqualTo(new StreamDecoder.Counts(3, 0, 0));
+
+    decodeBytes(absent, createData(60, status ^ 0x0400, 15));
+    assertThat(decoder.needsConfiguration()).as("a change during the absence").isTrue();
   }
 
   @Test
