@@ -10,6 +10,7 @@ import struct
 from typing import Callable
 
 from . import wire
+from .address import Address
 from .credential import Credential
 
 PROTOCOL_VERSION = 1
@@ -18,6 +19,7 @@ CYCLE, BULK = 0, 1
 TIMEOUT_S = 3
 RETRY_INTERVAL_S = 0.2
 MAX_QUEUE_BYTES = 1 << 20
+TLS_RECORD_BYTES = 16 << 10
 X509_V_ERR_CERT_REVOKED = 23
 logger = logging.getLogger("bumpless")
 
@@ -27,7 +29,7 @@ class Connection:
         self.gateway = gateway
         self.traffic_class = traffic_class
         self.connection_count = 0
-        self._address = address
+        self._address = Address(*address)
         self._credential = credential
         self._writer: asyncio.StreamWriter | None = None
         self._refused_context: ssl.SSLContext | None = None
@@ -85,7 +87,7 @@ class Connection:
     async def _open_streams(self, instance_id: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         """Open a connection, and send all further requests on it."""
         async with asyncio.timeout(TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(*self._address)
+            reader, writer = await self._address.open_connection()
             try:
                 await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
             except BaseException:
@@ -99,7 +101,7 @@ class Connection:
         writer = None
         try:
             async with asyncio.timeout(TIMEOUT_S):
-                reader, writer = await asyncio.open_connection(*self._address)
+                reader, writer = await self._address.open_connection()
                 await self._exchange_hellos(reader, writer, secrets.randbits(63), context)
                 writer.write(self._encode_request(wire.LOCATE, [substation]))
                 while not (body := await self._read_frame(reader)):
@@ -143,4 +145,10 @@ class Connection:
     async def _read_frame(reader: asyncio.StreamReader) -> bytes:
         async with asyncio.timeout(TIMEOUT_S):
             (length,) = struct.unpack(">I", await reader.readexactly(4))
-            return await reader.readexactly(length)
+            body = await reader.readexactly(min(length, TLS_RECORD_BYTES))
+        parts = [body]
+        # The timeout applies to each part, because a large frame takes long on a slow link.
+        for offset in range(len(body), length, TLS_RECORD_BYTES):
+            async with asyncio.timeout(TIMEOUT_S):
+                parts.append(await reader.readexactly(min(length - offset, TLS_RECORD_BYTES)))
+        return b"".join(parts)

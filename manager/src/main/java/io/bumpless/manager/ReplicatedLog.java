@@ -52,6 +52,11 @@ public interface ReplicatedLog {
    */
   void propose(byte[] entry);
 
+  /** Returns true while a proposal is being replicated, which takes long on a slow link. */
+  default boolean hasPendingProposals() {
+    return false;
+  }
+
   /**
    * Returns this leader and the followers that have answered it within the last second, and store
    * what it commits.

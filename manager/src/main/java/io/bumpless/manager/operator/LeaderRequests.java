@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 final class LeaderRequests {
   private static final long PROPOSAL_TIMEOUT_MS = 5000;
 
+  /** Bounds the wait for followers that answer heartbeats, but store nothing. */
+  private static final int MAX_WAIT_COUNT = 120;
+
   private final Executor eventLoop;
   private final Supplier<Leader> leaders;
   private final StateWatchers watchers;
@@ -53,17 +56,26 @@ final class LeaderRequests {
 
   /** Completes once {@code isApplied} holds, which no earlier proposal may be able to undo. */
   CompletableFuture<?> waitForProposal(BooleanSupplier isApplied) {
+    return waitForProposal(isApplied, 1);
+  }
+
+  private CompletableFuture<Void> waitForProposal(BooleanSupplier isApplied, int waitCount) {
     return watchers
         .waitUntil(isApplied, PROPOSAL_TIMEOUT_MS)
-        .thenAccept(
+        .thenCompose(
             isMet -> {
-              if (!isMet) {
-                throw new ApiException(
-                    ApiException.Code.UNAVAILABLE,
-                    "no majority of managers stored the request within "
-                        + PROPOSAL_TIMEOUT_MS
-                        + " ms");
+              if (isMet) {
+                return CompletableFuture.completedFuture(null);
               }
+              if (waitCount < MAX_WAIT_COUNT
+                  && leaders.get().getContext().log().hasPendingProposals()) {
+                return waitForProposal(isApplied, waitCount + 1);
+              }
+              throw new ApiException(
+                  ApiException.Code.UNAVAILABLE,
+                  "no majority of managers stored the request within "
+                      + waitCount * PROPOSAL_TIMEOUT_MS
+                      + " ms");
             });
   }
 }

@@ -15,8 +15,8 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
 /**
- * Ratis's gRPC transport, which also reports accepted requests to the {@link LeaderLease}. Ratis
- * instantiates it by its class name.
+ * Ratis's gRPC transport with a {@link WindowedLogAppender}, which also reports accepted requests
+ * to the {@link LeaderLease}. Ratis instantiates it by its class name.
  */
 public final class LeaseRpcType implements RpcType {
   @Override
@@ -31,7 +31,8 @@ public final class LeaseRpcType implements RpcType {
       public LogAppender newLogAppender(
           RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         LeaderLease lease = ((StateMachineAdapter) division.getStateMachine()).getLease();
-        return super.newLogAppender(division, observeReplies(leader, follower, lease), follower);
+        return WindowedLogAppender.createAppender(
+            division, observeReplies(leader, follower, lease), follower);
       }
     };
   }

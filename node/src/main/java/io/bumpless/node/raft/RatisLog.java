@@ -130,6 +130,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   @Override
+  public boolean hasPendingProposals() {
+    return server != null && server.hasPendingProposals();
+  }
+
+  @Override
   public List<String> getActiveVoters() {
     return server == null ? List.of() : server.getFollowers().getActiveVoters();
   }

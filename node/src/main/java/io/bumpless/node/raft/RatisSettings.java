@@ -58,6 +58,7 @@ final class RatisSettings {
       DurabilityInterceptor durability)
       throws IOException {
     Member self = cluster.getMember(credential.identity().name());
+    KeepaliveExtension.enableExtension();
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LeaseRpcType());
     // Ratis splits its storage directories at commas, and has no escape for one.
@@ -131,6 +132,8 @@ final class RatisSettings {
     Log.setLogMetadataEnabled(properties, false);
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, SNAPSHOT_INTERVAL_ENTRIES);
+    // Each chunk has a timeout, and is the follower's only heartbeat during an installation.
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(64L << 10));
     Snapshot.setAutoTriggerEnabled(properties, true);
     Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
     Snapshot.setTriggerWhenStopEnabled(properties, false);

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -21,6 +23,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ final class RunningServer implements RaftSource, Closeable {
   private final DurabilityInterceptor durability;
   private final FollowerTracker followers;
   private final ClientId clientId = ClientId.randomId();
+  private final Set<ByteString> pendingEntries = ConcurrentHashMap.newKeySet();
   private long nextCallId;
   private long lastPendingIndex = RaftLog.INVALID_LOG_INDEX;
 
@@ -92,21 +96,33 @@ final class RunningServer implements RaftSource, Closeable {
     return followers;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The proposer sees the entry if it is applied.
+  /** Ignores a repetition of an entry that is still being replicated, which a slow link causes. */
   void proposeEntry(byte[] entry) {
+    ByteString content = UnsafeByteOperations.unsafeWrap(entry);
+    if (!pendingEntries.add(content)) {
+      return;
+    }
     try {
-      server.submitClientRequestAsync(
-          RaftClientRequest.newBuilder()
-              .setClientId(clientId)
-              .setCallId(nextCallId++)
-              .setServerId(server.getId())
-              .setGroupId(RatisSettings.GROUP_ID)
-              .setType(RaftClientRequest.writeRequestType())
-              .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
-              .build());
+      var _ =
+          server
+              .submitClientRequestAsync(
+                  RaftClientRequest.newBuilder()
+                      .setClientId(clientId)
+                      .setCallId(nextCallId++)
+                      .setServerId(server.getId())
+                      .setGroupId(RatisSettings.GROUP_ID)
+                      .setType(RaftClientRequest.writeRequestType())
+                      .setMessage(Message.valueOf(content))
+                      .build())
+              .whenComplete((_, _) -> pendingEntries.remove(content));
     } catch (IOException e) {
+      pendingEntries.remove(content);
       LOG.warn("dropped a proposal of {} bytes", entry.length, e);
     }
+  }
+
+  boolean hasPendingProposals() {
+    return !pendingEntries.isEmpty();
   }
 
   /** Asks {@code successor} to start an election once it has the whole log. It may block. */

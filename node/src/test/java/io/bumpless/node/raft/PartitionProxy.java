@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Forwards a loopback port. A connection that is open during a partition stays open and never
@@ -18,7 +19,9 @@ final class PartitionProxy implements Closeable {
   private final String host;
   private final int targetPort;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final AtomicLong forwardedBytes = new AtomicLong();
   private ServerSocket listener;
+  private volatile long nanosPerByte;
   private volatile Duration replyDelay = Duration.ZERO;
 
   PartitionProxy(String host, int targetPort) throws IOException {
@@ -33,6 +36,15 @@ final class PartitionProxy implements Closeable {
 
   void delayReplies(Duration delay) {
     replyDelay = delay;
+  }
+
+  /** Limits what each connection forwards to the target. */
+  void limitRate(long bytesPerSecond) {
+    nanosPerByte = 1_000_000_000 / bytesPerSecond;
+  }
+
+  long getForwardedBytes() {
+    return forwardedBytes.get();
   }
 
   void startPartition() throws IOException {
@@ -84,6 +96,9 @@ final class PartitionProxy implements Closeable {
       for (int count; (count = source.getInputStream().read(buffer)) > 0 && !server.isClosed(); ) {
         if (isReply) {
           Thread.sleep(replyDelay);
+        } else {
+          Thread.sleep(Duration.ofNanos(count * nanosPerByte));
+          forwardedBytes.addAndGet(count);
         }
         destination.getOutputStream().write(buffer, 0, count);
       }

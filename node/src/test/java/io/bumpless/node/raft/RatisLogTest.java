@@ -14,6 +14,7 @@ import io.bumpless.worker.Worker;
 import java.io.File;
 import java.io.FilenameFilter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -152,6 +153,47 @@ class RatisLogTest {
 
       commitEntries(1, 1);
     }
+  }
+
+  @Test
+  void largeEntriesCrossSlowLinksOnceAndWithoutAnElection() throws Exception {
+    startClusterBehindProxies();
+    commitEntries(1, 1);
+    TestManager leader = awaitLeader();
+    long term = leader.getTerm();
+    int entryBytes = 4 << 20;
+    proxies.values().forEach(proxy -> proxy.limitRate(entryBytes / 4));
+
+    for (String prefix : List.of("a", "b", "c")) {
+      expectedEntries.add(prefix.repeat(entryBytes));
+      for (int repetition = 0; repetition < 2; repetition++) {
+        leader.proposeEntry(expectedEntries.getLast());
+        Thread.sleep(100);
+      }
+    }
+    awaitReplication();
+
+    assertThat(managers.values()).allMatch(manager -> manager.getTerm() == term);
+    assertThat(proxies.values()).allMatch(proxy -> proxy.getForwardedBytes() < 4L * entryBytes);
+  }
+
+  /** Dropping packets needs privileges, so this checks that the kernel would notice it. */
+  @Test
+  void theKernelProbesEveryIdleRaftConnection() throws Exception {
+    startCluster(3);
+    commitEntries(1, 1);
+    List<String> ports =
+        directory.readCluster().members().stream()
+            .map(member -> ":%04X".formatted(member.raftPort()))
+            .toList();
+
+    waitUntil(
+        "both ends of each connection have a keepalive timer of a few seconds",
+        () -> {
+          List<String> timers = listTcpTimers(ports);
+          return !timers.isEmpty()
+              && timers.stream().allMatch(timer -> timer.startsWith("02:000000"));
+        });
   }
 
   @Test
@@ -482,6 +524,27 @@ class RatisLogTest {
   }
 
   /** The nice value is the 17th field after the command name; see proc_pid_stat(5). */
+  /** Returns the timer of each established connection with one of {@code ports}; see proc(5). */
+  private static List<String> listTcpTimers(List<String> ports) {
+    try {
+      List<String> lines = new ArrayList<>(Files.readAllLines(Path.of("/proc/net/tcp")));
+      if (Files.exists(Path.of("/proc/net/tcp6"))) {
+        lines.addAll(Files.readAllLines(Path.of("/proc/net/tcp6")));
+      }
+      return lines.stream()
+          .map(line -> line.strip().split(" +", -1))
+          .filter(fields -> fields[3].equals("01"))
+          .filter(
+              fields ->
+                  ports.stream()
+                      .anyMatch(port -> fields[1].endsWith(port) || fields[2].endsWith(port)))
+          .map(fields -> fields[5])
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static String readNiceValue(Path thread) throws IOException {
     String status = Files.readString(thread.resolve("stat"));
     return status.substring(status.lastIndexOf(')')).split(" ", -1)[17];

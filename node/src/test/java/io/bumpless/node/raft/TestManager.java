@@ -30,6 +30,7 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
   private final RoleHost host;
   private final RatisLog log;
   private volatile boolean isLeader;
+  private volatile long term;
 
   /** {@code cluster} has the addresses at which this manager reaches its peers. */
   TestManager(ClusterDirectory directory, Cluster cluster, String name) throws IOException {
@@ -44,6 +45,10 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
 
   boolean isLeader() {
     return isLeader;
+  }
+
+  long getTerm() {
+    return term;
   }
 
   boolean hasLeaderLease() {
@@ -130,6 +135,7 @@ final class TestManager implements Role, ReplicatedLog.StateMachine, AutoCloseab
   @Override
   public void changeLeader(String leader, long term) {
     isLeader = name.equals(leader);
+    this.term = term;
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +20,6 @@ record HostThreads(
     CycleLoop cycleLoop,
     IoEventLoop bulkLoop,
     ScheduledExecutorService connector,
-    Executor resolver,
     CompletableFuture<Void> termination,
     AtomicBoolean isRealTimeStarted) {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostThreads.class);
@@ -43,7 +41,6 @@ record HostThreads(
             new LockFreeEventLoop(ThreadPriority.LOW.createFactory("bulk-loop")),
             Executors.newSingleThreadScheduledExecutor(
                 ThreadPriority.MEDIUM.createFactory("connector")),
-            Executors.newCachedThreadPool(ThreadPriority.MEDIUM.createFactory("resolver")),
             termination,
             new AtomicBoolean());
     threads.scheduleFileReload(credential::reloadFiles);
@@ -62,7 +59,6 @@ record HostThreads(
       loop.shutdownGracefully(0, timeout.toMillis(), TimeUnit.MILLISECONDS)
           .await(timeout.toMillis());
     }
-    // Idle resolver threads end by themselves.
     connector.shutdown();
   }
 

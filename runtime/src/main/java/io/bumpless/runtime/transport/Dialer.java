@@ -3,7 +3,9 @@ package io.bumpless.runtime.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.runtime.EntrySender;
+import io.bumpless.runtime.cluster.AddressCache;
 import io.bumpless.runtime.cluster.Member;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -70,25 +72,31 @@ final class Dialer implements EntrySender {
   }
 
   /**
-   * A lookup that outlasts its attempt serves the next one, so each dialer blocks at most one
-   * thread.
+   * A lookup that outlasts its attempt serves the next one. A replacement machine may have another
+   * address, so each attempt reads it from the cluster file.
    */
   private void startLookup() {
-    if (!isResolving) {
-      isResolving = true;
-      // The resolver may have to start a thread, for which the event loop must not wait.
-      endpoint
-          .threads
-          .connector()
-          .execute(() -> endpoint.threads.resolver().execute(this::resolveAddress));
+    if (isResolving) {
+      return;
+    }
+    isResolving = true;
+    Member current = requireNonNull(endpoint.findMember(member.name()));
+    InetAddress literal = AddressCache.parseLiteral(current.host());
+    if (literal != null) {
+      pool.eventLoop.execute(() -> finishLookup(new InetSocketAddress(literal, current.port())));
+    } else {
+      // The lookup may have to start a thread, for which the event loop must not wait.
+      endpoint.threads.connector().execute(() -> resolveAddress(current));
     }
   }
 
-  /** Blocks, so it runs off the event loop. A replacement machine may have another address. */
-  private void resolveAddress() {
-    Member current = requireNonNull(endpoint.findMember(member.name()));
-    InetSocketAddress address = new InetSocketAddress(current.host(), current.port());
-    pool.eventLoop.execute(() -> finishLookup(address));
+  private void resolveAddress(Member current) {
+    var _ =
+        AddressCache.getShared()
+            .lookUpHost(current.host())
+            .thenApply(addresses -> new InetSocketAddress(addresses.getFirst(), current.port()))
+            .exceptionally(_ -> InetSocketAddress.createUnresolved(current.host(), current.port()))
+            .thenAcceptAsync(this::finishLookup, pool.eventLoop);
   }
 
   private void finishLookup(InetSocketAddress address) {

@@ -3,6 +3,7 @@ package io.bumpless.runtime.transport;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
+import io.bumpless.runtime.cluster.AddressCache;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
@@ -65,6 +66,9 @@ final class Endpoint {
       membersByName.put(member.name(), member);
     }
     clusterRevision = cluster.getRevision();
+    List<Member> peers =
+        identity.kind().isNode() ? cluster.members() : cluster.getMembers(NodeRole.GATEWAY);
+    AddressCache.getShared().prefetchHosts(peers.stream().map(Member::host).toList());
   }
 
   /** Records the result of the last version check of {@code peer}, which is null if it passed. */

@@ -13,9 +13,6 @@ final class PortListener extends SocketHandle {
   /** What Netty writes for an accepted IPv6 address. */
   private static final int ADDRESS_BYTES = 26;
 
-  private static final int IPPROTO_TCP = 6;
-  private static final int TCP_KEEPIDLE = 4;
-  private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final long RETRY_DELAY_MS = 200;
 
   private final ConnectionPool cyclePool;
@@ -46,10 +43,7 @@ final class PortListener extends SocketHandle {
   void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
     int descriptor = socket.accept(new byte[ADDRESS_BYTES]);
     if (descriptor >= 0) {
-      Socket accepted = new Socket(descriptor);
-      new TrafficClassReader(accepted, cyclePool, bulkPool).start();
-      accepted.setKeepAlive(true);
-      accepted.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+      new TrafficClassReader(new Socket(descriptor), cyclePool, bulkPool).start();
     }
   }
 

@@ -8,6 +8,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -58,6 +59,9 @@ final class TlsSocket extends SocketHandle {
   private static final int SOCKET_BUFFER_BYTES = 8 * RECORD_BYTES;
   private static final byte[] NO_BYTES = {};
 
+  /** For idle connections. {@link SilenceMonitor} notices sooner that one in use is dead. */
+  private static final List<TcpOption> KEEPALIVE_OPTIONS = TcpOption.listKeepaliveOptions(15, 20);
+
   /**
    * RFC 8446, section 5.5, allows an AES-GCM key 2^24.5 full records. The engine cannot send a
    * KeyUpdate, so a new connection brings the new key.
@@ -94,6 +98,9 @@ final class TlsSocket extends SocketHandle {
    */
   void start(byte[] preamble) throws IOException {
     socket.setTcpNoDelay(true);
+    for (TcpOption option : KEEPALIVE_OPTIONS) {
+      option.applyTo(socket);
+    }
     unsentBytes = preamble;
     updateInterest();
   }

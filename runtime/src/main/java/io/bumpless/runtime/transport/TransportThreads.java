@@ -9,7 +9,5 @@ import java.util.concurrent.Executor;
  * @param cycleLoop runs the role and its cycle connections, so a cycle crosses no thread
  * @param bulkLoop encodes and encrypts bulk traffic
  * @param connector verifies certificates
- * @param resolver resolves host names, each on its own thread
  */
-public record TransportThreads(
-    IoEventLoop cycleLoop, IoEventLoop bulkLoop, Executor connector, Executor resolver) {}
+public record TransportThreads(IoEventLoop cycleLoop, IoEventLoop bulkLoop, Executor connector) {}
