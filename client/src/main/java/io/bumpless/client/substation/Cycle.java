@@ -84,6 +84,14 @@ final class Cycle {
     }
   }
 
+  /** Transmits nothing. The gateways still answer, because another client may have sent it. */
+  void discardInput() {
+    payload = null;
+    if (route == null) {
+      route = substation.route;
+    }
+  }
+
   /** Takes one gateway's copy of the answer, and of the command unless that is pending. */
   void handleRecord(Substation.Route source, CycleRecord record, long elapsedUs, long deadlineUs) {
     if (route == null) {

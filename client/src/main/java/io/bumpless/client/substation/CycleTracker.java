@@ -5,12 +5,14 @@ import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Follows each cycle from its input or first answer, through its deadline, to its final result. */
 final class CycleTracker {
@@ -20,6 +22,9 @@ final class CycleTracker {
 
   /** For each substation. An input for an older tick counts as a repetition. */
   private static final int MAX_FINISHED_RANGE_COUNT = 64;
+
+  /** Inputs and commands wait while results are reported, so each call reports few. */
+  private static final int RESULTS_PER_SLICE = 32;
 
   /** The cycles of one tick, which share a deadline. */
   private static final class TickCycles {
@@ -44,6 +49,9 @@ final class CycleTracker {
     }
   }
 
+  /** The cycles of one tick that {@link #reportResults} has yet to visit. */
+  private record ReportPass(TickCycles cycles, Iterator<Cycle> remaining, boolean isAbandoning) {}
+
   private final Environment environment;
   private final SubstationOptions options;
   private final SubstationListener listener;
@@ -62,6 +70,7 @@ final class CycleTracker {
   private long previousDeadlineUs;
 
   private long deadlineChangeTick;
+  private @Nullable ReportPass reportPass;
   private int cycleCount;
   private int outstandingCount;
 
@@ -97,8 +106,11 @@ final class CycleTracker {
         : overdueTick;
   }
 
-  /** Sends an input. Returns false if its cycle already has a different one. */
-  boolean sendInput(Substation substation, long tick, byte[] payload) {
+  /**
+   * Sends an input, unless {@code queuedUs} exceeds the deadline: an overloaded client thereby does
+   * less work per cycle. Returns false if the cycle already has a different input.
+   */
+  boolean sendInput(Substation substation, long tick, byte[] payload, long queuedUs) {
     TickCycles cycles = getTickCycles(tick);
     Cycle cycle = getCycle(cycles, substation);
     long elapsedUs = environment.clock().getUnixUs() - cycles.startUs;
@@ -108,7 +120,11 @@ final class CycleTracker {
         payload, digest, hasher.computeHash(payload, 0, payload.length), elapsedUs)) {
       return false;
     }
-    cycle.transmitInput();
+    if (queuedUs > cycles.deadlineUs) {
+      cycle.discardInput();
+    } else {
+      cycle.transmitInput();
+    }
     if (!isDuplicate) {
       outstandingCount++;
       if (cycles.isOverdue) {
@@ -157,36 +173,51 @@ final class CycleTracker {
     }
   }
 
-  /** Reports and forgets the resolved cycles whose comparison window has ended. */
-  void reportResults() {
+  /**
+   * Reports and forgets some of the resolved cycles whose comparison window has ended. Returns true
+   * if more are due.
+   */
+  boolean reportResults() {
+    for (int count = 0; count < RESULTS_PER_SLICE; count++) {
+      ReportPass pass = reportPass != null ? reportPass : startReportPass();
+      reportPass = pass;
+      if (pass == null) {
+        return false;
+      }
+      if (pass.remaining.hasNext()) {
+        Cycle cycle = pass.remaining.next();
+        if (pass.isAbandoning || !cycle.isUnresolved()) {
+          finishCycle(pass.cycles, cycle);
+        }
+      } else {
+        reportPass = null;
+        if (pass.cycles.cyclesByIndex.isEmpty()) {
+          ticks.remove(pass.cycles.tick);
+          changedTicks.remove(pass.cycles.tick);
+        }
+      }
+    }
+    return true;
+  }
+
+  private @Nullable ReportPass startReportPass() {
     long unixUs = environment.clock().getUnixUs();
-    while (!changedTicks.isEmpty()
-        && isComparisonOver(changedTicks.firstEntry().getValue(), unixUs)) {
-      finishCycles(changedTicks.firstEntry().getValue(), false);
+    boolean hasResults =
+        !changedTicks.isEmpty() && isComparisonOver(changedTicks.firstEntry().getValue(), unixUs);
+    if (!hasResults && (ticks.isEmpty() || !isAbandoned(ticks.firstEntry().getValue(), unixUs))) {
+      return null;
     }
-    while (!ticks.isEmpty() && isAbandoned(ticks.firstEntry().getValue(), unixUs)) {
-      finishCycles(ticks.firstEntry().getValue(), true);
-    }
+    TickCycles cycles = (hasResults ? changedTicks : ticks).firstEntry().getValue();
+    checkDeadline(cycles);
+    cycles.mayHaveResults = false;
+    changedTicks.remove(cycles.tick);
+    return new ReportPass(cycles, cycles.copyCycles().iterator(), !hasResults);
   }
 
   private boolean isAbandoned(TickCycles cycles, long unixUs) {
     return isComparisonOver(cycles, unixUs)
         && (cycleCount > MAX_CYCLE_COUNT
             || unixUs - cycles.startUs > options.resolutionTimeoutUs());
-  }
-
-  private void finishCycles(TickCycles cycles, boolean includesUnresolved) {
-    checkDeadline(cycles);
-    cycles.mayHaveResults = false;
-    changedTicks.remove(cycles.tick);
-    for (Cycle cycle : cycles.copyCycles()) {
-      if (includesUnresolved || !cycle.isUnresolved()) {
-        finishCycle(cycles, cycle);
-      }
-    }
-    if (cycles.cyclesByIndex.isEmpty()) {
-      ticks.remove(cycles.tick);
-    }
   }
 
   private void markChanged(TickCycles cycles) {

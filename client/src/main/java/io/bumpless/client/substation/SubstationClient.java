@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.protocol.SubstationReply;
+import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.Credential;
@@ -9,16 +10,20 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A substation client on a real cluster. Any thread may call it, and no call blocks but close. */
 public final class SubstationClient implements AutoCloseable {
   private static final long LOCATION_POLL_INTERVAL_NS = 10_000_000;
+  private static final int MAX_QUEUED_INPUT_COUNT = 1_000_000;
 
   private final RoleHost host;
   private final SubstationRole role;
   private final SubstationOptions options;
+  private final AtomicInteger queuedInputCount = new AtomicInteger();
 
   private SubstationClient(RoleHost host, SubstationRole role, SubstationOptions options) {
     this.host = host;
@@ -70,10 +75,28 @@ public final class SubstationClient implements AutoCloseable {
     return startRequest(located -> pollLocations(names, located));
   }
 
-  /** Sends {@code inputs} as one batch per gateway. See {@link SubstationRole#sendInput}. */
+  /**
+   * Sends {@code inputs} as one batch per gateway. See {@link SubstationRole#sendInput}.
+   *
+   * @throws IllegalStateException if too many inputs wait for the event loop. None of {@code
+   *     inputs} is then sent or reported.
+   */
   public void sendInputs(List<SensorInput> inputs) {
     List<SensorInput> batch = List.copyOf(inputs);
-    executeOnLoop(() -> batch.forEach(role::sendInput));
+    if (queuedInputCount.addAndGet(batch.size()) > MAX_QUEUED_INPUT_COUNT) {
+      queuedInputCount.addAndGet(-batch.size());
+      throw new IllegalStateException(
+          "more than %d inputs would wait for the client's event loop; a listener blocks it, or the client is overloaded"
+              .formatted(MAX_QUEUED_INPUT_COUNT));
+    }
+    Clock clock = host.getEnvironment().clock();
+    long enqueuedNs = clock.getMonotonicNs();
+    executeOnLoop(
+        () -> {
+          queuedInputCount.addAndGet(-batch.size());
+          long queuedUs = TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNs() - enqueuedNs);
+          batch.forEach(input -> role.sendInput(input, queuedUs));
+        });
   }
 
   /** See {@link SubstationRole#getOutstandingCount}. */

@@ -35,6 +35,7 @@ public final class SubstationRole implements Role {
   private final List<AbsentLinkQuery> linkQueries = new ArrayList<>();
   private final ResultEntry entry = new ResultEntry();
   private long rejectionCount;
+  private boolean isReporting;
 
   public SubstationRole(
       Environment environment, SubstationOptions options, SubstationListener listener) {
@@ -52,7 +53,7 @@ public final class SubstationRole implements Role {
     Scheduler scheduler = environment.scheduler();
     scheduler.scheduleRepeating(HEARTBEAT_INTERVAL_NS, routes::sendHeartbeats);
     scheduler.scheduleRepeating(QUERY_INTERVAL_NS, this::sendQueries);
-    scheduler.scheduleRepeating(REPORT_INTERVAL_NS, this::reportResults);
+    scheduler.scheduleRepeating(REPORT_INTERVAL_NS, this::startReporting);
   }
 
   /**
@@ -74,13 +75,21 @@ public final class SubstationRole implements Role {
    * any after the final result.
    */
   public void sendInput(SensorInput input) {
+    sendInput(input, 0);
+  }
+
+  /**
+   * Like {@link #sendInput(SensorInput)}, for an input that has waited {@code queuedUs} for the
+   * event loop. If that exceeds the deadline, its cycle is reported, but it is not transmitted.
+   */
+  public void sendInput(SensorInput input, long queuedUs) {
     Substation substation = routes.getSubstation(input.substation());
     if (substation.finishedTicks.findMissingTick(input.tick()) != input.tick()) {
       reportRejection(
           environment.nodeName(),
           "substation=%s already has the final result of tick=%d"
               .formatted(input.substation(), input.tick()));
-    } else if (!tracker.sendInput(substation, input.tick(), input.payload())) {
+    } else if (!tracker.sendInput(substation, input.tick(), input.payload(), queuedUs)) {
       reportRejection(
           environment.nodeName(),
           "substation=%s already has a different input for tick=%d"
@@ -123,8 +132,9 @@ public final class SubstationRole implements Role {
 
   @Override
   public boolean finishTurn() {
+    isReporting = isReporting && tracker.reportResults();
     routes.flush();
-    return false;
+    return isReporting;
   }
 
   private void handleResults(SubstationReply.Results results) {
@@ -168,9 +178,13 @@ public final class SubstationRole implements Role {
     routes.refreshLocations(session, status);
   }
 
-  private void reportResults() {
+  private void startReporting() {
     routes.checkSilence(tracker::getOverdueTick);
-    tracker.reportResults();
+    // An overloaded event loop has too few turns for one slice in each.
+    while (isReporting) {
+      isReporting = tracker.reportResults();
+    }
+    isReporting = true;
   }
 
   private void sendQueries() {

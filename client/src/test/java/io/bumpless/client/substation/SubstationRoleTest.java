@@ -1,0 +1,110 @@
+package io.bumpless.client.substation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.GatewayAssignment.GroupLocation;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the client against a gateway that never answers. */
+class SubstationRoleTest implements SubstationListener {
+  private static final Timing TIMING = new Timing(20, 100_000, 40_000);
+  private static final long TICK = TIMING.getTickAt(Simulation.START_UNIX_US);
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<Message> requests = new ArrayList<>();
+  private final List<CycleStatus> statuses = new ArrayList<>();
+  private final Map<Long, Integer> resultCountsByTimeNs = new TreeMap<>();
+  private SubstationRole client;
+
+  @BeforeEach
+  void startNodes() {
+    var options = new SubstationOptions(List.of("gateway"), TIMING);
+    simulation.addNode("gateway", _ -> new RecordingGateway()).start();
+    simulation
+        .addNode("client", environment -> client = new SubstationRole(environment, options, this))
+        .start();
+  }
+
+  @Test
+  void reportsTheResultsOfALargeTickOverManyTurns() {
+    executeOnClient(
+        () -> {
+          for (int index = 0; index < 2000; index++) {
+            client.sendInput(new SensorInput("sub-" + index, TICK, new byte[1]));
+          }
+        });
+
+    assertThat(resultCountsByTimeNs.values().stream().mapToInt(count -> count).sum())
+        .isEqualTo(2000);
+    assertThat(resultCountsByTimeNs.values()).allMatch(count -> count < 100);
+  }
+
+  @Test
+  void transmitsAnInputThatWaitedUntilItsDeadline() {
+    sendQueuedInput(TIMING.deadlineUs());
+
+    assertThat(requests).hasAtLeastOneElementOfType(SubstationRequest.Inputs.class);
+  }
+
+  @Test
+  void reportsAndResolvesButDoesNotTransmitAnInputThatWaitedLonger() {
+    sendQueuedInput(TIMING.deadlineUs() + 1);
+
+    assertThat(requests).doesNotHaveAnyElementsOfTypes(SubstationRequest.Inputs.class);
+    assertThat(requests).hasAtLeastOneElementOfType(SubstationRequest.ReadCycles.class);
+    assertThat(statuses).containsExactly(CycleStatus.LATE);
+  }
+
+  @Override
+  public void handleStatus(String substation, long tick, CycleStatus status) {
+    statuses.add(status);
+  }
+
+  @Override
+  public void handleResult(CycleResult result) {
+    resultCountsByTimeNs.merge(simulation.getNowNs(), 1, Integer::sum);
+  }
+
+  private void sendQueuedInput(long queuedUs) {
+    var location = new GroupLocation(1, List.of("gateway"), List.of("a"));
+    executeOnClient(
+        () -> {
+          client.addSubstation("a");
+          client.handleMessage(
+              "gateway", new SubstationReply.Locations(1, List.of(location), List.of()));
+          client.sendInput(new SensorInput("a", TICK, new byte[1]), queuedUs);
+        });
+  }
+
+  private void executeOnClient(Runnable action) {
+    simulation.getNode("client").execute(action);
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private final class RecordingGateway implements Role {
+    @Override
+    public void start() {}
+
+    @Override
+    public void handleMessage(String sender, Message message) {
+      requests.add(message);
+    }
+
+    @Override
+    public boolean finishTurn() {
+      return false;
+    }
+  }
+}
