@@ -22,12 +22,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Python client against one process per node, and compares it with the result log. */
 @Timeout(240)
+@Tag("slow")
 class PythonClientTest {
   private static final int PERIOD_MS = 50;
   private static final int TICK_COUNT = 60;

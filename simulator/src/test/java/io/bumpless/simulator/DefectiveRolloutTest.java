@@ -16,11 +16,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rolls out a version whose defect starts about 5 s after the first wave, in virtual time. */
+@Tag("slow")
 class DefectiveRolloutTest {
   private static final int REGION_COUNT = 20;
 

@@ -23,10 +23,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways keep their history when disks are replaced, and store an outage as ranges. */
+@Tag("slow")
 class GatewayHistoryTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 3);

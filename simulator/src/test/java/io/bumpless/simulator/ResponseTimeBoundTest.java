@@ -24,9 +24,11 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares the analysis with production workers whose steps take their declared time. */
+@Tag("slow")
 class ResponseTimeBoundTest {
   private static final int GRAPH_COUNT = 200;
   private static final int MAX_BACKLOG_TICKS = 4;

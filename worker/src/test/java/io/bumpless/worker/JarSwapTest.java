@@ -16,8 +16,10 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class JarSwapTest {
   private static final int WARM_UP_SWAP_COUNT = 100;
   private static final int SWAP_COUNT = 1_000;

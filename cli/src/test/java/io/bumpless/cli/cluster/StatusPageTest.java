@@ -23,11 +23,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** Uses the status page as a viewer would, with one process per node. */
+@Tag("slow")
 class StatusPageTest {
   private static final String MARKUP = "<b>new</b> relay";
   private static final String NETWORK =

@@ -27,12 +27,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the operator commands against real nodes in this process. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
+@Tag("slow")
 class OperatorCommandsTest {
   private static final String NETWORK =
       """

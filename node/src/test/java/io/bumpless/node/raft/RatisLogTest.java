@@ -28,12 +28,14 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class RatisLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration PARTITION_DURATION = Duration.ofSeconds(5);
