@@ -87,7 +87,14 @@ tests:
       - {series: 'bumpless_region_problem{region="north",kind="steps_failing",subject="relay"}', values: '1x80'}
       - {series: 'bumpless_region_problem{region="north",kind="substation_silent",subject="sub-1"}', values: '2x80'}
       - {series: 'bumpless_region_problem{region="north",kind="steps_overrunning",subject="estimator"}', values: '1x80'}
+      - {series: 'bumpless_region_problem{region="north",kind="component_alarm",subject="dispatcher"}', values: '1x80'}
+      - {series: 'bumpless_region_problem{region="north",kind="substation_alarm",subject="sub-2"}', values: '2x80'}
     alert_rule_test:
+      - alertname: BumplessAlarm
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: "3 components or substations of region north report an alarm"}
       - alertname: BumplessRegionUnavailable
         eval_time: 10s
         exp_alerts:

@@ -66,6 +66,12 @@ groups:
         keep_firing_for: 15s
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} substations of region {{ $labels.region }} have no accepted inputs"}
+      - alert: BumplessAlarm
+        expr: sum by (region) (max by (region, kind) (bumpless_region_problem{kind=~"component_alarm|substation_alarm"}))
+        for: 10s
+        keep_firing_for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} components or substations of region {{ $labels.region }} report an alarm"}
       - alert: BumplessStepsOverrunning
         expr: max by (region) (bumpless_region_problem{kind="steps_overrunning"})
         for: 5m

@@ -125,6 +125,11 @@ public final class Instance {
     return profile;
   }
 
+  /** Returns the alarm that the last successful step raised, or null. */
+  public @Nullable String getAlarm() {
+    return component.getAlarm();
+  }
+
   /** Returns the current value of each metric that the component declared. */
   public SortedMap<String, Double> getMetrics() {
     return component.readMetrics();

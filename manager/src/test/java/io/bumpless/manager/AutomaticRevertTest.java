@@ -157,7 +157,7 @@ class AutomaticRevertTest {
       var ended =
           new StepStatistics.Problem(streamId, 2, ProblemKind.FAILING, tick, tick + 2, "", 0);
       cluster.workers.get(index).steps =
-          new StepStatistics(3, List.of(), List.of(), List.of(ended));
+          new StepStatistics(3, List.of(), List.of(), List.of(ended), List.of());
     }
 
     cluster.runSeconds(3);
@@ -399,7 +399,8 @@ class AutomaticRevertTest {
     cluster.workers.forEach(
         worker ->
             worker.steps =
-                new StepStatistics(0, worker.steps.problems(), List.of(), List.of(earlier)));
+                new StepStatistics(
+                    0, worker.steps.problems(), List.of(), List.of(earlier), List.of()));
     cluster.runSeconds(3);
 
     assertThat(getRunningVersion()).isEqualTo("2");

@@ -53,11 +53,27 @@ class HealthTest {
   void namesASilentSubstationButAllowsMaintenance() {
     reportCycles(
         new GatewayReport.RecentCycles(
-            0, 0, 0, 0, List.of(new GatewayReport.SubstationStatus("sub-0", 100, 0))));
+            0, 0, 0, 0, List.of(new GatewayReport.SubstationStatus("sub-0", 100, 0, ""))));
 
     assertThat(getRegion().health()).isEqualTo(ClusterStatus.Health.DEGRADED);
     assertThat(getProblem(Problem.Kind.SUBSTATION_SILENT).description()).contains("sub-0", "5 s");
     assertThat(checkSafeToStop("worker-0").isSafe()).isTrue();
+  }
+
+  @Test
+  void quotesTheAlarmsOfComponentsAndSubstations() {
+    var alarm = new StepStatistics.Alarm(fixture.getComponent("filter-0").streamId(), 7, "no data");
+    fixture.workers.getFirst().steps =
+        new StepStatistics(0, List.of(), List.of(), List.of(), List.of(alarm));
+    reportCycles(
+        new GatewayReport.RecentCycles(
+            60, 0, 0, 0, List.of(new GatewayReport.SubstationStatus("sub-0", 0, 0, "stuck"))));
+
+    assertThat(getRegion().health()).isEqualTo(ClusterStatus.Health.DEGRADED);
+    assertThat(getProblem(Problem.Kind.COMPONENT_ALARM).description())
+        .isEqualTo("filter-0 reports since tick 7: no data");
+    assertThat(getProblem(Problem.Kind.SUBSTATION_ALARM).description())
+        .isEqualTo("sub-0 reports: stuck");
   }
 
   @Test

@@ -8,7 +8,11 @@ public final class FormatVersions {
   /** Messages between nodes. Nodes with different versions refuse each other. */
   public static final int NODE_PROTOCOL = 4;
 
+  /** The version in a substation client's hello. An added message does not change it. */
   public static final int SUBSTATION_PROTOCOL = 1;
+
+  /** The set of substation messages, which only grows within one {@link #SUBSTATION_PROTOCOL}. */
+  public static final int SUBSTATION_MESSAGES = 2;
 
   /** An assignment is stored as it was received. An older one is ignored and sent again. */
   public static final int ASSIGNMENT = NODE_PROTOCOL;

@@ -78,7 +78,7 @@ public sealed interface GatewayReport extends Message {
    * @param missedCount cycles whose command reached this gateway late, or that clients reported as
    *     late or refused
    * @param backlogTickCount sealed ticks with inputs that have no command yet
-   * @param substations only those that are silent or have missed cycles
+   * @param substations only those that are silent, have missed cycles or have an alarm
    */
   record RecentCycles(
       long onTimeCount,
@@ -95,6 +95,7 @@ public sealed interface GatewayReport extends Message {
    * @param silentTickCount sealed ticks since its last accepted input; 0 if they last less than a
    *     second
    * @param missedCount its missed cycles in the last minute
+   * @param alarm what its clients have reported in the last seconds; empty if nothing
    */
-  record SubstationStatus(String name, long silentTickCount, long missedCount) {}
+  record SubstationStatus(String name, long silentTickCount, long missedCount, String alarm) {}
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker reports about the steps of its replicas.
@@ -14,16 +15,19 @@ import java.util.List;
  * @param samples some of the replicas; each gets its turn every few seconds
  * @param endedProblems the first failure and the longest overrun that have ended in each running
  *     revision, up to a limit. No leader may have seen them
+ * @param alarms those that replicas have raised lately, in ascending order of their streams, up to
+ *     a limit
  */
 public record StepStatistics(
     long failedStepCount,
     List<Problem> problems,
     List<Sample> samples,
-    List<Problem> endedProblems) {
+    List<Problem> endedProblems,
+    List<Alarm> alarms) {
   public static final StepStatistics EMPTY = new StepStatistics(0, List.of(), List.of());
 
   public StepStatistics(long failedStepCount, List<Problem> problems, List<Sample> samples) {
-    this(failedStepCount, problems, samples, List.of());
+    this(failedStepCount, problems, samples, List.of(), List.of());
   }
 
   /** Returns the current problems of one component. */
@@ -39,6 +43,17 @@ public record StepStatistics(
     }
     return found;
   }
+
+  /** Returns the alarm of one component, or null. */
+  public @Nullable Alarm findAlarm(int streamId) {
+    int index =
+        Collections.binarySearch(
+            alarms, new Alarm(streamId, 0, ""), Comparator.comparingInt(Alarm::streamId));
+    return index < 0 ? null : alarms.get(index);
+  }
+
+  /** The latest of the alarms that a replica has raised since {@code firstTick}. */
+  public record Alarm(int streamId, long firstTick, String description) {}
 
   /** What is wrong with a replica's steps. */
   public enum ProblemKind {

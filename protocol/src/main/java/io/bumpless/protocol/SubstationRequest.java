@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import io.bumpless.model.Since;
 import io.bumpless.protocol.codec.Tag;
 import java.util.List;
 
@@ -44,6 +45,13 @@ public sealed interface SubstationRequest extends Message {
 
   /** Tells operators of late and refused cycles: one handle per cycle. */
   record ReportLate(long sessionId, int[] handles) implements SubstationRequest {}
+
+  /** Shows problems of bound substations to operators. Repeat it every second while they last. */
+  @Since(2)
+  record ReportAlarms(long sessionId, List<Alarm> alarms) implements SubstationRequest {}
+
+  /** A problem of the substation with {@code handle}; see {@link AlarmText}. */
+  record Alarm(int handle, String description) {}
 
   /**
    * Asks for the {@link SubstationReply.Results} of past ticks. It needs no open session.

@@ -16,4 +16,10 @@ public interface Step {
 
   /** Writes a line to the worker's log. Lines above a fixed rate are dropped. */
   void log(String message);
+
+  /**
+   * Shows {@code description} to operators as a problem of this component, until no step has raised
+   * an alarm for three seconds. A step's last alarm counts. It affects no output and is not state.
+   */
+  default void raiseAlarm(String description) {}
 }

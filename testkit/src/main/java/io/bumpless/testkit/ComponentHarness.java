@@ -42,6 +42,11 @@ public final class ComponentHarness implements AutoCloseable {
     nextTick = tick;
   }
 
+  /** Returns the alarm that the last step raised, or null. */
+  public @Nullable String getAlarm() {
+    return instance.getAlarm();
+  }
+
   public SortedMap<String, Double> getMetrics() {
     return instance.getMetrics();
   }

@@ -5,6 +5,7 @@ import io.bumpless.sdk.Output;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
+import java.util.List;
 
 /**
  * Turns protection stages into a breaker command. An interlock must be known to be normal before
@@ -25,12 +26,17 @@ final class Dispatcher implements Component {
   }
 
   private final int stageCount;
+  private final List<String> unprotectedAlarms;
   private final long latchToken;
   private final Table latch;
 
   Dispatcher(Setup setup) {
     int inputCount = setup.getInputNames().size();
     stageCount = inputCount - setup.getParameters().getInt("interlock_count", 0, inputCount - 1, 0);
+    unprotectedAlarms =
+        setup.getInputNames().stream()
+            .map(name -> "the breaker is unprotected, because " + name + " has no good measurement")
+            .toList();
     latchToken = 1 + setup.getParameters().getLong("reset_count", 0, Integer.MAX_VALUE, 0);
     latch = setup.declareTable("latch", Long.BYTES, 1);
     setup.setStateFormat("dispatcher/1");
@@ -69,6 +75,10 @@ final class Dispatcher implements Component {
     boolean isBlocked = false;
     for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
       RelayState state = RelayState.readState(step.getInput(inputIndex));
+      // An unknown interlock would block a trip.
+      if (state == RelayState.UNKNOWN) {
+        step.raiseAlarm(unprotectedAlarms.get(inputIndex));
+      }
       if (inputIndex < stageCount) {
         isTripped |= state == RelayState.TRIPPED;
         isPickedUp |= state == RelayState.PICKED_UP;

@@ -59,6 +59,7 @@ public final class BoundComponent {
   private @Nullable TableSet boundTables;
   private long stepTick;
   private @Nullable ComponentLog log;
+  private @Nullable String alarm;
 
   /**
    * Creates the component.
@@ -148,6 +149,10 @@ public final class BoundComponent {
 
   public SortedMap<String, Double> readMetrics() {
     return declarations.readMetrics();
+  }
+
+  public @Nullable String getAlarm() {
+    return alarm;
   }
 
   /** Sends the component's log lines to the process log; a rehearsal's are dropped. */
@@ -332,6 +337,7 @@ public final class BoundComponent {
       leakDetector.addAllocation(ExecutionBudget.disarm());
       boundTables = null;
     }
+    alarm = context.getAlarm();
     context.exposeOutputAs(output);
     return null;
   }

@@ -20,6 +20,7 @@ public final class StepContext implements Step {
   private int inputCount;
   private long tick;
   private @Nullable ComponentLog log;
+  private @Nullable String alarm;
 
   /**
    * Starts a step on the first {@code inputCount} of {@code values}. Without a log, it is silent.
@@ -35,6 +36,7 @@ public final class StepContext implements Step {
     this.tick = tick;
     this.inputCount = inputCount;
     this.log = log;
+    alarm = null;
     for (int i = 0; i < inputCount; i++) {
       Value value = values[i];
       if (value.kind() == ValueKind.PRESENT) {
@@ -73,6 +75,15 @@ public final class StepContext implements Step {
     if (log != null) {
       log.writeLine(tick, message);
     }
+  }
+
+  @Override
+  public void raiseAlarm(String description) {
+    alarm = requireNonNull(description, "description");
+  }
+
+  @Nullable String getAlarm() {
+    return alarm;
   }
 
   /** Makes {@code value} a view of the output, until the next step. */

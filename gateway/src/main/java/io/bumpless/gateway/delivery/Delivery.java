@@ -241,6 +241,14 @@ public final class Delivery {
     }
 
     @Override
+    public void recordAlarm(int groupId, String substation, String client, String description) {
+      GroupDelivery group = groupsById.get(groupId);
+      if (group != null && group.hasServed(substation)) {
+        group.activity.alarms.recordAlarm(substation, client, description);
+      }
+    }
+
+    @Override
     public void writePendingCycles(
         int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {
       GroupDelivery group = groupsById.get(groupId);

@@ -31,6 +31,8 @@ final class RecentActivity {
     }
   }
 
+  final SubstationAlarms alarms = new SubstationAlarms();
+
   private final SlidingCount onTime = new SlidingCount(GROUP_INTERVAL_COUNT);
   private final SlidingCount failed = new SlidingCount(GROUP_INTERVAL_COUNT);
   private final Misses misses = new Misses(GROUP_INTERVAL_COUNT);
@@ -87,6 +89,7 @@ final class RecentActivity {
   void finishInterval() {
     maxLatencyUs = intervalMaxLatencyUs;
     intervalMaxLatencyUs = 0;
+    alarms.finishInterval();
     onTime.finishInterval();
     failed.finishInterval();
     misses.finishInterval();
@@ -115,8 +118,10 @@ final class RecentActivity {
       long silentTickCount =
           silentTickCounts[index] < revision.timing().rateHz() ? 0 : silentTickCounts[index];
       Misses own = missesBySubstation.get(name);
-      if (silentTickCount > 0 || own != null) {
-        statuses.add(new SubstationStatus(name, silentTickCount, own == null ? 0 : own.getCount()));
+      String alarm = alarms.describeAlarms(name);
+      if (silentTickCount > 0 || own != null || !alarm.isEmpty()) {
+        statuses.add(
+            new SubstationStatus(name, silentTickCount, own == null ? 0 : own.getCount(), alarm));
       }
     }
     return statuses;

@@ -300,7 +300,7 @@ class DeliveryTest {
     assertThat(recent.missedCount()).isZero();
     assertThat(recent.substations())
         .containsExactly(
-            new GatewayReport.SubstationStatus("b", fixture.sealer.endTick - FIRST_TICK, 0));
+            new GatewayReport.SubstationStatus("b", fixture.sealer.endTick - FIRST_TICK, 0, ""));
     getNode("worker").crash();
     fixture.runForSeconds(5);
     recent = getDelivery("gateway-0").getStatistics(GROUP_ID).recent();

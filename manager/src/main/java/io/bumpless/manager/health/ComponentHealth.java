@@ -147,6 +147,14 @@ public record ComponentHealth(DeployedComponent component, Observation observati
 
   private void collectStepProblems(String host, StepStatistics steps, ProblemList problems) {
     String name = getName();
+    StepStatistics.Alarm alarm = steps.findAlarm(component.streamId());
+    // A replica that catches up raises the alarms of past ticks.
+    if (alarm != null && isCaughtUp(host)) {
+      problems.addProblem(
+          Problem.Kind.COMPONENT_ALARM,
+          name,
+          name + " reports since tick " + alarm.firstTick() + ": " + alarm.description());
+    }
     for (StepStatistics.Problem problem : steps.findProblems(component.streamId())) {
       if (problem.streamId() == component.streamId()) {
         switch (problem.kind()) {

@@ -125,6 +125,12 @@ public final class GroupHealth {
       collectCycleProblems(problems);
     }
     for (GatewayReport.SubstationStatus substation : recent.substations()) {
+      if (!substation.alarm().isEmpty()) {
+        problems.addProblem(
+            Problem.Kind.SUBSTATION_ALARM,
+            substation.name(),
+            substation.name() + " reports: " + substation.alarm());
+      }
       if (substation.silentTickCount() > 0) {
         problems.addProblem(
             Problem.Kind.SUBSTATION_SILENT,

@@ -57,7 +57,7 @@ class SchemaTest {
         new Format(
             "substation-protocol",
             1,
-            FormatVersions.SUBSTATION_PROTOCOL,
+            FormatVersions.SUBSTATION_MESSAGES,
             "protocol.SubstationRequest",
             "protocol.SubstationReply"),
         new Format(

@@ -38,6 +38,8 @@ public record Problem(
     INPUTS_REFUSED(Severity.CRITICAL),
     LOAD_FAILED(Severity.WARNING),
     STEPS_FAILING(Severity.WARNING),
+    COMPONENT_ALARM(Severity.WARNING),
+    SUBSTATION_ALARM(Severity.WARNING),
     CYCLES_MISSED(Severity.WARNING),
     GATEWAY_DOWN(Severity.WARNING),
     GATEWAY_CANNOT_VOTE(Severity.WARNING),

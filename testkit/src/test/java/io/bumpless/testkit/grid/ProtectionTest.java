@@ -218,6 +218,7 @@ class ProtectionTest {
       assertThat(decodeLongs(harness.step(PICKED_UP, NORMAL))).as("alarm").containsExactly(1);
       assertThat(decodeLongs(harness.step(TRIPPED, PICKED_UP))).as("blocked").containsExactly(3);
       assertThat(decodeLongs(harness.step(TRIPPED, null))).as("blocked").containsExactly(3);
+      assertThat(harness.getAlarm()).contains("unprotected, because interlock has");
       assertThat(decodeLongs(harness.step(TRIPPED, NORMAL))).as("open").containsExactly(2);
       assertThat(decodeLongs(harness.step(NORMAL, NORMAL))).as("latched").containsExactly(2);
       harness.swapTo(definition.setParameter("reset_count", 1));
@@ -232,6 +233,9 @@ class ProtectionTest {
     try (ComponentHarness harness = new ComponentHarness(definition)) {
       assertThat(decodeLongs(harness.step(UNKNOWN, NORMAL))).as("unprotected").containsExactly(4);
       assertThat(decodeLongs(harness.step(NORMAL, null))).as("unprotected").containsExactly(4);
+      assertThat(harness.getAlarm()).contains("unprotected, because backup has");
+      harness.step(NORMAL, NORMAL);
+      assertThat(harness.getAlarm()).isNull();
       assertThat(decodeLongs(harness.step(UNKNOWN, PICKED_UP))).as("alarm").containsExactly(1);
       assertThat(decodeLongs(harness.step(UNKNOWN, TRIPPED))).as("open").containsExactly(2);
     }

@@ -9,6 +9,7 @@ import io.bumpless.protocol.StepStatistics.Problem;
 import io.bumpless.protocol.StepStatistics.ProblemKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The step times, overruns and failures of one replica. Confined to the worker's loop. */
@@ -55,6 +56,7 @@ public final class ReplicaStatistics {
   private long lastOverrunDurationNs;
   private long lastOverrunCpuNs;
   private @Nullable Problem longestEndedOverrun;
+  private @Nullable RecentAlarm alarm;
 
   ReplicaStatistics(WorkerStatistics worker, int streamId) {
     this.worker = worker;
@@ -84,6 +86,7 @@ public final class ReplicaStatistics {
       recordFailure(instance, tick);
     } else if (kind == ValueKind.PRESENT) {
       totalFailureStartNs = Long.MAX_VALUE;
+      recordAlarm(instance.getAlarm(), tick);
     }
   }
 
@@ -111,6 +114,10 @@ public final class ReplicaStatistics {
     if (longestEndedOverrun != null) {
       ended.add(longestEndedOverrun);
     }
+  }
+
+  Optional<StepStatistics.Alarm> findAlarm(long nowNs) {
+    return alarm == null ? Optional.empty() : alarm.createReport(streamId, nowNs);
   }
 
   /** Returns the sample of the interval that ends now. */
@@ -148,6 +155,16 @@ public final class ReplicaStatistics {
       firstEndedFailure = null;
       longestEndedOverrun = null;
       isOverrunning = false;
+    }
+  }
+
+  private void recordAlarm(@Nullable String description, long tick) {
+    if (description != null) {
+      long nowNs = worker.getMonotonicNs();
+      alarm =
+          alarm == null
+              ? new RecentAlarm(description, tick, nowNs)
+              : alarm.raiseAgain(description, tick, nowNs);
     }
   }
 

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerStatistics {
   static final int MAX_PROBLEM_COUNT = 64;
   static final int MAX_SAMPLE_COUNT = 256;
+  static final int MAX_ALARM_COUNT = 256;
   static final long SAMPLE_INTERVAL_NS = 5_000_000_000L;
 
   /** Prefers the newest revisions, which an automatic revert may be watching. */
@@ -64,7 +65,11 @@ public final class WorkerStatistics {
         failedStepCount,
         selectCurrent(current),
         takeSamples(nowNs),
-        ended.stream().sorted(PRIORITY).limit(MAX_PROBLEM_COUNT).toList());
+        ended.stream().sorted(PRIORITY).limit(MAX_PROBLEM_COUNT).toList(),
+        replicas.values().stream()
+            .flatMap(replica -> replica.findAlarm(nowNs).stream())
+            .limit(MAX_ALARM_COUNT)
+            .toList());
   }
 
   /** Beyond the limit, it keeps those that can cause an automatic revert, without their detail. */

@@ -28,6 +28,26 @@ class WorkerStatisticsTest {
   private final Instance instance = createThrowingInstance();
 
   @Test
+  void reportsAnAlarmUntilNoStepHasRaisedOneForThreeSeconds() {
+    Instance alarming =
+        createInstance(
+            step -> {
+              if (step.getTick() == 1 || step.getTick() == 3) {
+                step.raiseAlarm("no\nestimate " + step.getTick());
+              }
+            });
+    for (int count = 0; count < 6; count++) {
+      runStep(alarming, ValueKind.PRESENT);
+      nowNs += Duration.ofMillis(900).toNanos();
+    }
+    assertThat(statistics.createReport().findAlarm(1))
+        .isEqualTo(new StepStatistics.Alarm(1, 1, "no estimate 3"));
+
+    nowNs += Duration.ofMillis(300).toNanos();
+    assertThat(statistics.createReport().alarms()).isEmpty();
+  }
+
+  @Test
   void reportsAnOwnFailureUntilItExpiresButNoFailedInput() {
     runStep(ValueKind.FAILED);
     assertThat(statistics.createReport()).isEqualTo(StepStatistics.EMPTY);
@@ -39,7 +59,7 @@ class WorkerStatisticsTest {
     List<StepStatistics.Problem> failures = statistics.createReport().problems();
     nowNs += Duration.ofSeconds(3).toNanos();
     assertThat(statistics.createReport())
-        .isEqualTo(new StepStatistics(1, List.of(), List.of(), failures));
+        .isEqualTo(new StepStatistics(1, List.of(), List.of(), failures, List.of()));
   }
 
   @Test
@@ -127,16 +147,27 @@ class WorkerStatisticsTest {
   }
 
   private void runStep(ValueKind inputKind) {
+    runStep(instance, inputKind);
+  }
+
+  private void runStep(Instance stepped, ValueKind inputKind) {
     Value input = new Value();
     Value output = new Value();
     input.setMarker(inputKind);
-    try (State state = instance.createState().runToCompletion()) {
-      instance.step(state, tick, new Value[] {input}, output);
+    try (State state = stepped.createState().runToCompletion()) {
+      stepped.step(state, tick, new Value[] {input}, output);
     }
-    replica.recordStep(instance, 1, tick++, 1, 1, output.kind());
+    replica.recordStep(stepped, 1, tick++, 1, 1, output.kind());
   }
 
   private static Instance createThrowingInstance() {
+    return createInstance(
+        _ -> {
+          throw new ArithmeticException("singular matrix");
+        });
+  }
+
+  private static Instance createInstance(Component component) {
     ComponentType type =
         new ComponentType() {
           @Override
@@ -146,9 +177,7 @@ class WorkerStatisticsTest {
 
           @Override
           public Component create(Setup setup) {
-            return _ -> {
-              throw new ArithmeticException("singular matrix");
-            };
+            return component;
           }
         };
     return Instance.createUninstrumented(

@@ -19,6 +19,9 @@ public interface HostedGroups {
   /** {@code wasBuffered} is true if the report arrived before its session was attached. */
   void countLateCycle(int groupId, String substation, boolean wasBuffered);
 
+  /** Shows {@code description} in the next reports, instead of that client's previous alarm. */
+  void recordAlarm(int groupId, String substation, String client, String description);
+
   /** Adds the requested cycles that are sealed but not yet in the result log to {@code batch}. */
   void writePendingCycles(int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch);
 

@@ -96,6 +96,9 @@ public final class SubstationServer {
       case SubstationRequest.ReportLate report -> {
         return countLateCycles(client, report, false);
       }
+      case SubstationRequest.ReportAlarms report -> {
+        return recordAlarms(client, report);
+      }
       case SubstationRequest.Heartbeat(long sessionId) -> {
         sendStatus(client, sessionId, sessions.touchSession(client, sessionId));
         return 1;
@@ -189,6 +192,17 @@ public final class SubstationServer {
       }
     }
     return 1L + report.handles().length / RateLimiter.LATE_CYCLES_PER_UNIT;
+  }
+
+  private long recordAlarms(String client, SubstationRequest.ReportAlarms report) {
+    Session session = sessions.touchSession(client, report.sessionId());
+    for (SubstationRequest.Alarm alarm : report.alarms()) {
+      Binding binding = session == null ? null : session.bindingsByHandle.get(alarm.handle());
+      if (binding != null) {
+        groups.recordAlarm(binding.groupId(), binding.substation(), client, alarm.description());
+      }
+    }
+    return 1L + report.alarms().size();
   }
 
   private void sendStatus(String client, long sessionId, @Nullable Session session) {

@@ -483,6 +483,9 @@ class SubstationServerTest {
     public void countLateCycle(int groupId, String substation, boolean wasBuffered) {}
 
     @Override
+    public void recordAlarm(int groupId, String substation, String client, String description) {}
+
+    @Override
     public void writePendingCycles(
         int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {
       ResultEntry.writeEntry(batch, 0, 1, 100_000, sealedRecord);
