@@ -1,213 +1,213 @@
 /*
- * Votes, cuts, recovery and resolutions of one component with three replicas and one gateway.
- * Replica 0 has wrong memory. Any replica restarts, and loses its disk once all have recovered.
- * Every delivered result and every cut must be what the log's resolutions define, no other replica
- * may take a wrong state, and a disk must hold the cut. TICKS can be at most 3.
+ * A producer and a consumer with three replicas each, one gateway, and the resolution of their dispute.
+ * Either the producer is nondeterministic, or pipeline 0 has wrong memory. One replica may die, or all
+ * may restart. cuts.pml covers snapshots, disks and the recomputation. There are two invariants:
  *
- * A history has two bits for the outcome of each tick. It stands for a state, for its digest, and
- * for a frame with its header and chained checksum. No action has a timeout, and the manager may
- * take any replica for dead. Each BUG_ macro plants a bug that the check must find.
+ *   A quorum confirms a prefix: what the gateway accepts is one history, which a quorum has computed.
+ *   A resolution never alters a computed tick: it selects states that continue the delivered history,
+ *   and fails only later steps.
+ *
+ * A history stands for a state and for its hash. The producer's is a 1, followed by one bit for the
+ * output of each tick. The consumer's has, for each tick, the producer's history that it has read.
+ * TICKS can be at most 3. Each BUG_ macro plants a bug that the check must find.
  */
 #ifndef TICKS
-#define TICKS 1
-#endif
-#ifndef GENERATIONS
-#define GENERATIONS 2
+#define TICKS 2
 #endif
 
-#define RIGHT 1
-#define FAILED 2
-#define WRONG 3
-#define NONE 255
-#define ALL 3
+#define NONE 3
+#define PRODUCER_TICK(history) (((history) > 1) + ((history) > 3) + ((history) > 7))
+#define PRODUCER_PREFIX(history, tick) (PRODUCER_TICK(history) < (tick) -> 0 : (history) >> PRODUCER_TICK(history) - (tick))
+#define CONSUMER_TICK(history) (((history) > 0) + ((history) > 15) + ((history) > 255))
+#define CONSUMER_PREFIX(history, tick) (CONSUMER_TICK(history) < (tick) -> -1 : (history) & (1 << 4 * (tick)) - 1)
+#define INPUT(history, tick) ((tick) == 0 -> 1 : (history) >> 4 * ((tick) - 1) & 15)
+#define NEXT(r) (((r) + 1) % 3)
+#define LAST(r) (((r) + 2) % 3)
 
-#define TICK(history) (((history) > 0) + ((history) > 3) + ((history) > 15))
-#define PREFIX(history, tick) ((history) & ((1 << 2 * (tick)) - 1))
-#define IS_WRONG(history) ((history) != NONE && ((history) & ((history) >> 1) & 21) != 0)
-#define OUTCOME(tick, failure) (((failure) != 0 && (tick) >= (failure)) -> FAILED : RIGHT)
-#define EXPECTED(tick) PREFIX(OUTCOME(1, failure_ticks[generation]) \
-  | OUTCOME(2, failure_ticks[generation]) << 2 | OUTCOME(3, failure_ticks[generation]) << 4, tick)
+bool is_nondeterministic;
+byte producers[3] = 1;
+short consumers[3];
+byte dead_producer = NONE;
+byte dead_consumer = NONE;
+bool has_restarted;
 
-/* The log. */
-byte generation;
-byte failure_ticks[GENERATIONS + 1]; /* from which each generation's steps fail, or 0 */
-byte halt_tick;                      /* of the running recomputation, or 0 */
-byte cut;
-byte voter = ALL;                    /* the replica onto which the quorum is lowered */
+/* The log. While halt_tick is 0, a pipeline that knows of the dispute stands still. */
+bool is_disputed;
+byte halt_tick;
+bool knows_dispute[3];
 
-/* The replicas. */
-byte generations[3];
-byte states[3];
-byte new_snapshots[3] = NONE;
-byte cut_snapshots[3];
-
-/* The gateway. */
-byte gateway_generation;
+/* The gateway. Once it is fenced, it reports what it has delivered. It may never learn of the dispute. */
+short delivered;
 bool is_fenced;
-byte delivered;
-byte frames[3] = NONE; /* what each replica offers for the tick after the delivered ones */
-bool is_outvoted;      /* replica 0, which has not learned it yet */
 
-hidden byte holder;
+hidden byte selected, other, tick, best_rank, producer_mark, mark_tick;
+hidden byte ranks[3];
 
-#define MAJORITY(a, b, c) (((a) != NONE && ((a) == (b) || (a) == (c))) -> (a) : ((b) == (c) -> (b) : NONE))
-#define QUORUM(values) (voter == ALL -> MAJORITY(values[0], values[1], values[2]) : values[voter % 3])
-#define COUNT(values, value) ((values[0] == (value)) + (values[1] == (value)) + (values[2] == (value)))
-#define IS_DISPUTED (COUNT(frames, NONE) <= 1 && QUORUM(frames) == NONE)
-#define CHECKSUM(r) ((generations[r] == generation && states[r] != NONE && TICK(states[r]) == halt_tick) -> states[r] : NONE)
-#define CHECKSUM_COUNT ((CHECKSUM(0) != NONE) + (CHECKSUM(1) != NONE) + (CHECKSUM(2) != NONE))
-#define CHECKSUMS_AGREE (MAJORITY(CHECKSUM(0), CHECKSUM(1), CHECKSUM(2)) != NONE)
-#define IS_SUSPECT(r) (IS_DISPUTED || (r == 0 && is_outvoted))
+#define DELIVERED_TICK CONSUMER_TICK(delivered)
+#define END_TICK(r) (knows_dispute[r] -> halt_tick : TICKS)
+#define HAS_FAULT (dead_producer != NONE || dead_consumer != NONE || has_restarted)
 
-/* Outside the fault model: a last survivor is wrong, and no node has compared its values. */
-#define IS_WRONG_UNDETECTED(r) \
-  (!IS_SUSPECT(r) && (IS_WRONG(states[r]) || IS_WRONG(frames[r]) || IS_WRONG(new_snapshots[r])))
-
-#ifdef BUG_ACCEPT_AFTER_TIMEOUT
-#define ACCEPTED_FRAME(r) frames[r]
+/* A publisher serves only the subscribers that have its generation, which the dispute raises. */
+#ifdef BUG_NO_FENCE_AT_PUBLISHERS
+#define SERVES_GATEWAY(r) true
 #else
-#define ACCEPTED_FRAME(r) QUORUM(frames)
+#define SERVES_GATEWAY(r) !knows_dispute[r]
 #endif
 
-#ifdef BUG_OLD_GENERATION_VOTES
-#define IS_CURRENT(r) true
+#define COPY(source, r) ((source != dead_producer && knows_dispute[source] == knows_dispute[r]) \
+  -> PRODUCER_PREFIX(producers[source], CONSUMER_TICK(consumers[r]) + 1) : 0)
+#define FRAME(r) ((r != dead_consumer && SERVES_GATEWAY(r)) -> CONSUMER_PREFIX(consumers[r], DELIVERED_TICK + 1) : -1)
+
+/* During a dispute the first copy counts, so that every replica reaches halt_tick. */
+#ifdef BUG_HEDGE_ON_ONE_COPY
+#define IS_TRUSTED(source, r) true
 #else
-#define IS_CURRENT(r) (generations[r] >= gateway_generation)
+#define IS_TRUSTED(source, r) (source == r || knows_dispute[r] || COPY(NEXT(r), r) == COPY(LAST(r), r))
 #endif
 
-#define FRAME(r) ((states[r] != NONE && TICK(states[r]) > TICK(delivered) && IS_CURRENT(r) && !is_fenced) \
-  -> PREFIX(states[r], TICK(delivered) + 1) : NONE)
-
-#ifdef BUG_COPY_UNCONFIRMED_STATE
-#define IS_CONFIRMED(r) (states[r] != NONE)
+#ifdef BUG_HASH_OF_ONE_TICK
+#define OUTPUT(frame) (INPUT(frame, DELIVERED_TICK + 1) & 1)
+#define ARE_EQUAL(frame, copy) (copy >= 0 && OUTPUT(frame) == OUTPUT(copy))
 #else
-#define IS_CONFIRMED(r) (states[r] != NONE && states[r] == QUORUM(states))
+#define ARE_EQUAL(frame, copy) (frame == copy)
 #endif
 
-#ifdef BUG_COPY_OLD_GENERATION
-#define MAY_COPY(r, source) IS_CONFIRMED(source)
+/* A frame carries the previous hash too. */
+#ifdef BUG_ACCEPT_FORK
+#define CONTINUES(frame) true
 #else
-#define MAY_COPY(r, source) (IS_CONFIRMED(source) && generations[source] == generations[r])
+#define CONTINUES(frame) (CONSUMER_PREFIX(frame, DELIVERED_TICK) == delivered)
 #endif
 
-#ifdef BUG_LOAD_UNVERIFIED_SNAPSHOT
-#define IS_CUT_SNAPSHOT(r) (cut_snapshots[r] != NONE)
+#define HAS_DELIVERED(r) (CONSUMER_PREFIX(consumers[r], DELIVERED_TICK) == delivered)
+#define HAS_READ(r) (PRODUCER_PREFIX(producers[r], DELIVERED_TICK) == INPUT(delivered, DELIVERED_TICK))
+#define STOP_TICK(r) (knows_dispute[r] * PRODUCER_TICK(producers[r]) > knows_dispute[r] * CONSUMER_TICK(consumers[r]) \
+  -> PRODUCER_TICK(producers[r]) : knows_dispute[r] * CONSUMER_TICK(consumers[r]))
+#define IS_HALTED(r) (knows_dispute[r] && (r == dead_producer || PRODUCER_TICK(producers[r]) >= halt_tick) \
+  && (r == dead_consumer || CONSUMER_TICK(consumers[r]) >= halt_tick))
+
+/* With wrong memory, the replicas of the other pipelines recompute equal states. */
+#ifdef BUG_SELECT_WITH_MISSING_VOTE
+#define IS_REFUTED (is_nondeterministic || (dead_producer != NONE && dead_producer != 0))
 #else
-#define IS_CUT_SNAPSHOT(r) (cut_snapshots[r] == cut)
+#define IS_REFUTED is_nondeterministic
 #endif
 
-#ifdef BUG_CUT_ON_ONE_DISK
-#define DISK_COUNT 1
+#ifdef BUG_IGNORE_GATEWAY
+#define MARK_RANK 0
 #else
-#define DISK_COUNT 2
+#define MARK_RANK (TICKS + 1)
 #endif
 
-#ifdef BUG_RECOVERED_WHEN_RUNNING
-#define HAVE_RECOVERED (COUNT(states, NONE) == 0)
+#ifdef BUG_IGNORE_SHARED_PREFIX
+#define SHARED_RANK(tick) 0
 #else
-#define HAVE_RECOVERED (COUNT(states, NONE) == 0 && COUNT(cut_snapshots, cut) == 3)
+#define SHARED_RANK(tick) tick
 #endif
 
-#ifdef BUG_LOWER_ONTO_SUSPECT
-#define MAY_VOTE_ALONE(r) true
-#else
-#define MAY_VOTE_ALONE(r) !IS_SUSPECT(r)
-#endif
+/* A candidate ranks by having the marked hash, and then by the history that it shares with another. */
+#define RANK_CANDIDATES(histories, PREFIX, dead, has_mark) \
+  best_rank = 0; \
+  for (selected : 0 .. 2) { \
+    ranks[selected] = 0; \
+    for (tick : 0 .. halt_tick) { \
+      for (other : 0 .. 2) { \
+        if \
+        :: other != selected && other != dead && PREFIX(histories[other], tick) == PREFIX(histories[selected], tick) -> \
+          ranks[selected] = SHARED_RANK(tick) \
+        :: else \
+        fi \
+      } \
+    } \
+    ranks[selected] = (selected == dead -> 0 : 1 + ranks[selected] + MARK_RANK * (has_mark)); \
+    best_rank = (ranks[selected] > best_rank -> ranks[selected] : best_rank) \
+  }
 
-#ifdef BUG_FAIL_BEFORE_FENCE
-#define IS_FENCE_CONFIRMED true
-#else
-#define IS_FENCE_CONFIRMED (is_fenced && gateway_generation == generation)
-#endif
-
-#ifdef BUG_FAIL_DELIVERED_TICK
-#define FAILURE_TICK halt_tick
-#else
-#define FAILURE_TICK (TICK(delivered) < halt_tick -> halt_tick : TICK(delivered) + 1)
-#endif
-
-inline run_replica(r) {
+/* Any candidate of the best rank may be selected, so each must continue the delivered history. */
+inline check_selection(r) {
+  assert(is_nondeterministic);
+  assert(halt_tick >= DELIVERED_TICK);
+  RANK_CANDIDATES(consumers, CONSUMER_PREFIX, dead_consumer, is_fenced && HAS_DELIVERED(selected));
   if
-  :: generations[r] != generation ->
-    generations[r] = generation;
-#ifndef BUG_KEEP_OLD_GENERATION_SNAPSHOT
-    new_snapshots[r] = NONE;
+  :: ranks[r] == best_rank && !has_restarted && (is_fenced || !HAS_FAULT) ->
+    assert(HAS_DELIVERED(r));
+#ifdef BUG_MARK_INPUT_AT_HALT_TICK
+    mark_tick = halt_tick;
+#else
+    mark_tick = DELIVERED_TICK;
 #endif
-    states[r] = NONE
-  :: states[r] != NONE && TICK(states[r]) < ((generations[r] == generation && halt_tick != 0) -> halt_tick : TICKS) ->
+    producer_mark = INPUT(consumers[r], mark_tick);
+#ifdef BUG_SELECT_BY_PIPELINE
+    RANK_CANDIDATES(producers, PRODUCER_PREFIX, dead_producer, selected == r);
+#else
+    RANK_CANDIDATES(producers, PRODUCER_PREFIX, dead_producer,
+      is_fenced && PRODUCER_PREFIX(producers[selected], mark_tick) == producer_mark);
+#endif
+    for (selected : 0 .. 2) { assert(ranks[selected] < best_rank || HAS_READ(selected)) }
+  :: else
+  fi;
+  skip
+}
+
+inline read_copy(source, r) {
+  r != dead_consumer && CONSUMER_TICK(consumers[r]) < END_TICK(r) && COPY(source, r) != 0 && IS_TRUSTED(source, r) ->
+  consumers[r] = consumers[r] | COPY(source, r) << 4 * CONSUMER_TICK(consumers[r])
+}
+
+inline run_pipeline(r) {
+  if
+  :: r != dead_producer && PRODUCER_TICK(producers[r]) < END_TICK(r) ->
     if
-    :: states[r] = states[r] | OUTCOME(TICK(states[r]) + 1, failure_ticks[generations[r]]) << 2 * TICK(states[r])
-    :: r == 0 && voter != 0 -> states[r] = states[r] | WRONG << 2 * TICK(states[r])
-    fi;
-    if
-    :: new_snapshots[r] == NONE && TICK(states[r]) == TICK(cut) + 1 -> new_snapshots[r] = states[r]
-    :: else
+    :: producers[r] = producers[r] << 1
+    :: is_nondeterministic || r == 0 -> producers[r] = producers[r] << 1 | 1
     fi
-  :: states[r] != NONE -> /* it restarts, or learns that it has diverged */
-#ifdef BUG_DIVERGED_DELETES_SNAPSHOT
-    cut_snapshots[r] = NONE;
-#endif
-    states[r] = NONE
-  :: HAVE_RECOVERED && cut != 0 -> states[r] = NONE; new_snapshots[r] = NONE; cut_snapshots[r] = NONE
-  :: states[r] == NONE && IS_CUT_SNAPSHOT(r) -> states[r] = cut_snapshots[r]
-  :: states[r] == NONE && MAY_COPY(r, (r + 1) % 3) -> states[r] = states[(r + 1) % 3]
-  :: states[r] == NONE && MAY_COPY(r, (r + 2) % 3) -> states[r] = states[(r + 2) % 3]
-  :: !IS_CUT_SNAPSHOT(r) && IS_CUT_SNAPSHOT((r + 1) % 3) -> cut_snapshots[r] = cut_snapshots[(r + 1) % 3]
-  :: !IS_CUT_SNAPSHOT(r) && IS_CUT_SNAPSHOT((r + 2) % 3) -> cut_snapshots[r] = cut_snapshots[(r + 2) % 3]
+  :: read_copy(r, r)
+  :: read_copy(NEXT(r), r)
+  :: read_copy(LAST(r), r)
+  :: is_disputed && !knows_dispute[r] -> knows_dispute[r] = true
+  :: !HAS_FAULT -> dead_producer = r
+  :: !HAS_FAULT -> dead_consumer = r
+  :: !HAS_FAULT && !is_disputed ->
+    d_step { has_restarted = true; for (other : 0 .. 2) { producers[other] = 1; consumers[other] = 0 }; skip }
   fi
 }
 
 inline run_gateway(r) {
   if
-  :: gateway_generation != generation || is_fenced != (halt_tick != 0) ->
-    gateway_generation = generation;
-    is_fenced = (halt_tick != 0)
-  :: ACCEPTED_FRAME(r) != NONE ->
-    delivered = ACCEPTED_FRAME(r);
-    is_outvoted = (frames[0] == NONE -> is_outvoted : frames[0] != delivered)
+  :: is_disputed && !is_fenced -> is_fenced = true
+  :: !is_fenced && FRAME(r) >= 0 && ARE_EQUAL(FRAME(r), FRAME(NEXT(r))) && CONTINUES(FRAME(r)) ->
+    assert(CONSUMER_PREFIX(FRAME(r), DELIVERED_TICK) == delivered);
+    delivered = FRAME(r);
+    assert(HAS_DELIVERED(0) + HAS_DELIVERED(1) + HAS_DELIVERED(2) >= 2);
+    assert(HAS_READ(0) + HAS_READ(1) + HAS_READ(2) >= 2);
+    assert(is_nondeterministic || INPUT(delivered, DELIVERED_TICK) == 1 << DELIVERED_TICK)
   fi
 }
 
+/* No action has a timeout, and the manager may start a dispute at any time. */
 inline run_manager(r) {
   if
-  :: halt_tick == 0 && QUORUM(new_snapshots) != NONE && new_snapshots[r] == QUORUM(new_snapshots) &&
-      generations[r] == generation && TICK(new_snapshots[r]) <= TICK(delivered) &&
-      COUNT(new_snapshots, new_snapshots[r]) >= DISK_COUNT ->
-    cut = new_snapshots[r];
-    for (holder : 0 .. 2) { cut_snapshots[holder] = new_snapshots[holder]; new_snapshots[holder] = NONE }
-    assert(COUNT(cut_snapshots, cut) >= 2)
-  :: voter == ALL && halt_tick == 0 && MAY_VOTE_ALONE(r) && !IS_WRONG_UNDETECTED(r) -> voter = r
-  :: voter == r -> voter = ALL
-  :: halt_tick == 0 && IS_DISPUTED && gateway_generation == generation && generation < GENERATIONS ->
-    generation++;
-    failure_ticks[generation] = failure_ticks[generation - 1];
-    halt_tick = TICK(delivered) + 1
-  :: halt_tick != 0 && CHECKSUMS_AGREE -> halt_tick = 0
-  :: halt_tick != 0 && !CHECKSUMS_AGREE && CHECKSUM_COUNT >= 2 && IS_FENCE_CONFIRMED && generation < GENERATIONS ->
-    generation++;
-    failure_ticks[generation] = (failure_ticks[generation - 1] != 0 -> failure_ticks[generation - 1] : FAILURE_TICK);
-    halt_tick = 0
+  :: !is_disputed -> is_disputed = true
+#ifdef BUG_HALT_WITHOUT_POSITIONS
+  :: is_disputed && halt_tick == 0 -> halt_tick = 1
+#else
+  :: halt_tick == 0 && knows_dispute[r] && knows_dispute[NEXT(r)] && (!has_restarted || is_fenced) ->
+    halt_tick = (STOP_TICK(r) > STOP_TICK(NEXT(r)) -> STOP_TICK(r) : STOP_TICK(NEXT(r)));
+    halt_tick = (has_restarted && DELIVERED_TICK > halt_tick -> DELIVERED_TICK : halt_tick)
+#endif
+  :: halt_tick != 0 && IS_HALTED(0) && IS_HALTED(1) && IS_HALTED(2) && IS_REFUTED -> d_step { check_selection(r) }
   fi
 }
 
-inline run_nodes(r) {
+init {
   if
-  :: run_replica(r)
-  :: run_gateway(r)
-  :: run_manager(r)
+  :: is_nondeterministic = true
+  :: skip
   fi;
-  d_step {
-    frames[0] = FRAME(0); frames[1] = FRAME(1); frames[2] = FRAME(2);
-    assert(delivered == EXPECTED(TICK(delivered)));
-    assert(cut == EXPECTED(TICK(cut)));
-    assert(!IS_WRONG(states[1]) && !IS_WRONG(states[2]));
-    assert(cut == 0 || COUNT(cut_snapshots, cut) > 0)
-  }
-}
-
-active [3] proctype nodes() {
 end:
   do
-  :: atomic { run_nodes(_pid) }
+  :: atomic { if :: run_pipeline(0) :: run_gateway(0) :: run_manager(0) fi }
+  :: atomic { if :: run_pipeline(1) :: run_gateway(1) :: run_manager(1) fi }
+  :: atomic { if :: run_pipeline(2) :: run_gateway(2) :: run_manager(2) fi }
   od
 }

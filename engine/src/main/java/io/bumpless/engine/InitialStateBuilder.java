@@ -39,7 +39,7 @@ final class InitialStateBuilder extends StateBuilder {
         List<TableOrigin> origins = plan.getOrigins();
         long[] recordCounts = new long[origins.size()];
         Arrays.setAll(recordCounts, i -> origins.get(i).getRecordCount(0));
-        allocateTables(new ImageHeader(instance.getLayout(), recordCounts, Backoff.NONE));
+        allocateTables(new ImageHeader(instance.getLayout(), recordCounts, Backoff.NONE, 0));
       }
       long startBytes = getCompletedBytes();
       while (!isComplete() && getCompletedBytes() - startBytes < maxBytes) {

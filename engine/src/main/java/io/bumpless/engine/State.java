@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 public final class State implements AutoCloseable {
   private final TableSet tables;
   private Backoff backoff;
+  private long historyHash;
 
   State(TableSet tables, Backoff backoff) {
     this.tables = tables;
@@ -47,13 +48,23 @@ public final class State implements AutoCloseable {
     return tables.getLayout().toString();
   }
 
+  /** Returns the hash of the steps that have led to this state. The worker maintains it. */
+  public long getHistoryHash() {
+    return historyHash;
+  }
+
+  public void setHistoryHash(long historyHash) {
+    this.historyHash = historyHash;
+  }
+
   /** Returns an image of the current content, without copying it. Call it between steps. */
   public Snapshot openSnapshot() {
     return openSnapshot(SnapshotPolicy.OVERWRITE_LOG);
   }
 
   public Snapshot openSnapshot(SnapshotPolicy policy) {
-    ImageHeader header = new ImageHeader(tables.getLayout(), tables.getRecordCounts(), backoff);
+    ImageHeader header =
+        new ImageHeader(tables.getLayout(), tables.getRecordCounts(), backoff, historyHash);
     return new Snapshot(header.encode(), tables.freeze(policy));
   }
 

@@ -70,7 +70,9 @@ public abstract sealed class StateBuilder extends ReferenceCounted
     tables.clear();
     close();
     dropReference();
-    return new State(tableSet, completeHeader.backoff());
+    State state = new State(tableSet, completeHeader.backoff());
+    state.setHistoryHash(completeHeader.historyHash());
+    return state;
   }
 
   /** Builds all of an initial state on the calling thread, and then does {@link #finish}. */

@@ -120,11 +120,22 @@ class SnapshotTest {
       byte[] image = StateImages.copyImage(state);
 
       assertRefused(replaceByte(image, 0, 0), "magic number");
-      assertRefused(replaceByte(image, 7, 9), "it has version 9, and this node reads version 1");
+      assertRefused(
+          replaceByte(image, 7, 9), "it has version 9, and this node reads versions 1 to 2");
       assertRefused(replaceByte(image, 8, 1), "header size");
-      assertRefused(replaceByte(image, 40, 0), "checksum");
+      assertRefused(replaceByte(image, 48, 0), "checksum");
       assertRefused(Arrays.copyOf(image, image.length - 1), "its header describes");
       assertRefused(Arrays.copyOf(image, 20), "incomplete");
+    }
+  }
+
+  @Test
+  void keepsTheHistoryHash() {
+    try (State state = createState(loadProbe())) {
+      state.setHistoryHash(-7);
+      try (State copy = StateImages.copyState(state)) {
+        assertThat(copy.getHistoryHash()).isEqualTo(-7);
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package io.bumpless.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.State;
+import io.bumpless.engine.StateImages;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -216,7 +218,7 @@ class FailingComponentTest {
     SavedStateFixture restored = restoreCluster(network, image, List.of());
 
     assertThat(listProblemKinds(restored)).contains(Problem.Kind.STEPS_FAILING);
-    assertThat(exportImage(restored)).isEqualTo(image);
+    assertThat(clearHistoryHash(exportImage(restored))).isEqualTo(clearHistoryHash(image));
     restored.applyNetwork(createNetwork(3, Long.MAX_VALUE));
     restored.waitUntil(() -> listProblemKinds(restored).isEmpty(), "the corrected version runs");
   }
@@ -509,5 +511,13 @@ class FailingComponentTest {
         NetworkGenerator.TIMING,
         List.of(new SubstationSpec("north", definition.name(), null)),
         List.of(new ComponentSpec(definition, 3, List.of())));
+  }
+
+  /** A failed step extends the history, although it changes no record. */
+  private static byte[] clearHistoryHash(byte[] image) {
+    try (State state = StateImages.restoreState(image)) {
+      state.setHistoryHash(0);
+      return StateImages.copyImage(state);
+    }
   }
 }

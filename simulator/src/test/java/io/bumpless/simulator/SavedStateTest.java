@@ -5,6 +5,7 @@ import static io.bumpless.simulator.SavedStateFixture.createNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.State;
 import io.bumpless.engine.StateImages;
 import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Network;
@@ -64,10 +65,14 @@ class SavedStateTest {
 
     fixture.runBeforeTick(
         export.tick() + 1,
-        interpreter ->
-            assertThat(
-                    Arrays.mismatch(image, StateImages.copyImage(interpreter.getState(COMPONENT))))
-                .isEqualTo(-1));
+        interpreter -> {
+          State expected = interpreter.getState(COMPONENT);
+          // Only workers maintain the history hash.
+          try (State exported = StateImages.restoreState(image)) {
+            expected.setHistoryHash(exported.getHistoryHash());
+          }
+          assertThat(Arrays.mismatch(image, StateImages.copyImage(expected))).isEqualTo(-1);
+        });
     assertThat(fixture.checkHistory()).isZero();
   }
 

@@ -20,7 +20,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delayed input loses the copies of ticks without a quorum, and passes on the later ticks. */
 class SkippedDisputeTest {
@@ -68,9 +67,6 @@ class SkippedDisputeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 184: skipped outputs that no worker has recorded are logged as failed",
-      withExceptions = AssertionError.class)
   void powerLossOfAllWorkersLeavesNoFailedStepInTheState() {
     failureKeepsTheStepsWhoseOutputsNoWorkerHasRecorded();
 

@@ -9,11 +9,12 @@ import java.util.Arrays;
  * stand for a range of ticks that all have those values.
  *
  * <p>Its body is the same in memory and on the wire: the end offset of each slot, then for each
- * slot the kind, checksum, provenance and payload of its value.
+ * slot the kind, hashes, provenance and payload of its value.
  */
 public final class Frame {
-  static final int CHECKSUM_OFFSET = 1;
-  static final int PROVENANCE_OFFSET = CHECKSUM_OFFSET + Integer.BYTES;
+  static final int HASH_OFFSET = 1;
+  static final int PREVIOUS_HASH_OFFSET = HASH_OFFSET + Long.BYTES;
+  static final int PROVENANCE_OFFSET = PREVIOUS_HASH_OFFSET + Integer.BYTES;
   static final int PAYLOAD_OFFSET = PROVENANCE_OFFSET + Long.BYTES;
   static final byte[] NO_BYTES = {};
 
@@ -55,11 +56,22 @@ public final class Frame {
   }
 
   /**
-   * Returns a checksum of the value in {@code slot} and of every value that it was computed from at
-   * this tick.
+   * Returns the history hash of the component in {@code slot} after this tick. It covers every
+   * output so far, of that component and of those upstream, so a quorum for a frame confirms all of
+   * them.
    */
-  public int getChecksum(int slot) {
-    return Bytes.getInt(bytes, getSlotStart(slot) + CHECKSUM_OFFSET);
+  public long getHistoryHash(int slot) {
+    return Bytes.getLong(bytes, getSlotStart(slot) + HASH_OFFSET);
+  }
+
+  /** Returns the low 32 bits of the history hash in {@code slot} before this tick. */
+  public int getPreviousHash(int slot) {
+    return Bytes.getInt(bytes, getSlotStart(slot) + PREVIOUS_HASH_OFFSET);
+  }
+
+  /** Returns true if this tick has extended the history in {@code slot}. A range never does. */
+  public boolean extendsHistory(int slot) {
+    return getPreviousHash(slot) != (int) getHistoryHash(slot);
   }
 
   /**

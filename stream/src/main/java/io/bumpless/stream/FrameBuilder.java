@@ -26,11 +26,17 @@ public final class FrameBuilder {
     nextSlot = 0;
   }
 
-  public void addValue(Value value, int checksum, long provenance) {
+  /** Adds a value whose tick leaves {@code historyHash} unchanged. */
+  public void addValue(Value value, long historyHash, long provenance) {
+    addValue(value, historyHash, historyHash, provenance);
+  }
+
+  public void addValue(Value value, long previousHash, long historyHash, long provenance) {
     int start = addSlot(Frame.PAYLOAD_OFFSET + value.length());
     byte[] bytes = frame.bytes;
     bytes[start] = (byte) value.kind().ordinal();
-    Bytes.putInt(bytes, start + Frame.CHECKSUM_OFFSET, checksum);
+    Bytes.putLong(bytes, start + Frame.HASH_OFFSET, historyHash);
+    Bytes.putInt(bytes, start + Frame.PREVIOUS_HASH_OFFSET, (int) previousHash);
     Bytes.putLong(bytes, start + Frame.PROVENANCE_OFFSET, provenance);
     System.arraycopy(
         value.array(), value.offset(), bytes, start + Frame.PAYLOAD_OFFSET, value.length());

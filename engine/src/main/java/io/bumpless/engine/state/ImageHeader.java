@@ -10,15 +10,17 @@ import java.util.zip.CRC32C;
 /**
  * The start of a state image. The records of each table follow it, in order and without padding. It
  * holds a magic number, a version, its own size, the fields below and a CRC-32C, big-endian.
+ * Version 1 lacks {@code historyHash}, which is then 0.
  */
-public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backoff) {
+public record ImageHeader(
+    StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
   /** The bytes that {@link #decodeSize} needs. */
   public static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
   private static final int MAGIC = 0x42535441; // "BSTA"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_SIZE_BYTES = 256 << 10;
-  private static final int MAX_FIXED_FIELD_BYTES = 48;
+  private static final int MAX_FIXED_FIELD_BYTES = 56;
   private static final int MAX_BYTES_PER_CHARACTER = 3;
 
   public byte[] encode() {
@@ -28,7 +30,7 @@ public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backo
                 + MAX_BYTES_PER_CHARACTER * layout.toString().length());
     buffer.putInt(MAGIC).putInt(VERSION).putInt(0);
     buffer.putLong(backoff.definitionHash()).putInt(backoff.exhaustionCount());
-    buffer.putLong(backoff.resumeTick());
+    buffer.putLong(backoff.resumeTick()).putLong(historyHash);
     putString(buffer, layout.getFormat());
     buffer.putInt(recordCounts.length);
     for (int i = 0; i < recordCounts.length; i++) {
@@ -51,9 +53,9 @@ public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backo
       throw new IllegalArgumentException("the magic number is wrong");
     }
     int version = buffer.getInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IllegalArgumentException(
-          "it has version " + version + ", and this node reads version " + VERSION);
+          "it has version " + version + ", and this node reads versions 1 to " + VERSION);
     }
     int sizeBytes = buffer.getInt();
     if (sizeBytes <= PREFIX_BYTES || sizeBytes > MAX_SIZE_BYTES) {
@@ -68,6 +70,7 @@ public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backo
       throw new IllegalArgumentException("the header checksum is wrong");
     }
     Backoff backoff = new Backoff(buffer.getLong(), buffer.getInt(), buffer.getLong());
+    long historyHash = buffer.getInt(Integer.BYTES) == 1 ? 0 : buffer.getLong();
     String format = getString(buffer);
     long[] recordCounts = new long[Objects.checkIndex(buffer.getInt(), bytes.length)];
     List<TableLayout> tables = new ArrayList<>();
@@ -79,7 +82,7 @@ public record ImageHeader(StateLayout layout, long[] recordCounts, Backoff backo
       Objects.checkFromToIndex(
           table.getInitialRecordCount(), recordCounts[i], table.maxRecordCount());
     }
-    return new ImageHeader(new StateLayout(format, tables), recordCounts, backoff);
+    return new ImageHeader(new StateLayout(format, tables), recordCounts, backoff, historyHash);
   }
 
   /** Returns the size of the records that follow the header. */

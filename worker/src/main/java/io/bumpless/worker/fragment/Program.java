@@ -261,13 +261,16 @@ final class Program implements Runnable {
     Frame[] frames = step.frames();
     int[] slots = step.slots();
     long provenance = step.identity();
-    int checksum = 0;
+    long inputsHash = 0;
+    boolean extendsHistory = false;
     for (int index = 0; index < slots.length; index++) {
       frames[index].readValue(slots[index], inputs[index]);
       provenance = Provenance.addInput(provenance, frames[index].getProvenance(slots[index]));
-      checksum = chainChecksum(checksum, frames[index].getChecksum(slots[index]));
+      inputsHash = chainHash(inputsHash, frames[index].getHistoryHash(slots[index]));
+      extendsHistory |=
+          inputs[index].kind() == ValueKind.PRESENT || frames[index].extendsHistory(slots[index]);
     }
-    inputChecksums[nextStepIndex] = checksum;
+    inputChecksums[nextStepIndex] = (int) inputsHash;
     if (tick >= step.forcedFailureTick() && isStepDue(step.instance().getDefinition(), inputs)) {
       output.setMarker(ValueKind.FAILED);
     } else {
@@ -278,12 +281,17 @@ final class Program implements Runnable {
       clock.chargeCpu(step.wcetNs());
     }
     step.loggedOutputs().replaceOutput(output);
-    crc.reset();
-    crc.update(output.array(), output.offset(), output.length());
-    outputs.addValue(
-        output,
-        chainChecksum(checksum, (int) crc.getValue() + output.kind().ordinal()),
-        provenance);
+    long previousHash = step.state().getHistoryHash();
+    // Replicas divide the other ticks into ranges differently, so those must not count.
+    if (extendsHistory || output.kind() == ValueKind.PRESENT) {
+      crc.reset();
+      crc.update(output.array(), output.offset(), output.length());
+      long outputHash =
+          crc.getValue() << Integer.SIZE | (long) output.length() << 2 | output.kind().ordinal();
+      step.state()
+          .setHistoryHash(chainHash(chainHash(previousHash + tick, inputsHash), outputHash));
+    }
+    outputs.addValue(output, previousHash, step.state().getHistoryHash(), provenance);
   }
 
   private static boolean isStepDue(ComponentDefinition definition, Value[] inputs) {
@@ -292,11 +300,9 @@ final class Program implements Runnable {
             .anyMatch(input -> input.kind() == ValueKind.PRESENT);
   }
 
-  /**
-   * Because each checksum covers those of the inputs, a quorum for a command is one for everything
-   * upstream.
-   */
-  private static int chainChecksum(int checksum, int next) {
-    return Integer.rotateLeft((checksum ^ next) * 0x9E3779B1, 15);
+  /** It is a bijection of each argument, so equal steps never join two different histories. */
+  private static long chainHash(long hash, long next) {
+    long mixed = (hash ^ next) * 0x9E3779B97F4A7C15L;
+    return mixed ^ mixed >>> Integer.SIZE;
   }
 }

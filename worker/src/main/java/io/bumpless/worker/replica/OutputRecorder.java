@@ -288,7 +288,7 @@ public final class OutputRecorder {
       }
       if (seekTo(firstTick)) {
         while (subscription.readFrame(recording.getEndTick(), view)) {
-          appendSlot(view, slot, view.getChecksum(slot), cutTick);
+          appendSlot(view, slot, (int) view.getHistoryHash(slot), cutTick);
         }
       }
     }

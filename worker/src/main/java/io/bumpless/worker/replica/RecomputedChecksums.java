@@ -25,7 +25,7 @@ public final class RecomputedChecksums {
     if (!isHalt && frame.getKind(slot) != ValueKind.ABSENT) {
       historiesByEpoch.merge(
           requireNonNull(replica.getCurrentRevision()).getEpoch(),
-          frame.getChecksum(slot),
+          (int) frame.getHistoryHash(slot),
           (history, checksum) -> 31 * history + checksum);
     }
     if (isHalt || frame.getEndTick() >= replica.getRemovalTick()) {
@@ -33,7 +33,7 @@ public final class RecomputedChecksums {
           new ReplicaReport.Checksum(
               replica.getStreamId(),
               new TreeMap<>(historiesByEpoch),
-              isHalt ? frame.getChecksum(slot) : 0,
+              isHalt ? (int) frame.getHistoryHash(slot) : 0,
               ReplicaReport.Reproduction.NONE);
     }
   }

@@ -392,7 +392,7 @@ final class Recording {
   private int findChecksum(long tick) {
     Frame frame = new Frame();
     return frames.readFrame(tick, frame)
-        ? frame.getChecksum(0)
+        ? (int) frame.getHistoryHash(0)
         : spilled.floorEntry(tick).getValue().checksum();
   }
 

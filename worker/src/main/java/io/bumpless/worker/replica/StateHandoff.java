@@ -83,6 +83,7 @@ public final class StateHandoff {
       return state;
     }
     State migrated = migration.finish();
+    migrated.setHistoryHash(state.getHistoryHash());
     migration = null;
     state.close();
     return migrated;
