@@ -44,7 +44,7 @@ public final class CachingResolverProvider extends InetAddressResolverProvider {
       try {
         return cache.lookUpHost(host).join().stream();
       } catch (CompletionException e) {
-        throw new UnknownHostException(e.getCause().getMessage());
+        throw new UnknownHostException(e.getMessage());
       }
     }
 

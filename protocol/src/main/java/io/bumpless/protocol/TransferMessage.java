@@ -49,10 +49,10 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
   record OpenStored(long transferId, List<Selector> selectors) implements Request {}
 
   /**
-   * Keeps a transfer open and asks for {@link Opened} again. No block before {@code firstBlock} is
-   * needed.
+   * Keeps a transfer open and asks for {@link Opened}, which is empty unless it has needed digests.
+   * No block before {@code firstBlock} is needed.
    */
-  record KeepOpen(long transferId, int firstBlock) implements Request {}
+  record KeepOpen(long transferId, int firstBlock, boolean needsDigests) implements Request {}
 
   /**
    * The images of a transfer. Their blocks are numbered consecutively.

@@ -43,6 +43,14 @@ public interface Transport {
     return isWritable(node, TrafficClass.CYCLE);
   }
 
+  /**
+   * Returns a number that changes while a bulk message to or from {@code peer} is under way on a
+   * link that needs long for it. Any thread may call it.
+   */
+  default long getBulkProgress(String peer) {
+    return 0;
+  }
+
   /** Returns a sender of {@link StreamMessage.Entries} to the node {@code peer}. */
   default EntrySender getEntrySender(String peer) {
     return (batch, sizeBytes) -> {

@@ -1,5 +1,7 @@
 package io.bumpless.client.substation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.client.operator.NoAnswerException;
 import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.Message;
@@ -12,10 +14,13 @@ import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.transfer.LinkProgress;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,7 +50,7 @@ public final class HistoryClient implements AutoCloseable {
 
   private long nextRequestNs = System.nanoTime();
 
-  /** Creates a client that repeats each request for at most {@code timeout}. */
+  /** Creates a client that repeats each request until nothing has arrived for {@code timeout}. */
   public HistoryClient(Cluster cluster, Credential credential, Duration timeout)
       throws IOException {
     this.gateways = cluster.getTopology().getNames(NodeRole.GATEWAY);
@@ -104,13 +109,16 @@ public final class HistoryClient implements AutoCloseable {
     long startNs = System.nanoTime();
     nextRequestNs = startNs + MIN_REQUEST_INTERVAL_NS;
     replies.clear();
+    Transport transport = host.getEnvironment().transport();
+    Map<String, LinkProgress> links = new HashMap<>();
+    receivers.forEach(gateway -> links.put(gateway, new LinkProgress(transport, gateway)));
     do {
       for (String gateway : silentGateways) {
-        host.execute(
-            () ->
-                host.getEnvironment()
-                    .transport()
-                    .send(gateway, Transport.TrafficClass.BULK, request));
+        if (requireNonNull(links.get(gateway)).checkProgress()) {
+          startNs = System.nanoTime();
+        } else {
+          host.execute(() -> transport.send(gateway, Transport.TrafficClass.BULK, request));
+        }
       }
       for (Reply reply = pollReply(); reply != null; reply = pollReply()) {
         if (isAnswer.test(reply.message()) && silentGateways.remove(reply.gateway())) {

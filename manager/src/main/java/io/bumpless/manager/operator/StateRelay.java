@@ -7,6 +7,7 @@ import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.transfer.StallTimer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +20,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class StateRelay {
   private static final long RETRY_INTERVAL_NS = 250_000_000;
-  private static final int MAX_ATTEMPT_COUNT = 16;
+  private static final long TIMEOUT_NS = 4_000_000_000L;
 
   private record Call(
-      String worker, StateOperation operation, CompletableFuture<StateResult> result) {}
+      String worker,
+      StateOperation operation,
+      StallTimer timer,
+      CompletableFuture<StateResult> result) {}
 
   private final Environment environment;
   private final Map<Long, Call> calls = new HashMap<>();
@@ -48,22 +52,24 @@ public final class StateRelay {
   /** Completes on the event loop. A refusal or a timeout is an {@link ApiException}. */
   CompletableFuture<StateResult> sendOperation(String worker, StateOperation operation) {
     long requestId = environment.random().nextLong();
-    Call call = new Call(worker, operation, new CompletableFuture<>());
+    var timer =
+        new StallTimer(
+            environment.transport(), worker, TIMEOUT_NS, environment.clock().getMonotonicNs());
+    Call call = new Call(worker, operation, timer, new CompletableFuture<>());
     calls.put(requestId, call);
-    sendAttempt(requestId, 0, false);
+    sendAttempt(requestId, false);
     return call.result();
   }
 
-  private void sendAttempt(long requestId, int attemptCount, boolean wasSent) {
+  private void sendAttempt(long requestId, boolean wasSent) {
     Call call = calls.get(requestId);
     if (call == null) {
       return;
     }
-    if (attemptCount == MAX_ATTEMPT_COUNT) {
+    if (call.timer().checkExpiry(environment.clock().getMonotonicNs())) {
       calls.remove(requestId);
       String message =
-          "%s did not answer within %d ms"
-              .formatted(call.worker(), MAX_ATTEMPT_COUNT * RETRY_INTERVAL_NS / 1_000_000);
+          "%s did not answer within %d ms".formatted(call.worker(), TIMEOUT_NS / 1_000_000);
       call.result()
           .completeExceptionally(
               new ApiException(ApiException.Code.UNAVAILABLE, message, environment.nodeName()));
@@ -81,9 +87,7 @@ public final class StateRelay {
     }
     environment
         .scheduler()
-        .schedule(
-            RETRY_INTERVAL_NS,
-            () -> sendAttempt(requestId, attemptCount + 1, wasSent || isSendDue));
+        .schedule(RETRY_INTERVAL_NS, () -> sendAttempt(requestId, wasSent || isSendDue));
   }
 
   private static boolean transfersPart(StateOperation operation) {

@@ -8,6 +8,7 @@ import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
 import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.transfer.LinkProgress;
 import java.io.ByteArrayOutputStream;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,6 +48,9 @@ final class VoterRecovery {
   private long lastProgressNs;
   private long lastFetchNs;
 
+  /** The link to {@link #imageSource}. */
+  private @Nullable LinkProgress link;
+
   /** The term that answers must have reached if a peer is silent, or 0 before it is chosen. */
   private long fenceTerm;
 
@@ -77,6 +81,10 @@ final class VoterRecovery {
   /** Sends the requests that are unanswered. Call it periodically until completion. */
   void sendRequests() {
     long nowNs = environment.clock().getMonotonicNs();
+    if (imageSource != null && requireNonNull(link).checkProgress()) {
+      lastProgressNs = nowNs;
+      lastFetchNs = nowNs;
+    }
     if (nowNs - lastProgressNs > STALL_TIMEOUT_NS) {
       startAttempt();
     }
@@ -128,6 +136,7 @@ final class VoterRecovery {
       return;
     }
     imageSource = mostRecent.getKey();
+    link = new LinkProgress(environment.transport(), imageSource);
     lastProgressNs = environment.clock().getMonotonicNs();
     fetchChunk(imageSource);
   }

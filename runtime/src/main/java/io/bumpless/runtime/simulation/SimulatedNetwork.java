@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
   private static final Codec<Message> CODEC = Codec.of(Message.class);
   private static final int PACKET_PAYLOAD_BYTES = 1448;
+  private static final long MIN_SLOW_SEND_NS = 50_000_000;
 
   /** What happens to each message. Independent delays reorder messages. */
   public record Conditions(
@@ -41,6 +42,10 @@ public final class SimulatedNetwork {
   private final Map<String, Long> sendBytesPerSecond = new HashMap<>();
   private final Map<String, Long> sendEndsNs = new HashMap<>();
   private final Map<ConnectionId, LossyConnection> lossyConnections = new HashMap<>();
+
+  /** When the last bulk message that is slow to send has left, by sender and receiver. */
+  private final Map<List<String>, Long> slowSendEndsNs = new HashMap<>();
+
   private final CRC32C trafficChecksum = new CRC32C();
   private Conditions conditions = Conditions.HEALTHY;
   private ToLongBiFunction<String, String> linkDelaysNs = (_, _) -> 0;
@@ -127,6 +132,13 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** See {@link io.bumpless.runtime.Transport#getBulkProgress}. */
+  long getBulkProgress(String node, String peer) {
+    long nowNs = simulation.getNowNs();
+    return Math.min(nowNs, slowSendEndsNs.getOrDefault(List.of(node, peer), 0L))
+        + Math.min(nowNs, slowSendEndsNs.getOrDefault(List.of(peer, node), 0L));
+  }
+
   /** Returns a copy of {@code message} that shares no buffer with it. */
   static Message copyMessage(Message message) {
     return CODEC.decode(CODEC.encode(message));
@@ -148,8 +160,13 @@ public final class SimulatedNetwork {
   private void scheduleArrival(ConnectionId connection, byte[] bytes, Conditions link) {
     String sender = connection.sender();
     String receiver = connection.receiver();
+    long sendEndNs = reserveSendTimeNs(sender, receiver, bytes.length);
+    if (connection.trafficClass() == TrafficClass.BULK
+        && sendEndNs - simulation.getNowNs() >= MIN_SLOW_SEND_NS) {
+      slowSendEndsNs.put(List.of(sender, receiver), sendEndNs);
+    }
     long arrivalNs =
-        reserveSendTimeNs(sender, receiver, bytes.length)
+        sendEndNs
             + linkDelaysNs.applyAsLong(sender, receiver)
             + random.nextLong(link.minDelayNs(), link.maxDelayNs() + 1);
     if (link.equals(Conditions.HEALTHY)) {

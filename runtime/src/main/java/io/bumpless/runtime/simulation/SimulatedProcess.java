@@ -144,6 +144,11 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   }
 
   @Override
+  public long getBulkProgress(String peer) {
+    return simulation.getNetwork().getBulkProgress(node.getName(), peer);
+  }
+
+  @Override
   public List<String> getNodeNames(NodeRole role) {
     return simulation.listNodeNames(role);
   }

@@ -55,6 +55,7 @@ final class Connection implements TlsSocket.Owner {
   private final Endpoint endpoint;
   private final @Nullable Member dialedMember;
   private final SilenceMonitor silence;
+  private final ProgressTracker progress = new ProgressTracker();
   private final FrameQueue frames = new FrameQueue();
   private final AtomicInteger undeliveredCount = new AtomicInteger();
   private volatile @Nullable Identity peer;
@@ -138,6 +139,10 @@ final class Connection implements TlsSocket.Owner {
     silence.setFailedAttemptCount(count);
   }
 
+  long getProgress() {
+    return progress.getLastProgressNs();
+  }
+
   boolean hasShortQueue() {
     return frames.getSizeBytes() < WRITABLE_BYTES;
   }
@@ -149,6 +154,7 @@ final class Connection implements TlsSocket.Owner {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
       addFrame(sink.toByteBuffer());
+      progress.recordQueuedMessage();
     }
   }
 
@@ -204,6 +210,16 @@ final class Connection implements TlsSocket.Owner {
       closeWithCause(new IOException("the peer does not respond"));
     } else if (silence.owesReceipt()) {
       addFrame(ByteBuffer.allocate(0));
+    }
+  }
+
+  void checkBacklog() {
+    try {
+      if (peerName != null && !isClosed) {
+        progress.checkBacklog(requireNonNull(socket).socket, System.nanoTime());
+      }
+    } catch (IOException e) {
+      closeWithCause(e);
     }
   }
 
@@ -287,9 +303,19 @@ final class Connection implements TlsSocket.Owner {
     } catch (ProtocolException | MalformedDataException | BufferUnderflowException e) {
       rejectPeer(e);
     }
-    // Parts of frames count too, because a large one takes long on a slow link.
     if (peerName != null) {
       silence.recordReceivedData(isUnflushed);
+    }
+  }
+
+  /** Parts of frames and records count too, because a large one takes long on a slow link. */
+  @Override
+  public void finishRead(boolean isRecordIncomplete) {
+    if (peerName != null
+        && decoder != null
+        && (isRecordIncomplete || decoder.isFrameIncomplete())) {
+      silence.recordReceivedData(isUnflushed);
+      progress.recordIncompleteFrame(System.nanoTime());
     }
   }
 
@@ -308,6 +334,7 @@ final class Connection implements TlsSocket.Owner {
 
   private void handleFrame(ByteBuffer body) throws ProtocolException {
     String sender = peerName;
+    progress.recordCompleteFrame();
     if (sender == null) {
       handleHello(body);
       return;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +97,14 @@ final class ConnectionPool {
     }
     Connection connection = inboundByName.get(peer);
     return connection != null && connection.hasShortQueue();
+  }
+
+  /** Combines the {@link ProgressTracker} of both directions. Any thread may call it. */
+  long getProgress(String peer) {
+    Dialer dialer = dialersByName.get(peer);
+    return Stream.of(dialer == null ? null : dialer.getConnection(), inboundByName.get(peer))
+        .mapToLong(connection -> connection == null ? 0 : connection.getProgress())
+        .sum();
   }
 
   /** Returns the identity of a peer that is connected to this process. Any thread may call it. */
@@ -221,6 +230,9 @@ final class ConnectionPool {
     closeOutdatedConnections();
     for (Connection connection : List.copyOf(connections)) {
       connection.recheckPeer();
+      if (trafficClass == TrafficClass.BULK) {
+        connection.checkBacklog();
+      }
       connection.checkTimeouts(
           trafficClass == TrafficClass.CYCLE
               ? MAX_SILENT_CYCLE_CHECK_COUNT

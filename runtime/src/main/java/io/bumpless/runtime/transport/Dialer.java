@@ -46,6 +46,10 @@ final class Dialer implements EntrySender {
     return connection;
   }
 
+  @Nullable Connection getConnection() {
+    return connection;
+  }
+
   /** Also reconnects, because a sender that waits for a writable connection sends nothing. */
   boolean isWritable() {
     Connection current = connection;

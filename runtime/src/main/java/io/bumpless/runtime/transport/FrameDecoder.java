@@ -49,6 +49,10 @@ final class FrameDecoder {
     return body;
   }
 
+  boolean isFrameIncomplete() {
+    return lengthByteCount > 0;
+  }
+
   int getBufferBytes() {
     return partialBody.capacity();
   }

@@ -113,6 +113,11 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public long getBulkProgress(String peer) {
+    return bulkPool.getProgress(peer);
+  }
+
+  @Override
   public boolean probeNode(String node) {
     Dialer dialer = cyclePool.findDialer(node);
     Connection connection = dialer == null ? null : dialer.openConnection();

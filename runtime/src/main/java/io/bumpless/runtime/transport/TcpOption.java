@@ -7,7 +7,7 @@ import java.util.List;
 /** An integer option of a Linux socket; see tcp(7). */
 public record TcpOption(String name, int level, int number, int value) {
   private static final int SOL_SOCKET = 1;
-  private static final int IPPROTO_TCP = 6;
+  static final int IPPROTO_TCP = 6;
 
   /**
    * Returns the options that make the kernel close a connection whose peer has acknowledged nothing

@@ -35,6 +35,9 @@ final class TlsSocket extends SocketHandle {
     /** Consumes all of {@code plaintext}. */
     void handlePlaintext(ByteBuffer plaintext);
 
+    /** Follows the plaintext, if any, of each read that has returned bytes. */
+    void finishRead(boolean isRecordIncomplete);
+
     /** Moves queued bytes to {@code target}. Returns true if more are queued. */
     boolean takePlaintext(ByteBuffer target);
 
@@ -189,12 +192,16 @@ final class TlsSocket extends SocketHandle {
     if (records.hasRemaining()) {
       buffers.received.receiveFrom(socket);
     }
-    hasReceivedData |= records.flip().hasRemaining();
+    boolean hasNewBytes = records.flip().remaining() > undecryptedBytes.length;
+    hasReceivedData |= hasNewBytes;
     boolean hasProgress = true;
     while (socket.isOpen() && advanceHandshake(tls) && hasProgress) {
       hasProgress = decryptRecord(tls, records) && (records.hasRemaining() || !isEstablished);
     }
     undecryptedBytes = copyRemaining(records);
+    if (hasNewBytes) {
+      owner.finishRead(undecryptedBytes.length > 0);
+    }
   }
 
   /** Returns false if the engine needs more bytes from the peer. */

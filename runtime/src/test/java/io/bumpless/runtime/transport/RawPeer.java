@@ -28,6 +28,11 @@ final class RawPeer implements Closeable {
 
   /** Connects with {@code credential}, or with no certificate if that is null. */
   RawPeer(Member node, Credential credential, Credential trust) throws Exception {
+    this(node, credential, trust, Transport.TrafficClass.CYCLE);
+  }
+
+  RawPeer(Member node, Credential credential, Credential trust, Transport.TrafficClass trafficClass)
+      throws Exception {
     protocolVersion =
         credential != null && credential.identity().kind().isNode()
             ? FormatVersions.NODE_PROTOCOL
@@ -39,7 +44,7 @@ final class RawPeer implements Closeable {
         credential == null ? null : new KeyManager[] {credential.getKeyManager()},
         new TrustManager[] {trust.createTrustManager(_ -> true)},
         null);
-    tcp.getOutputStream().write(Transport.TrafficClass.CYCLE.ordinal());
+    tcp.getOutputStream().write(trafficClass.ordinal());
     socket = (SSLSocket) context.getSocketFactory().createSocket(tcp, null, node.port(), true);
   }
 
@@ -66,6 +71,10 @@ final class RawPeer implements Closeable {
   RawPeer sendBytes(byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
     return this;
+  }
+
+  byte[] readBytes(int count) throws IOException {
+    return socket.getInputStream().readNBytes(count);
   }
 
   /** Returns the next frame that is not a receipt. */

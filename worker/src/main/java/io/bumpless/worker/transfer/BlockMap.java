@@ -1,6 +1,7 @@
 package io.bumpless.worker.transfer;
 
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.runtime.transfer.ChunkPuller;
 import io.bumpless.worker.snapshot.SnapshotImage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import java.util.List;
  * Numbers the blocks of a transfer's images, so that one chunk can hold many small images or part
  * of a large one.
  */
-final class BlockMap {
+final class BlockMap implements ChunkPuller.Blocks {
   /** The bytes of one image within a chunk. */
   record Part(int imageIndex, long imageOffset, int chunkOffset, int length) {}
 
@@ -33,15 +34,13 @@ final class BlockMap {
     return images;
   }
 
-  int getBlockCount() {
+  @Override
+  public int getBlockCount() {
     return firstBlocks[images.size()];
   }
 
-  /**
-   * Returns the end of the longest chunk from {@code firstBlock} that has at most {@code maxBytes},
-   * or one block.
-   */
-  int findEndBlock(int firstBlock, int maxBytes) {
+  @Override
+  public int findEndBlock(int firstBlock, int maxBytes) {
     int endBlock = firstBlock;
     for (int sizeBytes = 0; endBlock < getBlockCount(); endBlock++) {
       sizeBytes += countBytes(endBlock, endBlock + 1);
@@ -52,7 +51,8 @@ final class BlockMap {
     return endBlock;
   }
 
-  int countBytes(int firstBlock, int endBlock) {
+  @Override
+  public int countBytes(int firstBlock, int endBlock) {
     Part last = listParts(firstBlock, endBlock).getLast();
     return last.chunkOffset() + last.length();
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.runtime.transfer.ChunkPuller;
+import io.bumpless.runtime.transfer.LinkProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,9 +39,14 @@ public final class Download implements Exchange {
   private static final long MIN_BYTES_PER_INTERVAL = 64 << 20;
 
   private static final class Source {
+    final LinkProgress link;
     TransferMessage.@Nullable Opened status;
     int unansweredCheckCount;
     long bytesPerInterval = Long.MAX_VALUE;
+
+    Source(LinkProgress link) {
+      this.link = link;
+    }
   }
 
   private final ImageClient client;
@@ -69,7 +76,7 @@ public final class Download implements Exchange {
     this.sink = sink;
     client.addExchange(openRequest.transferId(), this);
     for (String worker : workers) {
-      sources.put(worker, new Source());
+      sources.put(worker, new Source(client.watchLink(worker)));
       client.sendRequest(worker, openRequest);
     }
   }
@@ -83,7 +90,7 @@ public final class Download implements Exchange {
   public void close() {
     isClosed = true;
     if (reader != null) {
-      reader.cancelRequests();
+      reader.puller.cancelRequests();
     }
     List.copyOf(sources.keySet()).forEach(this::removeSource);
     client.removeExchange(openRequest.transferId());
@@ -98,7 +105,7 @@ public final class Download implements Exchange {
     switch (reply) {
       case TransferMessage.Chunk chunk -> {
         source.unansweredCheckCount = 0;
-        requireNonNull(reader).handleChunk(sender, chunk);
+        requireNonNull(reader).puller.handleChunk(sender, chunk.firstBlock(), chunk.bytes());
       }
       case TransferMessage.Opened status when !status.images().isEmpty() -> {
         if (source.status == null) {
@@ -111,6 +118,7 @@ public final class Download implements Exchange {
         source.unansweredCheckCount = 0;
         advance();
       }
+      case TransferMessage.Opened _ when source.status != null -> source.unansweredCheckCount = 0;
       case TransferMessage.Refused _ -> {
         removeSource(sender);
         advance();
@@ -123,6 +131,9 @@ public final class Download implements Exchange {
   public void checkTimeouts(long nowNs) {
     for (String worker : List.copyOf(sources.keySet())) {
       Source source = getSource(worker);
+      if (source.link.checkProgress()) {
+        source.unansweredCheckCount = 0;
+      }
       if (++source.unansweredCheckCount
           > (source.status == null ? MAX_UNOPENED_CHECK_COUNT : MAX_UNANSWERED_CHECK_COUNT)) {
         removeSource(worker);
@@ -132,21 +143,24 @@ public final class Download implements Exchange {
         client.sendRequest(
             worker,
             new TransferMessage.KeepOpen(
-                openRequest.transferId(), reader == null ? 0 : reader.getReceivedEndBlock()));
+                openRequest.transferId(),
+                reader == null ? 0 : reader.puller.getReceivedEndBlock(),
+                getDigests(worker).isEmpty()));
       }
     }
     advance();
     if (reader != null && !isClosed) {
-      reader.checkTimeouts(nowNs);
-      checkRate(reader, nowNs);
+      var _ = reader.puller.repeatIfStalled();
+      checkRate(reader.puller, nowNs);
     }
   }
 
   @Override
   public void requestChunks() {
     // Small images wait for the vote, which is quick, so that a wrong source is never read twice.
-    if (reader != null && (reader.isLarge() || isConfirmed(getDigests(reader.getSource())))) {
-      reader.requestChunks();
+    if (reader != null
+        && (reader.isLarge() || isConfirmed(getDigests(reader.puller.getSource())))) {
+      reader.puller.requestChunks();
     }
   }
 
@@ -168,11 +182,11 @@ public final class Download implements Exchange {
     } else if (!written.isEmpty() && !mayBeConfirmed(written)) {
       LOGGER.warn(
           "No quorum confirms the state copied from {}: {}",
-          reader.getSource(),
+          reader.puller.getSource(),
           reader.getImages().getFirst());
       fail();
-    } else if (written.isEmpty() && !isUsable(reader.getSource())) {
-      findFastestSource().ifPresentOrElse(reader::switchSource, this::fail);
+    } else if (written.isEmpty() && !isUsable(reader.puller.getSource())) {
+      findFastestSource().ifPresentOrElse(reader.puller::switchSource, this::fail);
     }
   }
 
@@ -195,7 +209,7 @@ public final class Download implements Exchange {
     }
   }
 
-  private void checkRate(ChunkReader current, long nowNs) {
+  private void checkRate(ChunkPuller current, long nowNs) {
     if (nowNs - intervalStartNs < RATE_INTERVAL_NS || !sources.containsKey(current.getSource())) {
       return;
     }

@@ -5,6 +5,9 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.transfer.ChunkPuller;
+import io.bumpless.runtime.transfer.LinkProgress;
+import io.bumpless.runtime.transfer.TransferWindow;
 import io.bumpless.worker.scheduling.Pacer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -126,8 +129,17 @@ public final class ImageClient {
     hasNewCapacity = true;
   }
 
-  TransferWindow getWindow(String worker) {
-    return windowsBySource.computeIfAbsent(worker, _ -> new TransferWindow());
+  ChunkPuller createPuller(BlockMap blocks, ChunkPuller.Handler handler, String source) {
+    return new ChunkPuller(
+        environment,
+        worker -> windowsBySource.computeIfAbsent(worker, _ -> new TransferWindow()),
+        blocks,
+        handler,
+        source);
+  }
+
+  LinkProgress watchLink(String worker) {
+    return new LinkProgress(environment.transport(), worker);
   }
 
   long getNowNs() {

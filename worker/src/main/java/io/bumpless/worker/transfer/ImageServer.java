@@ -49,10 +49,10 @@ public final class ImageServer {
     switch (request) {
       case TransferMessage.ReadBlocks read ->
           reader.upload.sendChunk(reader, read, this::handleUnreadable);
-      case TransferMessage.KeepOpen(_, int firstBlock) -> {
+      case TransferMessage.KeepOpen(_, int firstBlock, boolean needsDigests) -> {
         reader.firstNeededBlock = Math.max(reader.firstNeededBlock, firstBlock);
         reader.upload.releaseBlocks();
-        reader.upload.sendStatus(reader);
+        reader.upload.sendHeartbeat(reader, needsDigests);
       }
       case TransferMessage.Close _ -> closeReader(reader);
       case TransferMessage.OpenLive _,

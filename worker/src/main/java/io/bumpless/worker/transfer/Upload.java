@@ -102,6 +102,15 @@ final class Upload {
     }
   }
 
+  /** Leaves out the images unless there is news, because thousands would fill a slow link. */
+  void sendHeartbeat(Reader reader, boolean needsDigests) {
+    if (isClosed || (needsDigests && !digests.isEmpty())) {
+      sendStatus(reader);
+    } else {
+      sendReply(reader, new TransferMessage.Opened(reader.transferId, List.of(), List.of()));
+    }
+  }
+
   void sendStatus(Reader reader) {
     sendReply(
         reader,

@@ -71,6 +71,20 @@ class DownloadTest {
     assertThat(sentBytesBySource.get("a")).isLessThan(STATE_BYTES / 2);
   }
 
+  @Test
+  void requestsNothingTwiceOnALinkThatNeedsSecondsForOneChunk() {
+    setStates(5 * SnapshotImage.BLOCK_BYTES);
+    fixture.network.setSendRate("a", 15_000);
+
+    assertCompletes(
+        startDownload(
+            DESTINATION,
+            new StreamRoute(
+                List.of("a"), List.of(0), 1, false, TransferNode.GENERATION, STREAM_IDS)));
+
+    assertThat(sentBytesBySource).containsExactly(Map.entry("a", state.length));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, STATE_BYTES - 1})
   void readsNothingFromASourceThatAQuorumContradicts(int wrongOffset) {

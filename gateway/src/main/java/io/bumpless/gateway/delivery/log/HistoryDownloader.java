@@ -9,6 +9,7 @@ import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.substation.TickRanges;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.transfer.StallTimer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -91,12 +92,13 @@ final class HistoryDownloader {
         .send(
             peer.get(), Transport.TrafficClass.BULK, new FetchHistory(requestId, gaps, pageBytes));
     Source source = getSource(peer.get());
-    environment
-        .scheduler()
-        .schedule(
-            READ_TIME_FACTOR * source.readNs
-                + (MIN_TIMEOUT_NS << Math.min(source.timeoutCount, MAX_TIMEOUT_DOUBLINGS)),
-            () -> handleTimeout(requestId, source));
+    long timeoutNs =
+        READ_TIME_FACTOR * source.readNs
+            + (MIN_TIMEOUT_NS << Math.min(source.timeoutCount, MAX_TIMEOUT_DOUBLINGS));
+    scheduleCheck(
+        requestId,
+        source,
+        new StallTimer(environment.transport(), peer.get(), timeoutNs, outstanding.startNs()));
   }
 
   void handlePage(String peer, FetchedHistory page) {
@@ -156,12 +158,23 @@ final class HistoryDownloader {
                 .thenComparingLong(peer -> getSource(peer).firstInputTick));
   }
 
-  private void handleTimeout(long requestId, Source source) {
-    if (outstanding != null && outstanding.requestId() == requestId) {
+  private void scheduleCheck(long requestId, Source source, StallTimer timer) {
+    environment
+        .scheduler()
+        .schedule(IDLE_INTERVAL_NS, () -> checkTimeout(requestId, source, timer));
+  }
+
+  private void checkTimeout(long requestId, Source source, StallTimer timer) {
+    if (outstanding == null || outstanding.requestId() != requestId) {
+      return;
+    }
+    if (timer.checkExpiry(environment.clock().getMonotonicNs())) {
       outstanding = null;
       source.timeoutCount++;
       pageBytes = MIN_PAGE_BYTES;
       requestNextPage();
+    } else {
+      scheduleCheck(requestId, source, timer);
     }
   }
 

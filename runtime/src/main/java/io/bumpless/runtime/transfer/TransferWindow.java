@@ -1,35 +1,34 @@
-package io.bumpless.worker.transfer;
+package io.bumpless.runtime.transfer;
 
 import io.bumpless.protocol.codec.ChunkArrays;
-import io.bumpless.worker.snapshot.SnapshotImage;
 
 /**
- * Limits the snapshot bytes in flight from one peer, so that they do not queue ahead of cycle
- * traffic on a shared link.
+ * Limits the bytes in flight from one peer, so that they do not queue ahead of cycle traffic on a
+ * shared link.
  *
  * <p>The window is the highest recent delivery rate times the shortest round trip plus a small
  * allowance. The rate cannot exceed that of the bottleneck, so its queue never holds more than the
  * allowance and one chunk. Below the bottleneck's rate, the allowance makes the window grow.
  */
-final class TransferWindow {
+public final class TransferWindow {
   private static final long QUEUEING_ALLOWANCE_NS = 8_000_000;
   private static final long MEASUREMENT_INTERVAL_NS = 100_000_000;
-  private static final long MIN_WINDOW_BYTES = 2L * SnapshotImage.BLOCK_BYTES;
+  private static final long MIN_WINDOW_BYTES = 2L * ChunkArrays.MIN_LENGTH;
   private static final long MAX_WINDOW_BYTES = 8 << 20;
 
   /** Exceeds what one download requests, so that a large one delays no small one. */
   private static final long LOCAL_WINDOW_BYTES = 16 << 20;
 
-  /** Each chunk wakes four threads on both workers, so it is as long as the allowance permits. */
+  /** Each chunk wakes four threads on both nodes, so it is as long as the allowance permits. */
   private static final long CHUNK_DURATION_NS = 6_000_000;
 
-  /** A pause of either worker's low-priority threads must not shrink the window for seconds. */
+  /** A pause of either node's low-priority threads must not shrink the window for seconds. */
   private static final int RATE_INTERVAL_COUNT = 8;
 
   private final double[] recentBytesPerNs = new double[RATE_INTERVAL_COUNT];
   private int intervalIndex;
   private long windowBytes = MIN_WINDOW_BYTES;
-  private int chunkBytes = SnapshotImage.BLOCK_BYTES;
+  private int chunkBytes = ChunkArrays.MIN_LENGTH;
   private long inFlightBytes;
   private long minRoundTripNs = Long.MAX_VALUE;
   private long intervalStartNs;
@@ -42,8 +41,8 @@ final class TransferWindow {
 
   private boolean isLocal;
 
-  /** Returns a fixed window for this worker's own disk, which shares no link with cycles. */
-  static TransferWindow createLocalWindow() {
+  /** Returns a fixed window for this node's own disk, which shares no link with cycles. */
+  public static TransferWindow createLocalWindow() {
     TransferWindow window = new TransferWindow();
     window.isLocal = true;
     window.windowBytes = LOCAL_WINDOW_BYTES;
@@ -88,7 +87,7 @@ final class TransferWindow {
       chunkBytes =
           Math.clamp(
               Long.highestOneBit((long) (Math.max(bytesPerNs, peakBytesPerNs) * CHUNK_DURATION_NS)),
-              SnapshotImage.BLOCK_BYTES,
+              ChunkArrays.MIN_LENGTH,
               ChunkArrays.MAX_LENGTH);
       intervalStartNs = nowNs;
       intervalBytes = 0;

@@ -1,4 +1,4 @@
-package io.bumpless.worker.transfer;
+package io.bumpless.runtime.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
