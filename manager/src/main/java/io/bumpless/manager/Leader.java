@@ -63,11 +63,13 @@ public final class Leader {
   }
 
   void start() {
+    context.traces().start();
     handleTimer();
   }
 
   void stop() {
     isStopped = true;
+    context.traces().stop();
   }
 
   /** Reports that the replicated state or a node's status has changed. */

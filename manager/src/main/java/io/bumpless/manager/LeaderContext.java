@@ -8,6 +8,7 @@ import io.bumpless.manager.shadow.ShadowCoordinator;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.EntryParts;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.tracing.TraceCollector;
 import io.bumpless.model.Topology;
 import io.bumpless.runtime.Environment;
 import java.util.List;
@@ -20,6 +21,7 @@ public record LeaderContext(
     Topology topology,
     ManagerSettings settings,
     NodeMonitor monitor,
+    TraceCollector traces,
     ShadowCoordinator shadows,
     RepairCache repairs,
     UtilizationCheck utilization,

@@ -11,12 +11,14 @@ import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.LogLineage;
 import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.manager.tracing.TraceCollector;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.TraceReply;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ApiException;
@@ -80,6 +82,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       }
     } else if (message instanceof WorkerReport.StateReply reply) {
       stateRelay.handleReply(reply);
+    } else if (leader != null && message instanceof TraceReply reply) {
+      leader.getContext().traces().handleReply(sender, reply);
     } else if (leader != null) {
       switch (message) {
         case WorkerReport.Status status ->
@@ -180,6 +184,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
                   topology,
                   settings,
                   monitor,
+                  new TraceCollector(environment, topology, () -> state.getDesired().deployment()),
                   new ShadowCoordinator(environment, topology, monitor),
                   new RepairCache(),
                   new UtilizationCheck(),

@@ -14,7 +14,10 @@ import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.ListenAddress;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.host.RoleHost;
+import io.bumpless.runtime.host.UsageReader;
 import io.bumpless.runtime.security.Credential;
+import io.bumpless.runtime.trace.TraceArchive;
+import io.bumpless.runtime.trace.TracedRole;
 import io.bumpless.worker.Worker;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One running manager, gateway or worker. */
 public final class Node implements Closeable {
+  private static final long TRACE_LIMIT_BYTES = 128 << 20;
+
   private final RoleHost host;
   private final int index;
   private @Nullable RatisLog log;
@@ -99,7 +104,15 @@ public final class Node implements Closeable {
   }
 
   private void startGuarded(Role role, Member self, Path dataDirectory) throws IOException {
-    host.start(LineageGuard.guardRole(role, self.role(), host.getEnvironment(), dataDirectory));
+    Environment environment = host.getEnvironment();
+    var archive =
+        new TraceArchive(
+            environment.storage(),
+            self.name(),
+            TRACE_LIMIT_BYTES,
+            () -> UsageReader.readUsage(environment.clock()));
+    Role traced = new TracedRole(role, environment, archive);
+    host.start(LineageGuard.guardRole(traced, self.role(), environment, dataDirectory));
   }
 
   private void startManager(Cluster cluster, Credential credential, Path dataDirectory)

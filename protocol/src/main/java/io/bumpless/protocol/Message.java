@@ -12,5 +12,7 @@ public sealed interface Message
         GatewayReport,
         ManagerPeerMessage,
         LineageMessage,
+        TraceRequest,
+        TraceReply,
         SubstationRequest,
         SubstationReply {}

@@ -22,6 +22,9 @@ public interface Scheduler {
     BULK,
     /** Snapshot files and other large I/O, at the lowest priority. */
     DISK,
+
+    /** Summarizing, storing and reading the trace, at a low priority. */
+    TRACE,
     /**
      * Component code that has exceeded its time, at the lowest priority. Unlike those of other
      * lanes, a bounded number of its tasks run concurrently.

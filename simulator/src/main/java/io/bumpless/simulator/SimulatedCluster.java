@@ -13,6 +13,7 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.runtime.trace.TracedRole;
 import io.bumpless.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,12 +147,12 @@ final class SimulatedCluster {
       case GATEWAY -> {
         Gateway gateway = new Gateway(environment, GATEWAY_SETTINGS);
         sealingCounters.add(gateway.getCounters());
-        yield gateway;
+        yield new TracedRole(gateway, environment, null);
       }
       case WORKER -> {
         Worker worker = new Worker(environment, topology);
         workers.put(environment.nodeName(), worker);
-        yield worker;
+        yield new TracedRole(worker, environment, null);
       }
       case MANAGER -> {
         Manager manager =

@@ -1,6 +1,8 @@
 package io.bumpless.worker;
 
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.region.StatusBuilder;
 import io.bumpless.worker.transfer.ArchiveRepair;
@@ -26,6 +28,7 @@ final class StatusReporter {
   private @Nullable String manager;
   private long sequence;
   private boolean isReportScheduled;
+  private int tracedUnpreparedCount;
 
   StatusReporter(
       Environment environment,
@@ -63,15 +66,20 @@ final class StatusReporter {
     if (manager != null) {
       StatusBuilder status = new StatusBuilder(replicas.getServices());
       replicas.collectStatus(status);
-      environment
-          .transport()
-          .send(
-              manager,
-              status.build(
-                  sequence,
-                  incarnation,
-                  assignmentVersion.getAsLong(),
-                  archiveRepair.getPendingSources()));
+      WorkerReport.Status report =
+          status.build(
+              sequence,
+              incarnation,
+              assignmentVersion.getAsLong(),
+              archiveRepair.getPendingSources());
+      environment.transport().send(manager, report);
+      if (report.unpreparedStreamIds().length != tracedUnpreparedCount) {
+        tracedUnpreparedCount = report.unpreparedStreamIds().length;
+        environment
+            .tracer()
+            .recordEvent(
+                EventKind.PREPARATION_REPORTED, tracedUnpreparedCount, report.assignmentVersion());
+      }
     }
   }
 }

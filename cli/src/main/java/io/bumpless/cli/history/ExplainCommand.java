@@ -2,6 +2,7 @@ package io.bumpless.cli.history;
 
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.Text;
 import io.bumpless.cli.operator.OperatorCommand;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.substation.HistoryClient;
@@ -10,6 +11,7 @@ import io.bumpless.engine.loader.CodeRefusedException;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.CycleTiming;
 import io.bumpless.protocol.api.NetworkHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,12 +47,21 @@ public final class ExplainCommand extends OperatorCommand {
           "Recompute each component's output on this machine. Default: if that takes at most about 10 s.")
   private @Nullable Boolean recomputesOutputs;
 
+  @Option(
+      names = "--timing",
+      description =
+          "Show instead when the cycle passed each phase, and which machine it waited for.")
+  private boolean showsTiming;
+
   @Override
   protected int runCommand(OperatorClient client) throws IOException {
     long tick =
         TickArgument.isNumber(tickText)
             ? Long.parseLong(tickText)
             : TickArgument.parseTick("TICK", tickText, client.getNetworkHistory(0, 0).timing());
+    if (showsTiming) {
+      return explainTiming(client, tick);
+    }
     try (HistoryClient gateways = connectGateways()) {
       SubstationReply.LoggedCycle cycle =
           gateways
@@ -74,6 +85,20 @@ public final class ExplainCommand extends OperatorCommand {
       output.printResult(explanation, explanation::formatText);
     }
     return ExitCode.SUCCESS;
+  }
+
+  private int explainTiming(OperatorClient client, long tick) throws IOException {
+    try {
+      CycleTiming timing = client.getCycleTiming(substation, tick);
+      output.printResult(timing, () -> TimingText.describeTiming(timing));
+      return ExitCode.SUCCESS;
+    } catch (ApiException e) {
+      if (e.getCode() != ApiException.Code.NOT_FOUND) {
+        throw e;
+      }
+      throw new CommandException(
+          ExitCode.FAILURE, Text.escapeControls(String.valueOf(e.getMessage())));
+    }
   }
 
   private @Nullable UpstreamExplanation describeUpstream(

@@ -52,7 +52,7 @@ public final class StatusCommand extends OperatorCommand {
                 describeProblems(status.problems()),
                 describeNodes(status.nodes(), status.problems()),
                 describeRegions(status.regions()),
-                describeHistory(status),
+                LatencyText.describeLatency(status.latency()) + describeHistory(status),
                 changes));
     return ExitCode.SUCCESS;
   }

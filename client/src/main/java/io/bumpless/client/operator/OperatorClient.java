@@ -11,6 +11,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.CycleTiming;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
@@ -96,6 +97,14 @@ public final class OperatorClient implements AutoCloseable {
   /** Reports what applying {@code network} would do, and changes nothing. */
   public PlanReport planChange(Network network) throws IOException {
     return connections.postJson("/plans", network, PLANNING_TIME, PlanReport.class);
+  }
+
+  /** Returns the critical path of a cycle that the nodes' traces still have. */
+  public CycleTiming getCycleTiming(String substation, long tick) throws IOException {
+    return connections.getJson(
+        "/substations/" + encodeSegment(substation) + "/timing?tick=" + tick,
+        LARGE_RESPONSE_TIME,
+        CycleTiming.class);
   }
 
   public Network getNetwork() throws IOException {

@@ -4,6 +4,7 @@ import io.bumpless.manager.Leader;
 import io.bumpless.manager.state.Artifacts;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.tracing.CycleTimings;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.WorkerCommand;
@@ -15,6 +16,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.CycleTiming;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PlanReport;
@@ -191,6 +193,11 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
     return requests.runQuery(context -> new StatusViews(context).describeCluster());
+  }
+
+  @Override
+  public CompletableFuture<CycleTiming> getCycleTiming(String substation, long tick) {
+    return requests.runRequest(context -> CycleTimings.explainCycle(context, substation, tick));
   }
 
   @Override

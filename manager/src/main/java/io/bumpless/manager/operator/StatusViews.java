@@ -83,7 +83,8 @@ final class StatusViews {
         regions,
         new ChangeViews(context).listRecentChanges(),
         problems,
-        context.getState().getAdministration().createSnapshot().safeguards());
+        context.getState().getAdministration().createSnapshot().safeguards(),
+        context.traces().describeLatency());
   }
 
   private ClusterStatus.Node describeNode(Topology.Node node, int replicaCount) {

@@ -10,14 +10,19 @@ import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ClusterStatus.Node;
 import io.bumpless.protocol.api.ClusterStatus.Region;
 import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.PhaseLatency;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.runtime.security.Credential;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -110,10 +115,46 @@ final class Metrics {
         .addCounter("node_divergences", "Outputs whose copies differed", Node::divergenceCount)
         .addCounter("node_failed_steps", "Steps that threw or hung", Node::failedStepCount);
     addProblemMetrics(status.problems());
+    addLatencyMetrics(status.latency());
     if (status.timing() != null) {
       addRegionMetrics(status, status.timing());
       addHistoryMetrics(status, status.timing());
     }
+  }
+
+  private void addLatencyMetrics(LatencyStatus latency) {
+    new Series<>(
+            latency.lateCauses(),
+            cause -> Labels.of("cause", cause.name().isEmpty() ? "(unknown)" : cause.name()))
+        .addGauge(
+            "late_cycles",
+            "The last minute's late cycles that waited longest for this node or substation",
+            LatencyStatus.LateCause::cycleCount);
+    new Series<>(latency.nodes(), node -> Labels.of("node", node.name()))
+        .addGauge(
+            "node_lateness_seconds",
+            "The delay per tick that the node adds, beyond its peers'",
+            node -> node.sumLatenessUs() / 1e6)
+        .addGauge(
+            "node_slow", "1 while the node's lateness stays high", node -> node.isSlow() ? 1 : 0);
+    List<Double> bounds =
+        Stream.concat(
+                PhaseLatency.BOUNDS_US.stream().map(boundUs -> boundUs / 1e6),
+                Stream.of(Double.POSITIVE_INFINITY))
+            .toList();
+    HistogramSnapshot.Builder histogram =
+        HistogramSnapshot.builder()
+            .name(PREFIX + "phase_seconds")
+            .help("Durations of each phase of a cycle, on all nodes");
+    for (PhaseLatency phase : latency.totalPhases()) {
+      histogram.dataPoint(
+          HistogramDataPointSnapshot.builder()
+              .labels(Labels.of("phase", formatEnum(phase.phase())))
+              .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, phase.counts()))
+              .sum(phase.sumUs() / 1e6)
+              .build());
+    }
+    snapshots.metricSnapshot(histogram.build());
   }
 
   private void addRegionMetrics(ClusterStatus status, Timing timing) {

@@ -84,6 +84,11 @@ final class OperatorRoutes {
         request -> service.listSubstations(request.getPathParameter()));
     addQuery(
         "/search", request -> service.searchNames(request.findQueryParameter("query").orElse("")));
+    addQuery(
+        "/substations/{name}/timing",
+        request ->
+            service.getCycleTiming(
+                request.getPathParameter(), request.getQueryNumber("tick", Long.MAX_VALUE)));
     addQuery("/administration", _ -> service.getAdministration());
     addQuery(
         "/network-history",

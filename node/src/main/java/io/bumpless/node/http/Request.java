@@ -42,6 +42,10 @@ record Request(String user, HttpExchange exchange, MatchResult path) {
     return parseNumber(name, findQueryParameter(name).orElse(Long.toString(defaultValue)), max);
   }
 
+  long getQueryNumber(String name, long max) {
+    return parseNumber(name, findQueryParameter(name).orElse(""), max);
+  }
+
   long getPathNumber() {
     return parseNumber("id", getPathParameter(), Long.MAX_VALUE);
   }

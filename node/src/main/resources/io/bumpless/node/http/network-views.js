@@ -5,6 +5,7 @@ import {formatBytes, formatCount, formatDuration, formatNumber, formatTickTime} 
 import {createGraph} from "./graph.js";
 import {createLatencyChart} from "./latency.js";
 import {searchNames} from "./search.js";
+import {createLateCauseSection, createPhaseSection} from "./timing-views.js";
 import {
   createBadge, createColumns, createHeading, createLink, createList, createNote, createProblemSection, createProperties, createSection,
   createTable, formatRoute,
@@ -75,10 +76,12 @@ export function renderOverview(status) {
   return [
     createTotals(status),
     createProblemSection(status.problems),
+    createLateCauseSection(status),
     createSection("Regions", status.regions.length > 0 ? createRegionTiles(status.regions) : createNote("None.")),
     createColumns(
       status.timing && createSection("Worst cycle latency", createLatencyChart(status.timing.deadline_us)),
       createSection("Latest changes", createChangeTable(changes))),
+    createPhaseSection(status),
   ];
 }
 

@@ -8,6 +8,7 @@ import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.HistoryStatus;
+import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StateService;
@@ -123,7 +124,16 @@ final class FakeManager {
                 2,
                 ""));
     return new ClusterStatus(
-        "manager-0", NOW_US, 3, TIMING, nodes, regions, changes, problems, List.of());
+        "manager-0",
+        NOW_US,
+        3,
+        TIMING,
+        nodes,
+        regions,
+        changes,
+        problems,
+        List.of(),
+        LatencyStatus.EMPTY);
   }
 
   private static ChangeStatus createChange(

@@ -22,7 +22,8 @@ public record ClusterStatus(
     List<Region> regions,
     List<ChangeStatus> changes,
     List<Problem> problems,
-    List<Safeguard> safeguards) {
+    List<Safeguard> safeguards,
+    LatencyStatus latency) {
 
   /** The summary of a region's problems. */
   public enum Health {

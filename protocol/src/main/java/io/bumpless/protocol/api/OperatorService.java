@@ -65,6 +65,9 @@ public interface OperatorService {
 
   CompletableFuture<ClusterStatus> getStatus();
 
+  /** Returns the critical path of a cycle that the nodes' traces still have. */
+  CompletableFuture<CycleTiming> getCycleTiming(String substation, long tick);
+
   CompletableFuture<List<ComponentStatus>> listComponents(String region);
 
   /** Returns a bounded selection of components with step statistics, for the metrics. */

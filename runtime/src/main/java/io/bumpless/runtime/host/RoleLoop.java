@@ -60,7 +60,7 @@ final class RoleLoop implements Scheduler {
           switch (lane) {
             case LOG -> ThreadPriority.URGENT;
             case CONTROL -> ThreadPriority.MEDIUM;
-            case COMPUTE -> ThreadPriority.LOW;
+            case COMPUTE, TRACE -> ThreadPriority.LOW;
             case BULK, DISK, OVERRUN -> ThreadPriority.LOWEST;
           };
       String name = "lane-" + lane.name().toLowerCase(Locale.ROOT);

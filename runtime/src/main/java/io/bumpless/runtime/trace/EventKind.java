@@ -5,7 +5,7 @@ package io.bumpless.runtime.trace;
  *
  * <p>No trace context travels between nodes. A critical path is rebuilt from the identifiers, and
  * from the order of a node's events, so record each event <em>before</em> the work that it
- * triggers.
+ * triggers. Stored traces contain the ordinals, so add a constant only at the end.
  */
 public enum EventKind {
   /** A gateway has received the input of the substation {@code peer} in the group {@code id}. */
@@ -58,5 +58,11 @@ public enum EventKind {
   ASSIGNMENT_RECEIVED,
 
   /** An assignment is durable and in effect. The tick is its version. */
-  ASSIGNMENT_APPLIED
+  ASSIGNMENT_APPLIED,
+
+  /** A worker reports {@code id} unprepared replicas. The tick is its assignment's version. */
+  PREPARATION_REPORTED,
+
+  /** A probe has waited {@code id} microseconds for an idle event loop. The tick is 0. */
+  LOOP_WOKEN
 }

@@ -1,6 +1,7 @@
 package io.bumpless.runtime.trace;
 
 import io.bumpless.runtime.Clock;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -81,6 +82,24 @@ public final class Tracer {
     recordEvent(kind, id, tick, peer);
   }
 
+  public int getCapacity() {
+    return kinds.length;
+  }
+
+  /** Returns the index of the first retained event from {@code monotonicNs} on, or the end. */
+  public long findIndex(long monotonicNs) {
+    long lowIndex = getFirstIndex();
+    for (long highIndex = endIndex; lowIndex < highIndex; ) {
+      long middleIndex = (lowIndex + highIndex) >>> 1;
+      if (timesNs[(int) middleIndex & slotMask] < monotonicNs) {
+        lowIndex = middleIndex + 1;
+      } else {
+        highIndex = middleIndex;
+      }
+    }
+    return lowIndex;
+  }
+
   /** Returns the index of the oldest event that has not been overwritten. */
   public long getFirstIndex() {
     return Math.max(0, endIndex - kinds.length);
@@ -94,13 +113,16 @@ public final class Tracer {
 
   /**
    * Passes the published events in [{@code fromIndex}, {@code toIndex}) to {@code visitor}. A lane
-   * may call it; its result is valid if {@link #getFirstIndex} is still at most {@code fromIndex}
-   * afterwards.
+   * may call it.
+   *
+   * @return false if the event loop has overwritten some of them, which makes all invalid
    */
-  public void readEvents(long fromIndex, long toIndex, Visitor visitor) {
+  public boolean readEvents(long fromIndex, long toIndex, Visitor visitor) {
     for (long index = fromIndex; index < toIndex; index++) {
       int slot = (int) index & slotMask;
       visitor.visitEvent(KINDS[kinds[slot]], ids[slot], ticks[slot], peers[slot], timesNs[slot]);
     }
+    VarHandle.acquireFence();
+    return getFirstIndex() <= fromIndex;
   }
 }

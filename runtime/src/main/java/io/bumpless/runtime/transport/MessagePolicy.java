@@ -10,6 +10,8 @@ import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.TraceReply;
+import io.bumpless.protocol.TraceRequest;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerReport;
@@ -31,6 +33,8 @@ final class MessagePolicy {
       case ManagerPeerMessage _ -> sender == Kind.MANAGER && receiver == Kind.MANAGER;
       case LineageMessage.QueryActivation _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case LineageMessage.Activation _ -> sender == Kind.MANAGER && hasStreams(receiver);
+      case TraceRequest _ -> sender == Kind.MANAGER && hasStreams(receiver);
+      case TraceReply _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case WorkerCommand _ -> sender == Kind.MANAGER && receiver == Kind.WORKER;
       case WorkerReport _ -> sender == Kind.WORKER && receiver == Kind.MANAGER;
       case GatewayCommand _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;

@@ -27,6 +27,7 @@ final class SocketBuffer {
 
   /** Sends as many of the remaining bytes as {@code socket} takes. */
   void sendTo(Socket socket) throws IOException {
+    SendCounter.countSend();
     bytes.position(bytes.position() + socket.sendAddress(address, bytes.position(), bytes.limit()));
   }
 }

@@ -12,6 +12,8 @@ import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.TraceReply;
+import io.bumpless.protocol.TraceRequest;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerReport;
@@ -32,6 +34,8 @@ class MessagePolicyTest {
           Map.entry(WorkerPeerMessage.class, "WORKER>WORKER"),
           Map.entry(LineageMessage.QueryActivation.class, "(GATEWAY|WORKER)>MANAGER"),
           Map.entry(LineageMessage.Activation.class, "MANAGER>(GATEWAY|WORKER)"),
+          Map.entry(TraceRequest.class, "MANAGER>(GATEWAY|WORKER)"),
+          Map.entry(TraceReply.class, "(GATEWAY|WORKER)>MANAGER"),
           Map.entry(WorkerCommand.class, "MANAGER>WORKER"),
           Map.entry(WorkerReport.class, "WORKER>MANAGER"),
           Map.entry(GatewayPeerMessage.class, "GATEWAY>GATEWAY"),

@@ -1,0 +1,178 @@
+package io.bumpless.manager.tracing;
+
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.api.LatencyStatus.NodeLateness;
+import io.bumpless.protocol.trace.TraceSummary;
+import io.bumpless.protocol.trace.TraceSummary.Total;
+import io.bumpless.runtime.trace.LinkDelays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Compares the delays that each node adds by itself with those of its peers. */
+final class LatenessTracker {
+  private static final long WINDOW_NS = 10_000_000_000L;
+
+  /** A node is slow once its lateness has been over this fraction of the deadline for a while. */
+  private static final int SLOW_DEADLINE_DIVISOR = 64;
+
+  /** It stops being slow once its lateness has been under half of that. */
+  private static final int RECOVERED_DEADLINE_DIVISOR = 128;
+
+  private static final int EVALUATIONS_UNTIL_SLOW = 3;
+  private static final int EVALUATIONS_UNTIL_RECOVERED = 10;
+
+  /** A smaller zone has no meaningful median, so its nodes are compared with all. */
+  private static final int MIN_ZONE_NODES = 3;
+
+  private record Sample(long receivedNs, long oneWayUs, List<TraceSummary> summaries) {}
+
+  /** One node's means over the window. */
+  private record Means(String node, long wakeupUs, long linkUs, Map<Integer, Total> tasks) {}
+
+  private static final class History {
+    final Deque<Sample> samples = new ArrayDeque<>();
+    boolean isSlow;
+
+    /** Consecutive evaluations that contradict {@link #isSlow}. */
+    int contraryCount;
+  }
+
+  private final LinkDelays links;
+  private final String leader;
+  private final Set<String> gateways;
+  private final Map<String, History> historiesByNode = new LinkedHashMap<>();
+  private List<NodeLateness> latenesses = List.of();
+
+  LatenessTracker(Topology topology, LinkDelays links, String leader) {
+    this.links = links;
+    this.leader = leader;
+    gateways = Set.copyOf(topology.getNames(NodeRole.GATEWAY));
+  }
+
+  void addReport(String node, long nowNs, long oneWayUs, List<TraceSummary> summaries) {
+    historiesByNode
+        .computeIfAbsent(node, _ -> new History())
+        .samples
+        .addLast(new Sample(nowNs, oneWayUs, summaries));
+  }
+
+  /** Returns the result of the last evaluation, the latest node first. */
+  List<NodeLateness> getLatenesses() {
+    return latenesses;
+  }
+
+  /** Call it once a second. No node is slow while {@code deadlineUs} is 0. */
+  void evaluateNodes(long nowNs, long deadlineUs) {
+    historiesByNode
+        .values()
+        .forEach(
+            history -> history.samples.removeIf(sample -> nowNs - sample.receivedNs > WINDOW_NS));
+    historiesByNode.values().removeIf(history -> history.samples.isEmpty());
+    Map<String, Means> meansByNode = new HashMap<>();
+    List<Long> wakeupsUs = new ArrayList<>();
+    List<Long> allLinksUs = new ArrayList<>();
+    Map<String, List<Long>> linksUsByZone = new HashMap<>();
+    Map<Integer, List<Long>> durationsUsByTask = new HashMap<>();
+    historiesByNode.forEach(
+        (node, history) -> {
+          Means means = computeMeans(node, history);
+          meansByNode.put(node, means);
+          wakeupsUs.add(means.wakeupUs);
+          allLinksUs.add(means.linkUs);
+          linksUsByZone
+              .computeIfAbsent(links.getZone(node), _ -> new ArrayList<>())
+              .add(means.linkUs);
+          means.tasks.forEach(
+              (id, total) ->
+                  durationsUsByTask
+                      .computeIfAbsent(id, _ -> new ArrayList<>())
+                      .add(total.getMeanUs()));
+        });
+    Collections.sort(wakeupsUs);
+    Collections.sort(allLinksUs);
+    linksUsByZone.values().forEach(Collections::sort);
+    linksUsByZone.values().removeIf(zoneLinksUs -> zoneLinksUs.size() < MIN_ZONE_NODES);
+    durationsUsByTask.values().forEach(Collections::sort);
+    List<NodeLateness> evaluated = new ArrayList<>();
+    for (Means means : meansByNode.values()) {
+      long wakeupUs = getExcessUs(means.wakeupUs, wakeupsUs);
+      long taskUs = computeTaskExcessUs(means, durationsUsByTask);
+      long linkUs =
+          getExcessUs(
+              means.linkUs, linksUsByZone.getOrDefault(links.getZone(means.node), allLinksUs));
+      boolean isSlow = updateState(means.node, wakeupUs + taskUs + linkUs, deadlineUs);
+      evaluated.add(new NodeLateness(means.node, wakeupUs, taskUs, linkUs, isSlow));
+    }
+    evaluated.sort(
+        Comparator.comparingLong(NodeLateness::sumLatenessUs)
+            .reversed()
+            .thenComparing(NodeLateness::name));
+    latenesses = List.copyOf(evaluated);
+  }
+
+  /** The shortest round trip has no stall in it, so it shows the link alone. */
+  private Means computeMeans(String node, History history) {
+    Total wakeupDelay = Total.ZERO;
+    long oneWayUs = Long.MAX_VALUE;
+    Map<Integer, Total> tasks = new HashMap<>();
+    for (Sample sample : history.samples) {
+      oneWayUs = Math.min(oneWayUs, sample.oneWayUs);
+      for (TraceSummary summary : sample.summaries) {
+        wakeupDelay = wakeupDelay.add(summary.wakeupDelay());
+        summary.tasks().forEach(task -> tasks.merge(task.id(), task.duration(), Total::add));
+      }
+    }
+    return new Means(
+        node,
+        wakeupDelay.getMeanUs(),
+        Math.max(0, oneWayUs - links.getDelayUs(leader, node)),
+        tasks);
+  }
+
+  /**
+   * A worker runs its fragments one after another, and a gateway syncs its groups' votes together.
+   */
+  private long computeTaskExcessUs(Means means, Map<Integer, List<Long>> durationsUsByTask) {
+    long sumUs = 0;
+    for (Map.Entry<Integer, Total> task : means.tasks.entrySet()) {
+      sumUs +=
+          task.getValue().getMeanUs()
+              - getMedian(durationsUsByTask.getOrDefault(task.getKey(), List.of(0L)));
+    }
+    return Math.max(
+        0, gateways.contains(means.node) ? sumUs / Math.max(1, means.tasks.size()) : sumUs);
+  }
+
+  private boolean updateState(String node, long latenessUs, long deadlineUs) {
+    History history = historiesByNode.computeIfAbsent(node, _ -> new History());
+    boolean isContrary =
+        history.isSlow
+            ? latenessUs <= deadlineUs / RECOVERED_DEADLINE_DIVISOR
+            : deadlineUs > 0 && latenessUs > deadlineUs / SLOW_DEADLINE_DIVISOR;
+    history.contraryCount = isContrary ? history.contraryCount + 1 : 0;
+    if (history.contraryCount
+        == (history.isSlow ? EVALUATIONS_UNTIL_RECOVERED : EVALUATIONS_UNTIL_SLOW)) {
+      history.isSlow = !history.isSlow;
+      history.contraryCount = 0;
+    }
+    return history.isSlow;
+  }
+
+  private static long getExcessUs(long valueUs, List<Long> sortedUs) {
+    return Math.max(0, valueUs - getMedian(sortedUs));
+  }
+
+  /** Of two values, it returns the lower. */
+  private static long getMedian(List<Long> sorted) {
+    return sorted.get((sorted.size() - 1) / 2);
+  }
+}

@@ -1,0 +1,201 @@
+package io.bumpless.manager.tracing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.TraceReply;
+import io.bumpless.protocol.TraceRequest;
+import io.bumpless.protocol.api.CyclePath;
+import io.bumpless.protocol.api.LatencyStatus;
+import io.bumpless.protocol.api.PhaseLatency;
+import io.bumpless.protocol.trace.ClockEstimate;
+import io.bumpless.protocol.trace.TraceSummary;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.trace.LinkDelays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The leader's view of the nodes' traces. Each node sends one summary a second, whatever the rate
+ * of ticks, and events travel only for a critical path. See journal/tracing.md.
+ */
+public final class TraceCollector {
+  /** Slightly under a second, so that the polls meet every point of a cycle. */
+  private static final long POLL_INTERVAL_NS = 989_000_000;
+
+  private static final int MAX_SLOT_COUNT = 43;
+
+  /** A node that has not reported for this long is not asked for events. */
+  private static final long SILENCE_TIMEOUT_NS = 3_000_000_000L;
+
+  private static final class NodeState {
+    final ClockTracker clock = new ClockTracker();
+    long answeredPollNs = Long.MIN_VALUE / 2;
+  }
+
+  private final Environment environment;
+  private final Supplier<Deployment> deployments;
+  private final Map<String, NodeState> nodes = new LinkedHashMap<>();
+  private final PhaseHistory phases = new PhaseHistory();
+  private final LatenessTracker lateness;
+  private final PathFetcher paths;
+  private final LateCycles lateCycles;
+  private final long startNs;
+  private final List<String> names;
+  private long medianOffsetUs;
+  private boolean isStopped;
+
+  public TraceCollector(
+      Environment environment, Topology topology, Supplier<Deployment> deployments) {
+    this.environment = environment;
+    this.deployments = deployments;
+    startNs = environment.clock().getMonotonicNs();
+    topology.nodes().stream()
+        .filter(node -> node.role() != NodeRole.MANAGER)
+        .forEach(node -> nodes.put(node.name(), new NodeState()));
+    names = List.copyOf(nodes.keySet());
+    LinkDelays links = new LinkDelays(topology);
+    lateness = new LatenessTracker(topology, links, environment.nodeName());
+    paths = new PathFetcher(environment, links, this::isReachable);
+    lateCycles =
+        new LateCycles(
+            environment.random(),
+            groupId -> findGroup(groupId).map(GroupPlan::getMajorityCount).orElse(0),
+            late -> fetchPath(late.groupId(), late.substation(), late.tick()));
+  }
+
+  public void start() {
+    pollSlot(0);
+  }
+
+  public void stop() {
+    isStopped = true;
+  }
+
+  public void handleReply(String node, TraceReply reply) {
+    switch (reply) {
+      case TraceReply.Report report -> handleReport(node, report);
+      case TraceReply.Events events -> paths.handleEvents(events);
+    }
+  }
+
+  /** Returns each reporting node's lateness against its peers, as of the last second. */
+  public List<LatencyStatus.NodeLateness> getLatenesses() {
+    return lateness.getLatenesses();
+  }
+
+  public LatencyStatus describeLatency() {
+    return new LatencyStatus(
+        lateCycles.listCauses(),
+        getLatenesses(),
+        phases.listRecent(),
+        phases.listTotals(),
+        PhaseLatency.BOUNDS_US);
+  }
+
+  /** Completes on the event loop, with nothing if no member of the group has the cycle's events. */
+  public CompletableFuture<Optional<CyclePath>> fetchPath(
+      int groupId, String substation, long tick) {
+    return findGroup(groupId)
+        .map(group -> paths.fetchPath(substation, tick, group.gateways(), getTiming()))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** Polls a few nodes at a time, because a burst would queue here and distort the round trips. */
+  private void pollSlot(int slotIndex) {
+    if (isStopped) {
+      return;
+    }
+    if (slotIndex == 0) {
+      evaluateReports();
+    }
+    int slotCount = Math.clamp(names.size(), 1, MAX_SLOT_COUNT);
+    for (int index = slotIndex; index < names.size(); index += slotCount) {
+      String node = names.get(index);
+      environment
+          .transport()
+          .send(
+              node,
+              new TraceRequest.Poll(
+                  environment.clock().getMonotonicNs(), getTiming(), estimateClock(node)));
+    }
+    environment
+        .scheduler()
+        .schedule(POLL_INTERVAL_NS / slotCount, () -> pollSlot((slotIndex + 1) % slotCount));
+  }
+
+  private void evaluateReports() {
+    long nowNs = environment.clock().getMonotonicNs();
+    phases.finishInterval();
+    lateness.evaluateNodes(nowNs, getTiming().deadlineUs());
+    lateCycles.examineTicks(nowNs);
+    medianOffsetUs = findMedianOffsetUs();
+  }
+
+  /**
+   * Synchronized clocks are better than a round trip can show, so a smaller offset is not applied.
+   */
+  private ClockEstimate estimateClock(String node) {
+    ClockEstimate estimate = requireNonNull(nodes.get(node)).clock.getEstimate();
+    long offsetUs = estimate.equals(ClockEstimate.NONE) ? 0 : estimate.offsetUs() - medianOffsetUs;
+    return Math.abs(offsetUs) <= estimate.errorUs()
+        ? new ClockEstimate(0, estimate.errorUs() + Math.abs(offsetUs))
+        : new ClockEstimate(offsetUs, estimate.errorUs());
+  }
+
+  private void handleReport(String node, TraceReply.Report report) {
+    long nowNs = environment.clock().getMonotonicNs();
+    NodeState state = nodes.get(node);
+    if (state == null
+        || report.pollNs() <= state.answeredPollNs
+        || report.pollNs() < startNs
+        || report.pollNs() > nowNs) {
+      return;
+    }
+    state.answeredPollNs = report.pollNs();
+    long oneWayUs = Math.ceilDiv(nowNs - report.pollNs(), 2000);
+    state.clock.addSample(
+        new ClockEstimate(report.unixUs() + oneWayUs - environment.clock().getUnixUs(), oneWayUs));
+    lateness.addReport(node, nowNs, oneWayUs, report.summaries());
+    for (TraceSummary summary : report.summaries()) {
+      summary.phases().forEach(phases::addLatency);
+      summary.lateTicks().forEach(late -> lateCycles.addReport(late, nowNs));
+    }
+  }
+
+  /** The median node gives the cluster's time, so a leader with a wrong clock changes nothing. */
+  private long findMedianOffsetUs() {
+    long[] offsetsUs =
+        nodes.values().stream()
+            .map(state -> state.clock.getEstimate())
+            .filter(estimate -> !estimate.equals(ClockEstimate.NONE))
+            .mapToLong(ClockEstimate::offsetUs)
+            .sorted()
+            .toArray();
+    return offsetsUs.length == 0 ? 0 : offsetsUs[offsetsUs.length / 2];
+  }
+
+  private boolean isReachable(String node) {
+    NodeState state = nodes.get(node);
+    return state != null
+        && environment.clock().getMonotonicNs() - Math.max(startNs, state.answeredPollNs)
+            < SILENCE_TIMEOUT_NS;
+  }
+
+  private Optional<GroupPlan> findGroup(int groupId) {
+    return Optional.ofNullable(deployments.get().groups().get(groupId));
+  }
+
+  private Timing getTiming() {
+    Deployment deployment = deployments.get();
+    return deployment.getEpoch().number() == 0 ? Timing.NONE : deployment.network().timing();
+  }
+}

@@ -1,0 +1,36 @@
+package io.bumpless.protocol.trace;
+
+import io.bumpless.protocol.api.PhaseLatency;
+import java.util.List;
+
+/**
+ * What the leader needs of about one second of a node's trace.
+ *
+ * @param phases those with a sample
+ * @param wakeupDelay the delays of the event loop's probes, each limited to a maximum
+ * @param tasks the work that the node's peers do too, and that waits for no other node
+ * @param lateTicks the ticks of which a gateway sent a command after the deadline
+ */
+public record TraceSummary(
+    List<PhaseLatency> phases, Total wakeupDelay, List<Task> tasks, List<LateTick> lateTicks) {
+  /** The sum of {@code count} durations. */
+  public record Total(long sumUs, long count) {
+    public static final Total ZERO = new Total(0, 0);
+
+    public Total add(Total other) {
+      return new Total(sumUs + other.sumUs, count + other.count);
+    }
+
+    public long getMeanUs() {
+      return sumUs / Math.max(1, count);
+    }
+  }
+
+  /**
+   * The times of the steps of the fragment {@code id}, or of syncing votes of the group {@code id}.
+   */
+  public record Task(int id, Total duration) {}
+
+  /** {@code substation} is the last of {@code commandCount} whose commands were late. */
+  public record LateTick(int groupId, long tick, int commandCount, String substation) {}
+}

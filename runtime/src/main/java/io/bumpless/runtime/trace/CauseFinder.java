@@ -1,0 +1,163 @@
+package io.bumpless.runtime.trace;
+
+import static io.bumpless.runtime.trace.EventKind.DELAYED_INPUT_RECEIVED;
+import static io.bumpless.runtime.trace.EventKind.FRAGMENT_FINISHED;
+import static io.bumpless.runtime.trace.EventKind.FRAGMENT_READY;
+import static io.bumpless.runtime.trace.EventKind.FRAGMENT_STARTED;
+import static io.bumpless.runtime.trace.EventKind.FRAME_ACCEPTED;
+import static io.bumpless.runtime.trace.EventKind.FRAME_SENT;
+import static io.bumpless.runtime.trace.EventKind.INPUT_RECEIVED;
+import static io.bumpless.runtime.trace.EventKind.PROPOSED;
+import static io.bumpless.runtime.trace.EventKind.PROPOSED_INCOMPLETE;
+import static io.bumpless.runtime.trace.EventKind.SEALED;
+import static io.bumpless.runtime.trace.EventKind.VOTE_COUNTED;
+import static io.bumpless.runtime.trace.EventKind.VOTE_STARTED;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the event for which another one waited last. */
+final class CauseFinder {
+  /** Events this close together were handled in one turn, so their order says nothing. */
+  private static final long TURN_US = 500;
+
+  private final Function<String, NodeTrace> traces;
+
+  CauseFinder(Function<String, NodeTrace> traces) {
+    this.traces = traces;
+  }
+
+  /** Returns the node that has the cause of {@code event}. */
+  static String getCauseNode(TraceEvent event) {
+    return switch (event.kind()) {
+      case FRAME_ACCEPTED, VOTE_COUNTED, VOTE_STARTED -> event.peer();
+      default -> event.node();
+    };
+  }
+
+  /** Returns null for an input, and if the cause is not in the traces. */
+  @Nullable TraceEvent findCause(TraceEvent event) {
+    return switch (event.kind()) {
+      case COMMAND_SENT ->
+          findEarlier(
+              event,
+              other ->
+                  isOfTick(other, FRAME_ACCEPTED, event.tick()) || isOfTask(other, SEALED, event));
+      case FRAME_ACCEPTED ->
+          findAtPeer(
+              event,
+              other -> isOfTask(other, FRAME_SENT, event) && other.peer().equals(event.node()));
+      case FRAME_SENT ->
+          findEarlier(
+              event,
+              other ->
+                  isOfTick(other, FRAGMENT_FINISHED, event.tick())
+                      || isOfTick(other, SEALED, event.tick()));
+      case FRAGMENT_FINISHED ->
+          findEarlier(event, other -> isOfTask(other, FRAGMENT_STARTED, event));
+      case FRAGMENT_STARTED ->
+          preferSameTick(
+              event,
+              findEarlier(event, other -> isOfTask(other, FRAGMENT_READY, event)),
+              FRAGMENT_FINISHED);
+      case FRAGMENT_READY ->
+          findEarlier(event, other -> isOfTick(other, FRAME_ACCEPTED, event.tick()));
+      case SEALED -> preferSameTick(event, findDecidingVote(event), SEALED);
+      case VOTE_COUNTED ->
+          event.peer().equals(event.node())
+              ? findEarlier(event, other -> isOfTask(other, VOTE_STARTED, event))
+              : findAtPeer(
+                  event,
+                  other ->
+                      isOfTask(other, VOTE_COUNTED, event) && other.peer().equals(event.peer()));
+      case VOTE_STARTED -> findProposal(event);
+      case PROPOSED ->
+          preferSameTick(event, findEarlier(event, other -> isInput(other, event)), SEALED);
+      case DELAYED_INPUT_RECEIVED ->
+          findEarlier(event, other -> isOfTick(other, FRAME_ACCEPTED, event.tick() - 1));
+      default -> null;
+    };
+  }
+
+  /**
+   * Returns the last event of its peer that is not after {@code event} and passes {@code filter}.
+   */
+  private @Nullable TraceEvent findAtPeer(TraceEvent event, Predicate<TraceEvent> filter) {
+    if (event.peer().equals(event.node())) {
+      return findEarlier(event, filter);
+    }
+    NodeTrace peer = traces.apply(event.peer());
+    long limitUs = event.unixUs() + peer.clockErrorUs() + traces.apply(event.node()).clockErrorUs();
+    TraceEvent found = null;
+    for (TraceEvent other : peer.events()) {
+      if (filter.test(other) && (found == null || other.unixUs() <= limitUs)) {
+        found = other;
+      }
+    }
+    return found;
+  }
+
+  /** Returns the last event before {@code event} on its node that passes {@code filter}. */
+  private @Nullable TraceEvent findEarlier(TraceEvent event, Predicate<TraceEvent> filter) {
+    List<TraceEvent> events = traces.apply(event.node()).events();
+    for (int index = events.indexOf(event) - 1; index >= 0; index--) {
+      if (filter.test(events.get(index))) {
+        return events.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** A proposer that adopts another member's record has built none. */
+  private @Nullable TraceEvent findProposal(TraceEvent vote) {
+    TraceEvent proposal =
+        findAtPeer(
+            vote,
+            other -> isOfTask(other, PROPOSED, vote) || isOfTask(other, PROPOSED_INCOMPLETE, vote));
+    return proposal != null
+        ? proposal
+        : findAtPeer(
+            vote,
+            other -> isOfTask(other, VOTE_STARTED, vote) && !other.peer().equals(vote.peer()));
+  }
+
+  /** If the second and the third vote were read in one turn, the second had decided the tick. */
+  private @Nullable TraceEvent findDecidingVote(TraceEvent seal) {
+    Predicate<TraceEvent> isVote = other -> isOfTask(other, VOTE_COUNTED, seal);
+    TraceEvent last = findEarlier(seal, isVote);
+    TraceEvent previous = last == null ? null : findEarlier(last, isVote);
+    return last != null
+            && previous != null
+            && last.unixUs() - previous.unixUs() < TURN_US
+            && findEarlier(previous, isVote) != null
+        ? previous
+        : last;
+  }
+
+  /**
+   * Returns the previous tick's event of {@code kind} if that was clearly later than {@code cause}.
+   */
+  private @Nullable TraceEvent preferSameTick(
+      TraceEvent event, @Nullable TraceEvent cause, EventKind kind) {
+    TraceEvent previous =
+        findEarlier(
+            event, other -> isOfTick(other, kind, event.tick() - 1) && other.id() == event.id());
+    return cause != null && previous != null && previous.unixUs() > cause.unixUs() + TURN_US
+        ? previous
+        : cause;
+  }
+
+  private static boolean isInput(TraceEvent other, TraceEvent event) {
+    return isOfTask(other, INPUT_RECEIVED, event) || isOfTask(other, DELAYED_INPUT_RECEIVED, event);
+  }
+
+  private static boolean isOfTask(TraceEvent other, EventKind kind, TraceEvent event) {
+    return isOfTick(other, kind, event.tick()) && other.id() == event.id();
+  }
+
+  private static boolean isOfTick(TraceEvent other, EventKind kind, long tick) {
+    return other.kind() == kind && other.tick() == tick;
+  }
+}

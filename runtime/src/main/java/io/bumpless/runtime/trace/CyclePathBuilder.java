@@ -1,0 +1,212 @@
+package io.bumpless.runtime.trace;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.api.CyclePath;
+import io.bumpless.protocol.api.CyclePath.Activity;
+import io.bumpless.protocol.api.CyclePath.Segment;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Follows the causes of a command back to an input, and finds whom the cycle waited for longest.
+ */
+public final class CyclePathBuilder {
+  /** A path follows delayed inputs and backlogs through this many earlier ticks. */
+  public static final int MAX_EARLIER_TICKS = 2;
+
+  /** Bounds a path whose events contradict each other. */
+  private static final int MAX_EVENT_COUNT = 4096;
+
+  /** A shorter wait within a node is merged into the next segment. */
+  private static final long MIN_SEGMENT_US = 200;
+
+  private final Timing timing;
+  private final LinkDelays links;
+  private final Function<String, NodeTrace> traces;
+  private final Collection<String> gateways;
+  private final long tick;
+  private final Deque<Segment> segments = new ArrayDeque<>();
+
+  private CyclePathBuilder(
+      Timing timing,
+      LinkDelays links,
+      Function<String, NodeTrace> traces,
+      Collection<String> gateways,
+      long tick) {
+    this.timing = timing;
+    this.links = links;
+    this.traces = traces;
+    this.gateways = gateways;
+    this.tick = tick;
+  }
+
+  /**
+   * Returns the path, or nothing if none of {@code gateways} has the command.
+   *
+   * @param traces gives a node's events from {@link #MAX_EARLIER_TICKS} before {@code tick} on, or
+   *     an empty trace
+   */
+  public static Optional<CyclePath> buildPath(
+      String substation,
+      long tick,
+      Collection<String> gateways,
+      Timing timing,
+      LinkDelays links,
+      Function<String, NodeTrace> traces) {
+    return gateways.stream()
+        .flatMap(gateway -> traces.apply(gateway).events().stream())
+        .filter(
+            event ->
+                event.kind() == EventKind.COMMAND_SENT
+                    && event.tick() == tick
+                    && event.peer().equals(substation))
+        .min(Comparator.comparingLong(TraceEvent::unixUs))
+        .map(new CyclePathBuilder(timing, links, traces, gateways, tick)::followCauses);
+  }
+
+  private CyclePath followCauses(TraceEvent command) {
+    CauseFinder causes = new CauseFinder(traces);
+    TraceEvent event = command;
+    long clockErrorUs = traces.apply(event.node()).clockErrorUs();
+    for (int count = 0; count < MAX_EVENT_COUNT; count++) {
+      TraceEvent cause = causes.findCause(event);
+      if (cause == null || cause.tick() < tick - MAX_EARLIER_TICKS) {
+        break;
+      }
+      boolean isTransit = !cause.node().equals(event.node());
+      addSegment(
+          isTransit ? Activity.TRANSIT : getActivity(event),
+          event,
+          isTransit ? cause.node() : "",
+          cause.unixUs());
+      clockErrorUs = Math.max(clockErrorUs, traces.apply(cause.node()).clockErrorUs());
+      event = cause;
+    }
+    String missingNode = addFirstSegments(event) ? "" : CauseFinder.getCauseNode(event);
+    Map<String, Long> timesUs = new HashMap<>();
+    String waitedFor = findLongestWait(timesUs);
+    long commandUs = command.unixUs() - timing.getStartUs(tick);
+    return new CyclePath(
+        command.peer(),
+        tick,
+        timing.deadlineUs(),
+        commandUs,
+        commandUs > timing.deadlineUs(),
+        List.copyOf(segments),
+        waitedFor,
+        timesUs.getOrDefault(waitedFor, 0L),
+        clockErrorUs,
+        missingNode);
+  }
+
+  /** Returns false unless {@code first} starts a tick, or the path has reached its oldest tick. */
+  private boolean addFirstSegments(TraceEvent first) {
+    long startUs = timing.getStartUs(first.tick());
+    switch (first.kind()) {
+      case INPUT_RECEIVED -> {
+        // The time until the first member had its inputs is the substation's.
+        long sentUs =
+            gateways.stream()
+                .mapToLong(gateway -> findLastInputUs(gateway, first))
+                .reduce(first.unixUs(), Math::min);
+        addSegment(Activity.TRANSIT, first, first.peer(), sentUs);
+        addSegment(Activity.INPUT, first.peer(), "", first.tick(), startUs, sentUs);
+      }
+      case PROPOSED_INCOMPLETE -> {
+        long expiryUs = Math.min(first.unixUs(), startUs + timing.inputWaitUs());
+        addSegment(Activity.PROPOSING, first, "", expiryUs);
+        addSegment(Activity.INPUT_WAIT, "", "", first.tick(), startUs, expiryUs);
+      }
+      default -> {
+        return first.tick() == tick - MAX_EARLIER_TICKS
+            && first.kind() == EventKind.DELAYED_INPUT_RECEIVED;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns when {@code gateway} received its last input of the group and tick of {@code input}.
+   */
+  private long findLastInputUs(String gateway, TraceEvent input) {
+    return traces.apply(gateway).events().stream()
+        .filter(
+            event ->
+                event.kind() == input.kind()
+                    && event.id() == input.id()
+                    && event.tick() == input.tick())
+        .mapToLong(TraceEvent::unixUs)
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void addSegment(Activity activity, TraceEvent end, String sender, long startUs) {
+    addSegment(activity, end.node(), sender, end.tick(), startUs, end.unixUs());
+  }
+
+  /** Segments are added from the last to the first. */
+  private void addSegment(
+      Activity activity, String node, String sender, long segmentTick, long startUs, long endUs) {
+    long durationUs = endUs - startUs;
+    Segment next = segments.peekFirst();
+    boolean isMinor =
+        activity == Activity.SENDING
+            || activity == Activity.QUEUE
+            || activity == Activity.PROPOSING;
+    if (next != null && isMinor && durationUs < MIN_SEGMENT_US) {
+      segments.removeFirst();
+      segments.addFirst(
+          new Segment(
+              next.activity(),
+              next.node(),
+              next.sender(),
+              next.tick(),
+              next.durationUs() + durationUs,
+              next.endUs()));
+    } else {
+      segments.addFirst(
+          new Segment(
+              activity, node, sender, segmentTick, durationUs, endUs - timing.getStartUs(tick)));
+    }
+  }
+
+  /**
+   * A slow transit is mostly a receiver that did not run. Its sender gets half the weight, so that
+   * the node with a slow link is named, and not the next one.
+   */
+  private String findLongestWait(Map<String, Long> timesUs) {
+    Map<String, Long> scores = new TreeMap<>();
+    for (Segment segment : segments) {
+      long excessUs =
+          Math.max(0, segment.durationUs() - links.getDelayUs(segment.sender(), segment.node()));
+      timesUs.merge(segment.node(), excessUs, Long::sum);
+      scores.merge(segment.node(), excessUs, Long::sum);
+      scores.merge(segment.sender(), excessUs / 2, Long::sum);
+    }
+    scores.remove("");
+    return scores.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse("");
+  }
+
+  /** Returns what a node does between the local cause of {@code event} and that event. */
+  private static Activity getActivity(TraceEvent event) {
+    return switch (event.kind()) {
+      case FRAGMENT_FINISHED -> Activity.STEPS;
+      case FRAGMENT_READY, FRAGMENT_STARTED -> Activity.QUEUE;
+      case VOTE_COUNTED -> Activity.VOTE_SYNC;
+      case SEALED -> Activity.DECIDING;
+      case VOTE_STARTED, PROPOSED, DELAYED_INPUT_RECEIVED -> Activity.PROPOSING;
+      default -> Activity.SENDING;
+    };
+  }
+}
