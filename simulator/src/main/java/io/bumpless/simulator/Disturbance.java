@@ -1,5 +1,7 @@
 package io.bumpless.simulator;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.runtime.simulation.Simulation;
@@ -10,18 +12,22 @@ import java.util.List;
 /**
  * What delays a cluster all the time, without any node failing.
  *
- * @param stallScale 0 if nodes never stall; at 1, the median gateway or worker is stopped for 12%
+ * @param stallScale 0 if nodes never stall; at 1, the median node is stopped for 12%
  *     of the time
  * @param packetLossProbability the share of packets that TCP must retransmit
  */
-record Disturbance(double stallScale, double packetLossProbability) {
+record Disturbance(double stallScale, double packetLossProbability, Set<NodeRole> stalledRoles) {
   static final Disturbance NONE = new Disturbance(0, 0);
+
+  Disturbance(double stallScale, double packetLossProbability) {
+    this(stallScale, packetLossProbability, EnumSet.of(NodeRole.GATEWAY, NodeRole.WORKER));
+  }
 
   /** Returns the action that ends the disturbance. */
   Runnable startOn(Simulation simulation, Topology topology) {
     List<Runnable> stopActions = new ArrayList<>();
     for (Topology.Node node : topology.nodes()) {
-      if (stallScale > 0 && node.role() != NodeRole.MANAGER) {
+      if (stallScale > 0 && stalledRoles.contains(node.role())) {
         stopActions.add(
             StallGenerator.startStalls(simulation, simulation.getNode(node.name()), stallScale));
       }

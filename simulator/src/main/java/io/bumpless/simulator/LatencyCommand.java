@@ -1,5 +1,7 @@
 package io.bumpless.simulator;
 
+import io.bumpless.model.NodeRole;
+import java.util.Set;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -38,6 +40,9 @@ final class LatencyCommand implements Runnable {
   @Option(names = "--stall-scale", description = "At 1, the median node stalls 12%% of the time.")
   private double stallScale = 1;
 
+  @Option(names = "--stalled-roles", split = ",", description = "The roles whose nodes stall.")
+  private List<NodeRole> stalledRoles = List.of(NodeRole.GATEWAY, NodeRole.WORKER);
+
   @Option(names = "--packet-loss", description = "The probability that a packet is lost.")
   private double packetLossProbability;
 
@@ -73,7 +78,7 @@ final class LatencyCommand implements Runnable {
       LatencyRun.Result result =
           new LatencyRun(seed, topology, network, costs)
               .measureCycles(
-                  new Disturbance(stallScale, packetLossProbability),
+                  new Disturbance(stallScale, packetLossProbability, Set.copyOf(stalledRoles)),
                   Duration.ofSeconds(durationSeconds));
       System.out.print("seed " + seed + ": " + result.formatReport());
     }

@@ -128,7 +128,6 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   @Override
   public void send(String peer, TrafficClass trafficClass, Message message) {
     SimulatedNetwork network = simulation.getNetwork();
-    occupyEventLoop(node.getMessageCpuNs());
     if (node.getStepTimeFactor() == 0 || !isOnEventLoop) {
       network.sendMessage(node.getName(), peer, trafficClass, message);
     } else {
@@ -230,10 +229,13 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
       }
       isOnEventLoop = true;
       blockedActions.element().run();
+      for (Runnable send : unflushedSends) {
+        occupyEventLoop(node.getMessageCpuNs());
+        simulation.schedule(getBusyNs(), () -> runTask(send::run));
+      }
+      unflushedSends.clear();
       isOnEventLoop = false;
       blockedActions.remove();
-      unflushedSends.forEach(send -> simulation.schedule(getBusyNs(), () -> runTask(send::run)));
-      unflushedSends.clear();
     }
   }
 
