@@ -21,7 +21,7 @@ public sealed interface StreamMessage extends Message {
    * id}.
    *
    * @param windowEndTick no frame may start at or after it
-   * @param generation a publisher whose route has a lower one sends nothing
+   * @param generation a publisher whose route has another one sends nothing
    * @param isReplay asks the publisher to recompute frames that it no longer has
    * @param isProbe the sender has heard nothing, so the frames that were sent may only be delayed
    */

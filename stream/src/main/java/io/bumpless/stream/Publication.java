@@ -6,17 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link FrameSource} that this node serves to whoever subscribes to any of its streams. */
 public final class Publication {
+  private enum State {
+    OPEN,
+    FINISHED,
+    CLOSED
+  }
+
   final int[] streamIds;
   final FrameSource source;
   final List<Subscriber> subscribers = new ArrayList<>();
 
-  /** Whether the source will gain no further frames. */
-  boolean isFinished;
-
   private final PublicationIndex index;
   private final Frame view = new Frame();
-  private long viewReadId;
-  private boolean isViewValid;
+  private State state = State.OPEN;
 
   Publication(int[] streamIds, FrameSource source, PublicationIndex index) {
     this.streamIds = streamIds;
@@ -47,19 +49,25 @@ public final class Publication {
 
   /** Declares that the source gains no further frames. Those that it has are still served. */
   public void finish() {
-    isFinished = true;
+    if (state == State.OPEN) {
+      state = State.FINISHED;
+      index.finishPublication(this);
+    }
   }
 
   public void close() {
-    index.removePublication(this);
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      index.removePublication(this);
+    }
   }
 
-  /** Returns the frame at {@code tick}, or null. Calls with one {@code readId} share one lookup. */
-  @Nullable Frame findFrame(long tick, long readId) {
-    if (readId != viewReadId) {
-      viewReadId = readId;
-      isViewValid = source.readFrame(tick, view);
-    }
-    return isViewValid ? view : null;
+  boolean containsTick(long tick) {
+    return state != State.CLOSED && tick < source.getEndTick() && tick >= source.getFirstTick();
+  }
+
+  /** Returns the frame at {@code tick}, valid until the next call, or null. */
+  @Nullable Frame findFrame(long tick) {
+    return source.readFrame(tick, view) ? view : null;
   }
 }

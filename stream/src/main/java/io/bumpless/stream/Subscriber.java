@@ -11,14 +11,18 @@ final class Subscriber {
   private final int id;
   private final PublicationIndex index;
   private final StreamMessage.Subscribe request;
-  private final PublicationIndex.Entry[] streams;
+  private final PublishedStream[] streams;
+  private final FrameAssembler assembler;
   private long nextTick;
   private long windowEndTick;
   private long renewedNs;
   private long offeredEndTick;
   private int pipeline = StreamRoute.NO_PIPELINE;
   private boolean followsNewest;
-  private boolean isOutdated;
+
+  /** Whether the subscriber and this node have different generations of a stream. */
+  private boolean isFenced;
+
   private boolean isInBacklog;
 
   Subscriber(Peer peer, StreamMessage.Subscribe request, PublicationIndex index) {
@@ -27,6 +31,7 @@ final class Subscriber {
     this.request = request;
     this.index = index;
     streams = index.addSubscriber(this, request.streamIds());
+    assembler = new FrameAssembler(streams, index.builder);
   }
 
   long getNextTick() {
@@ -35,9 +40,11 @@ final class Subscriber {
 
   /** Takes this node's own view of the route, which may be older or newer than the subscriber's. */
   void updateRoute(StreamHub hub) {
-    StreamRoute route = hub.findRoute(request.streamIds()[0]);
-    pipeline = route == null ? StreamRoute.NO_PIPELINE : route.getPipeline(hub.getNodeName());
-    isOutdated = request.generation() > (route == null ? 0 : route.generation());
+    pipeline = hub.getRoute(request.streamIds()[0]).getPipeline(hub.getNodeName());
+    isFenced = false;
+    for (int streamId : request.streamIds()) {
+      isFenced |= request.generation() != hub.getRoute(streamId).generation();
+    }
   }
 
   /**
@@ -52,7 +59,7 @@ final class Subscriber {
     if (nextTick != firstTick) {
       return false;
     }
-    boolean isExpired = !followsNewest && !isOutdated && isExpired();
+    boolean isExpired = !followsNewest && !isFenced && assembler.isExpired(nextTick);
     peer.addControl(new StreamMessage.Unavailable(id, isExpired));
     return isExpired;
   }
@@ -63,9 +70,9 @@ final class Subscriber {
    */
   boolean answerProbe(long firstTick, long newWindowEndTick, long nowNs) {
     Frame last =
-        followsNewest || isOutdated || nextTick <= firstTick
+        followsNewest || isFenced || nextTick <= firstTick
             ? null
-            : index.assembleFrame(streams, nextTick - 1);
+            : assembler.assembleFrame(nextTick - 1);
     if (last != null) {
       peer.addFrame(id, pipeline, last);
       windowEndTick = newWindowEndTick;
@@ -92,30 +99,37 @@ final class Subscriber {
     index.removeSubscriber(this, streams);
   }
 
+  /** Lets a new publication take precedence over those that have served so far. */
+  void forgetSources() {
+    assembler.forgetSources();
+  }
+
   void resume() {
     isInBacklog = false;
     sendFrames();
   }
 
   void sendFrames() {
-    if (isInBacklog || isOutdated) {
+    if (isInBacklog || isFenced) {
       return;
     }
-    if (followsNewest && (nextTick == StreamMessage.NEWEST_TICK || isExpired())) {
-      nextTick = findNewestTick();
+    if (followsNewest && !hasNextTick()) {
+      nextTick = assembler.findNewestTick(0, request.firstEpoch());
     }
-    long endTick = Math.min(windowEndTick, streams[streams.length - 1].getEndTick());
-    for (boolean isBacklog = false; nextTick < endTick; isBacklog = true) {
+    for (boolean isBacklog = false; nextTick < windowEndTick; isBacklog = true) {
+      if (!assembler.hasArrived(nextTick)) {
+        if (assembler.isAwaitedValueExpired()) {
+          offerNewestFrame();
+        }
+        return;
+      }
       if (!peer.hasCapacity(isBacklog)) {
         isInBacklog = true;
         peer.addBacklog(this);
         return;
       }
-      Frame frame = index.assembleFrame(streams, nextTick);
+      Frame frame = assembler.assembleFrame(nextTick);
       if (frame == null) {
-        if (isExpired()) {
-          offerNewestFrame();
-        }
         return;
       }
       peer.addFrame(id, pipeline, frame);
@@ -123,37 +137,22 @@ final class Subscriber {
     }
   }
 
+  /** Returns true if the cursor is at a tick that is or will be available. */
+  private boolean hasNextTick() {
+    return nextTick != StreamMessage.NEWEST_TICK
+        && (assembler.hasArrived(nextTick) || !assembler.isAwaitedValueExpired());
+  }
+
   /**
    * The subscriber has usually got the expired ticks elsewhere. So a replica that has just loaded a
    * state votes from its first step on, while the cursor waits for a replay or a renewal.
    */
   private void offerNewestFrame() {
-    long tick = findNewestTick();
-    Frame frame =
-        tick >= offeredEndTick && tick < windowEndTick ? index.assembleFrame(streams, tick) : null;
+    long tick = assembler.findNewestTick(offeredEndTick, request.firstEpoch());
+    Frame frame = tick < windowEndTick ? assembler.assembleFrame(tick) : null;
     if (frame != null) {
       peer.addFrame(id, pipeline, frame);
       offeredEndTick = frame.endTick;
     }
-  }
-
-  private long findNewestTick() {
-    long endTick = Long.MAX_VALUE;
-    for (PublicationIndex.Entry stream : streams) {
-      endTick = Math.min(endTick, stream.getEndTick());
-    }
-    Frame newest = index.assembleFrame(streams, endTick - 1);
-    return newest != null && newest.epoch >= request.firstEpoch()
-        ? newest.tick
-        : StreamMessage.NEWEST_TICK;
-  }
-
-  private boolean isExpired() {
-    for (PublicationIndex.Entry stream : streams) {
-      if (stream.isExpired(nextTick)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -134,12 +134,14 @@ final class DecidedLog {
    * Epoch#NOT_ACTIVATED}.
    */
   long getFirstTickFrom(long epochNumber) {
-    for (int index = 0; index < epochs.size(); index++) {
-      if (epochs.get(index).number() >= epochNumber) {
-        return epochs.get(index).activationTick();
-      }
+    // Live ticks ask for the newest epochs, so the search starts there.
+    long firstTick = Epoch.NOT_ACTIVATED;
+    for (int index = epochs.size() - 1;
+        index >= 0 && epochs.get(index).number() >= epochNumber;
+        index--) {
+      firstTick = epochs.get(index).activationTick();
     }
-    return Epoch.NOT_ACTIVATED;
+    return firstTick;
   }
 
   /**

@@ -29,6 +29,9 @@ final class SealedStreams {
   private final SortedMap<Long, Publication> publicationsByEpoch = new TreeMap<>();
   private long publishedEndTick;
 
+  /** The epochs before this one have all their ticks published. */
+  private long finishedEndEpoch;
+
   SealedStreams(StreamHub hub, Tracer tracer, DecidedLog decided, GroupTimeline timeline) {
     this.hub = hub;
     this.tracer = tracer;
@@ -65,10 +68,12 @@ final class SealedStreams {
     tracer.recordRange(
         EventKind.SEALED, timeline.getPlan().groupId(), publishedEndTick, endTick, Tracer.NO_PEER);
     publishedEndTick = endTick;
-    publicationsByEpoch
-        .subMap(firstEpoch, decided.getEpochAt(endTick - 1).number() + 1)
-        .values()
-        .forEach(Publication::sendFrames);
+    long lastEpoch = decided.getEpochAt(endTick - 1).number();
+    if (lastEpoch > finishedEndEpoch) {
+      publicationsByEpoch.headMap(lastEpoch).values().forEach(Publication::finish);
+      finishedEndEpoch = lastEpoch;
+    }
+    publicationsByEpoch.subMap(firstEpoch, lastEpoch + 1).values().forEach(Publication::sendFrames);
     epochPublication.sendFrames();
     return true;
   }

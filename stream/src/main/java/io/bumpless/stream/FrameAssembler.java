@@ -1,0 +1,132 @@
+package io.bumpless.stream;
+
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.stream.PublishedStream.Location;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the frames of one subscriber's list of streams from this node's publications.
+ *
+ * <p>It remembers where each value was, and how many values of the awaited tick have arrived. So
+ * the work for a frame is proportional to its slots, however many publications contribute to it.
+ */
+final class FrameAssembler {
+  private final PublishedStream[] streams;
+  private final FrameBuilder builder;
+
+  /** The value of slot {@code i} was last found in {@code sourceSlots[i]} of {@code sources[i]}. */
+  private final @Nullable Publication[] sources;
+
+  private final int[] sourceSlots;
+
+  /** The values of the first {@code arrivedCount} slots were found at {@code awaitedTick}. */
+  private long awaitedTick = -1;
+
+  private int arrivedCount;
+
+  /** The slot that last kept {@link #findNewestTick} from having a result. */
+  private int laggingSlot;
+
+  FrameAssembler(PublishedStream[] streams, FrameBuilder builder) {
+    this.streams = streams;
+    this.builder = builder;
+    sources = new Publication[streams.length];
+    sourceSlots = new int[streams.length];
+  }
+
+  void forgetSources() {
+    Arrays.fill(sources, null);
+    arrivedCount = 0;
+  }
+
+  /** Returns true if every stream has had a value at {@code tick}. */
+  boolean hasArrived(long tick) {
+    if (tick != awaitedTick) {
+      awaitedTick = tick;
+      arrivedCount = 0;
+    }
+    for (Publication checked = null; arrivedCount < streams.length; arrivedCount++) {
+      Publication source = sources[arrivedCount];
+      if (source == null || (source != checked && !source.containsTick(tick))) {
+        Location location = streams[arrivedCount].findLocation(tick);
+        if (location == null) {
+          return false;
+        }
+        sources[arrivedCount] = location.publication();
+        sourceSlots[arrivedCount] = location.slot();
+      }
+      checked = sources[arrivedCount];
+    }
+    return true;
+  }
+
+  /** After {@link #hasArrived} has returned false, returns true if the missing value has expired. */
+  boolean isAwaitedValueExpired() {
+    return streams[arrivedCount].isExpired(awaitedTick);
+  }
+
+  /** Returns true if any value of {@code tick} has expired. */
+  boolean isExpired(long tick) {
+    for (PublishedStream stream : streams) {
+      if (stream.isExpired(tick)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the frame at {@code tick}, valid until the node's next frame, or null if a value is
+   * missing or the values have different epochs.
+   */
+  @Nullable Frame assembleFrame(long tick) {
+    // A publication may have discarded its value while a later one was awaited.
+    awaitedTick = -1;
+    if (!hasArrived(tick)) {
+      return null;
+    }
+    Frame assembled = builder.getFrame();
+    builder.startFrame(tick, tick + Integer.MAX_VALUE, 0, streams.length);
+    for (int slot = 0; slot < streams.length; ) {
+      Publication source = requireNonNull(sources[slot]);
+      Frame frame = source.findFrame(tick);
+      if (frame == null || (slot > 0 && frame.epoch != assembled.epoch)) {
+        return null;
+      }
+      assembled.setHeader(tick, Math.min(assembled.endTick, frame.endTick), frame.epoch);
+      for (; slot < streams.length && sources[slot] == source; slot++) {
+        builder.copySlot(frame, sourceSlots[slot]);
+      }
+    }
+    return assembled;
+  }
+
+  /**
+   * Returns the newest tick that every stream has reached, or {@link StreamMessage#NEWEST_TICK} if
+   * that is before {@code minTick}, is not available, or has an epoch before {@code minEpoch}.
+   */
+  long findNewestTick(long minTick, long minEpoch) {
+    long newestTick = Long.MAX_VALUE;
+    for (int count = 0; count < streams.length; count++) {
+      PublishedStream stream = streams[laggingSlot];
+      long tick = stream.getEndTick() - 1;
+      if (tick < minTick || (minEpoch > 0 && findEpoch(stream, tick) < minEpoch)) {
+        return StreamMessage.NEWEST_TICK;
+      }
+      newestTick = Math.min(newestTick, tick);
+      laggingSlot = (laggingSlot + 1) % streams.length;
+    }
+    Frame newest = assembleFrame(newestTick);
+    return newest != null && newest.epoch >= minEpoch ? newestTick : StreamMessage.NEWEST_TICK;
+  }
+
+  /** Returns -1 if the value at {@code tick} is not available. */
+  private static long findEpoch(PublishedStream stream, long tick) {
+    Location location = stream.findLocation(tick);
+    Frame frame = location == null ? null : location.publication().findFrame(tick);
+    return frame == null ? -1 : frame.epoch;
+  }
+}
