@@ -4,16 +4,12 @@ import io.bumpless.model.Network;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second move gives a host of an unfinished move another replica index. */
 class RenumberedReplicaTest {
   private final FaultFixture fixture = new FaultFixture(1, 7);
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 280: a renumbered host with a stale assignment votes beside its old pipeline",
-      withExceptions = AssertionError.class)
   void twoHostsOfOnePipelineHaveOneVote() {
     fixture.testbed.operator.applyNetwork(createChain(0, 1, 2));
     fixture.waitForCutAfter(0);

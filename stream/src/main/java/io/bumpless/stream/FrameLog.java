@@ -70,6 +70,16 @@ public final class FrameLog implements FrameSource {
     endTick = frame.endTick;
   }
 
+  /** Appends the ticks of {@code frame} that are new. If it is not adjacent, it replaces all. */
+  void addFrame(Frame frame) {
+    if (frame.tick < firstTick || frame.tick > endTick) {
+      restartAt(frame.tick);
+    }
+    if (frame.endTick > endTick) {
+      appendFrame(frame);
+    }
+  }
+
   /** Lets the newest frame stand for all ticks before {@code newEndTick}. */
   void extendNewestFrame(long newEndTick) {
     entries[getEntry(frameCount - 1) + END_TICK] = newEndTick;

@@ -1,36 +1,19 @@
 package io.bumpless.stream;
 
 import io.bumpless.protocol.StreamRoute;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The trust rule for frames. It accepts a tick when a quorum of replica indexes has sent equal
- * frames for it, or when the subscriber's own pipeline has. It has no clock, so no timeout can
- * change what it accepts.
+ * The trust rule for frames. It accepts a tick on the copy of the subscriber's own pipeline or on
+ * equal copies from a quorum of replica indexes, whichever comes first. It has no clock, so no
+ * timeout can change what it accepts.
  */
 final class FrameVoter {
   /** Bounds a publisher's unconfirmed frames while there is no window to do that. */
   private static final int MAX_UNORDERED_COPIES = 64;
 
-  /** Temporary views. The voters of one node share them, so that they stay in the cache. */
-  record Views(Frame candidate, Frame other, Frame disputed) {
-    Views() {
-      this(new Frame(), new Frame(), new Frame());
-    }
-  }
-
-  /** Learns of the frames that differ from the accepted ones. */
-  interface Listener {
-
-    /**
-     * The {@code wrong} frame of {@code publisher} differs from the {@code right} one of a quorum.
-     */
-    void handleOutvoted(Publisher publisher, Frame wrong, Frame right);
-  }
-
   final FrameLog accepted = new FrameLog();
 
-  private final Listener listener;
+  private final CopyComparator comparator;
   private final boolean skipsGaps;
   private final Frame candidate;
   private final Frame other;
@@ -42,24 +25,21 @@ final class FrameVoter {
   /** False if no publisher has a stored copy, as is usual where one copy is trusted. */
   private boolean mayHaveCopies;
 
-  /** The publisher that was last trusted without a quorum, and the end of that frame. */
-  private @Nullable Publisher solePublisher;
-
-  private long soleEndTick;
-
-  FrameVoter(StreamRoute route, boolean skipsGaps, Views views, Listener listener) {
+  FrameVoter(
+      StreamRoute route, boolean skipsGaps, FrameViews views, CopyComparator.Listener listener) {
     candidate = views.candidate();
     other = views.other();
     disputed = views.disputed();
     this.route = route;
     this.skipsGaps = skipsGaps;
-    this.listener = listener;
+    comparator = new CopyComparator(route, accepted, views, listener);
   }
 
   /** Counts the waiting copies again, because the quorum may be lower. */
   void setPublishers(StreamRoute newRoute, Publisher[] newPublishers) {
     route = newRoute;
     publishers = newPublishers;
+    comparator.setPublishers(newRoute, newPublishers);
     acceptConfirmedCopies();
   }
 
@@ -67,10 +47,8 @@ final class FrameVoter {
   void restartAt(long tick) {
     isStarted = true;
     accepted.restartAt(tick);
-    solePublisher = null;
-    soleEndTick = 0;
     for (Publisher publisher : publishers) {
-      publisher.copies.restartAt(0);
+      publisher.forgetCopies();
     }
   }
 
@@ -89,22 +67,18 @@ final class FrameVoter {
 
   /** Takes a frame that, if ticks are ordered, starts at or before {@link #getMissingTick}. */
   void addCopy(Publisher publisher, Frame frame, boolean isTrustedAlone) {
-    if (frame.tick < accepted.getEndTick() && !compareLateCopy(publisher, frame)) {
+    if (frame.tick < accepted.getEndTick() && !comparator.compareCopy(publisher, frame)) {
       return;
     }
     frame.tick = Math.max(frame.tick, accepted.getEndTick());
     if (frame.tick >= frame.endTick) {
       return;
     }
-    boolean isQuorum = route.isQuorum(publisher.voteMask);
     if (isOrdered() && frame.tick > accepted.getEndTick()) {
       storeCopy(publisher, frame);
       return;
-    } else if (isQuorum || isTrustedAlone) {
-      if (!isQuorum) {
-        solePublisher = publisher;
-        soleEndTick = frame.endTick;
-      }
+    } else if (isTrustedAlone || route.isQuorum(publisher.voteMask)) {
+      publisher.recordEqualCopy(frame.tick, frame.endTick);
       acceptFrame(frame);
     } else {
       storeCopy(publisher, frame);
@@ -148,12 +122,7 @@ final class FrameVoter {
   private void storeCopy(Publisher publisher, Frame frame) {
     mayHaveCopies = true;
     FrameLog copies = publisher.copies;
-    if (frame.tick < copies.getFirstTick() || frame.tick > copies.getEndTick()) {
-      copies.restartAt(frame.tick);
-    }
-    if (frame.endTick > copies.getEndTick()) {
-      copies.appendFrame(frame);
-    }
+    copies.addFrame(frame);
     if (!isOrdered() && copies.getFrameCount() > MAX_UNORDERED_COPIES) {
       copies.discardOldestFrame();
     }
@@ -171,11 +140,6 @@ final class FrameVoter {
         || !route.isQuorum(countVotes(candidate))
         || (tick > accepted.getEndTick() && findDisputedTick() < tick)) {
       return false;
-    }
-    for (Publisher voter : publishers) {
-      if (voter.copies.readFrame(tick, other)) {
-        judgeCopy(voter, other, candidate);
-      }
     }
     acceptFrame(candidate);
     return true;
@@ -210,44 +174,21 @@ final class FrameVoter {
     } else {
       accepted.appendFrame(frame);
     }
-    // The copies of a tick that had no quorum are kept, because they may still outvote it.
-    long firstKeptTick = frame.endTick == soleEndTick ? frame.tick : frame.endTick;
     if (mayHaveCopies) {
-      mayHaveCopies = false;
-      for (Publisher publisher : publishers) {
-        publisher.copies.discardBefore(firstKeptTick);
-        mayHaveCopies |= publisher.copies.getFrameCount() > 0;
+      compareStoredCopies(frame.tick);
+    }
+  }
+
+  /** Compares the copies that have waited for the newly accepted {@code tick}, and frees them. */
+  private void compareStoredCopies(long tick) {
+    mayHaveCopies = false;
+    for (Publisher publisher : publishers) {
+      if (publisher.copies.readFrame(tick, other)) {
+        comparator.compareCopy(publisher, other);
       }
+      publisher.copies.discardBefore(accepted.getEndTick());
+      mayHaveCopies |= publisher.copies.getFrameCount() > 0;
     }
-  }
-
-  /** Returns false if {@code frame} differs from the accepted one. */
-  private boolean compareLateCopy(Publisher publisher, Frame frame) {
-    if (!accepted.readFrame(frame.tick, candidate)) {
-      return true;
-    }
-    if (frame.tick >= soleEndTick) {
-      return judgeCopy(publisher, frame, candidate);
-    }
-    if (frame.hasSameContent(candidate)) {
-      return true;
-    }
-    if (!route.isQuorum(countVotes(frame) | publisher.voteMask)) {
-      storeCopy(publisher, frame);
-    } else if (solePublisher != null) {
-      listener.handleOutvoted(solePublisher, candidate, frame);
-    }
-    return false;
-  }
-
-  private boolean judgeCopy(Publisher publisher, Frame copy, Frame right) {
-    boolean isEqual = copy.hasSameContent(right);
-    if (isEqual) {
-      publisher.isSuspect = false;
-    } else {
-      listener.handleOutvoted(publisher, copy, right);
-      publisher.copies.restartAt(0);
-    }
-    return isEqual;
   }
 }
+

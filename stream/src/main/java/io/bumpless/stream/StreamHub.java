@@ -1,5 +1,7 @@
 package io.bumpless.stream;
 
+import io.bumpless.model.Timing;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
@@ -37,7 +39,7 @@ public final class StreamHub {
 
   private static final StreamRoute NO_ROUTE = StreamRoute.createUnvoted(List.of(), List.of());
 
-  final FrameVoter.Views voterViews = new FrameVoter.Views();
+  final FrameViews frameViews = new FrameViews();
 
   private final Environment environment;
   private final @Nullable StreamListener listener;
@@ -51,6 +53,7 @@ public final class StreamHub {
   private RouteIndex routes = new RouteIndex(List.of());
   private StreamReport report = StreamReport.EMPTY;
   private int nextSubscriptionId;
+  private Timing timing = Timing.NONE;
   private long checkCount;
   private long activeCheckCount;
   private long divergenceCount;
@@ -180,10 +183,6 @@ public final class StreamHub {
     return report;
   }
 
-  @Nullable StreamRoute findRoute(int streamId) {
-    return routes.findRoute(streamId);
-  }
-
   Peer getPeer(String name) {
     Peer peer = peers.get(name);
     if (peer == null) {
@@ -229,6 +228,19 @@ public final class StreamHub {
 
   void addBufferedBytes(int byteCount) {
     bufferedBytes += byteCount;
+  }
+
+  /** Sets the timing, from which subscriptions know when a frame is overdue. */
+  public void setTiming(Timing newTiming) {
+    timing = newTiming;
+  }
+
+  Timing getTiming() {
+    return timing;
+  }
+
+  Scheduler getScheduler() {
+    return environment.scheduler();
   }
 
   Tracer getTracer() {

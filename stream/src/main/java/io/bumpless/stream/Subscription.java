@@ -40,6 +40,7 @@ public final class Subscription {
   private final int[] streamIds;
   private final long firstEpoch;
   private final FrameVoter voter;
+  private final HedgePolicy hedgePolicy;
 
   private Runnable onFrames;
   private StreamRoute route;
@@ -54,6 +55,12 @@ public final class Subscription {
 
   private long differingTick = Long.MAX_VALUE;
   private long differenceExpiryNs;
+  /** Whether the own pipeline's publisher is another node, which can stall while this one runs. */
+  private boolean isHedgeable;
+
+  /** Whether the own pipeline has sent a frame between the last two timeout checks. */
+  private boolean isOwnPipelineAlive;
+
   private boolean isStalled;
   private long stalledCheckCount;
   private boolean isClosed;
@@ -82,7 +89,8 @@ public final class Subscription {
     this.pipeline = pipeline;
     this.onFrames = onFrames;
     firstEpoch = start.epoch();
-    voter = new FrameVoter(route, start.skipsGaps(), hub.voterViews, this::handleOutvoted);
+    voter = new FrameVoter(route, start.skipsGaps(), hub.frameViews, this::handleOutvoted);
+    hedgePolicy = new HedgePolicy(hub, this::subscribeToAll);
     if (start.tick() != StreamMessage.NEWEST_TICK) {
       voter.restartAt(start.tick());
     }
@@ -191,6 +199,11 @@ public final class Subscription {
     if (publisher == null || !frame.isWellFormed()) {
       return;
     }
+    if (senderPipeline != publisher.declaredPipeline) {
+      publisher.declaredPipeline = senderPipeline;
+      publisher.updateVoteMask(route);
+      publisher.forgetCopies();
+    }
     // Both ends must have an assignment that puts them in one pipeline.
     boolean isTrustedAlone =
         publisher.isInOwnPipeline && (sender.isLocal || senderPipeline == pipeline);
@@ -210,6 +223,10 @@ public final class Subscription {
     publisher.wasTrustedAlone = isTrustedAlone;
     windowTicks = Math.clamp(WINDOW_BYTES / frame.sizeBytes, MIN_WINDOW_TICKS, MAX_WINDOW_TICKS);
     long endTick = getEndTick();
+    if (isHedgeable && isTrustedAlone && frame.endTick <= endTick && frame.endTick > publisher.newestEndTick) {
+      hedgePolicy.recordOvertakenCopy(frame, endTick);
+    }
+    publisher.newestEndTick = Math.max(publisher.newestEndTick, frame.endTick);
     int previousBytes = getBufferedBytes();
     voter.addCopy(publisher, frame, isTrustedAlone);
     hub.addBufferedBytes(getBufferedBytes() - previousBytes);
@@ -222,6 +239,9 @@ public final class Subscription {
               getEndTick(),
               sender.name);
       isStalled = false;
+      if (isHedgeable) {
+        hedgePolicy.recordAcceptedFrame(getEndTick());
+      }
       extendWindow();
       onFrames.run();
     }
@@ -240,13 +260,17 @@ public final class Subscription {
     stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
     endTickAtLastCheck = getEndTick();
     boolean isOwnPipelineCurrent = false;
+    isOwnPipelineAlive = false;
     for (Publisher publisher : publishers) {
+      isOwnPipelineAlive |= publisher.wasTrustedAlone && publisher.recentEndTick > 0;
       isOwnPipelineCurrent |=
           publisher.wasTrustedAlone && publisher.recentEndTick >= Math.max(1, getEndTick());
     }
+    boolean isHedged = isHedgeable && hedgePolicy.isHolding(nowNs);
+    // Nobody else may compare the copies of replicas that do not vote.
+    boolean needsOtherPipelines = !isOwnPipelineCurrent || isHedged || route.hasUnvotedReplicas();
     for (Publisher publisher : publishers) {
-      // Nobody else may compare the copies of replicas that do not vote.
-      if (isOwnPipelineCurrent && !publisher.isInOwnPipeline && !route.hasUnvotedReplicas()) {
+      if (!needsOtherPipelines && !publisher.isInOwnPipeline) {
         sendUnsubscribe(publisher);
       } else if (!publisher.isSubscribed) {
         sendSubscribe(publisher, false);
@@ -273,6 +297,10 @@ public final class Subscription {
       report.disputes().add(new StreamReport.Position(streamIds[0], disputedTick));
     }
     for (Publisher publisher : publishers) {
+      // One faulty worker must not get publishers replaced that it does not depend on.
+      if (isHedge(publisher)) {
+        continue;
+      }
       if (publisher.isSuspect && !report.suspects().contains(publisher.peer.name)) {
         report.suspects().add(publisher.peer.name);
       }
@@ -304,7 +332,7 @@ public final class Subscription {
       Peer peer = hub.getPeer(name);
       Publisher publisher =
           Objects.requireNonNullElseGet(findPublisher(peer), () -> new Publisher(peer));
-      publisher.voteMask = route.getVoteMask(name);
+      publisher.updateVoteMask(route);
       publisher.isInOwnPipeline =
           (peer.isLocal && !route.isLocalCopyVoted())
               || (pipeline != StreamRoute.NO_PIPELINE && route.getPipeline(name) == pipeline);
@@ -316,6 +344,14 @@ public final class Subscription {
         .forEach(this::sendUnsubscribe);
     publishers = updated.toArray(Publisher[]::new);
     voter.setPublishers(route, publishers);
+    isHedgeable =
+        route.quorum() > 1
+            && updated.stream().anyMatch(publisher -> publisher.isInOwnPipeline)
+            && updated.stream().noneMatch(publisher -> publisher.peer.isLocal);
+    subscribeToAll();
+  }
+
+  private void subscribeToAll() {
     for (Publisher publisher : publishers) {
       if (!publisher.isSubscribed) {
         sendSubscribe(publisher, false);
@@ -387,6 +423,11 @@ public final class Subscription {
       publisher.peer.addControl(
           new StreamMessage.Renew(id, getEndTick() - COMPARED_TICKS, windowEndTick));
     }
+  }
+
+  /** Returns true if {@code publisher} is asked only in case the own pipeline stalls. */
+  private boolean isHedge(Publisher publisher) {
+    return isHedgeable && isOwnPipelineAlive && !publisher.isInOwnPipeline;
   }
 
   private void sendUnsubscribe(Publisher publisher) {

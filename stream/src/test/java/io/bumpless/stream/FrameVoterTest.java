@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class FrameVoterTest implements FrameVoter.Listener {
+class FrameVoterTest implements CopyComparator.Listener {
   private static final long TICK = 100;
 
   /** The last two share a replica index, as during a move. */
@@ -18,7 +18,7 @@ class FrameVoterTest implements FrameVoter.Listener {
 
   private final List<Publisher> publishers = new ArrayList<>();
   private final List<Integer> outvotedIndexes = new ArrayList<>();
-  private final FrameVoter voter = new FrameVoter(route, false, new FrameVoter.Views(), this);
+  private final FrameVoter voter = new FrameVoter(route, false, new FrameViews(), this);
 
   @BeforeEach
   void addPublishers() {
@@ -77,7 +77,7 @@ class FrameVoterTest implements FrameVoter.Listener {
 
   @Test
   void voterThatSkipsGapsNeverSkipsADisputedTick() {
-    FrameVoter skipping = new FrameVoter(route, true, new FrameVoter.Views(), this);
+    FrameVoter skipping = new FrameVoter(route, true, new FrameViews(), this);
     skipping.setPublishers(route, publishers.toArray(Publisher[]::new));
     skipping.restartAt(TICK);
     for (int index = 0; index < 2; index++) {

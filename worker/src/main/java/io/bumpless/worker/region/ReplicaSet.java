@@ -96,6 +96,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
 
   public void applyAssignment(WorkerAssignment assignment, RouteIndex routes) {
     services.hub().setRoutes(routes);
+    services.hub().setTiming(assignment.timing());
     services.outputRecorder().discardUnassignedStreams();
     services.jobs().setTiming(assignment.timing());
     services.savedStates().setAssignedStates(assignment.savedStates());
