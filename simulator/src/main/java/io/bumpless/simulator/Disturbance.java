@@ -1,19 +1,18 @@
 package io.bumpless.simulator;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.runtime.simulation.StallGenerator;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What delays a cluster all the time, without any node failing.
  *
- * @param stallScale 0 if nodes never stall; at 1, the median node is stopped for 12%
- *     of the time
+ * @param stallScale 0 if nodes never stall; at 1, the median node is stopped for 12% of the time
  * @param packetLossProbability the share of packets that TCP must retransmit
  */
 record Disturbance(double stallScale, double packetLossProbability, Set<NodeRole> stalledRoles) {

@@ -1,15 +1,15 @@
 package io.bumpless.simulator;
 
-import io.bumpless.model.NodeRole;
-import java.util.Set;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.file.NetworkFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

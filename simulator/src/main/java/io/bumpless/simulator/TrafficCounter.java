@@ -1,7 +1,5 @@
 package io.bumpless.simulator;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.Message;
@@ -13,6 +11,8 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Counts the messages that each node sends or receives, and its peers. */
 final class TrafficCounter implements SimulatedNetwork.Filter {
@@ -55,7 +55,8 @@ final class TrafficCounter implements SimulatedNetwork.Filter {
               rates.getAverage(),
               rates.getMax(),
               peerCounts.getAverage(),
-              peerCounts.getMax(), sentCounts));
+              peerCounts.getMax(),
+              sentCounts));
     }
     return report.toString();
   }

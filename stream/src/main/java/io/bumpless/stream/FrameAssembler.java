@@ -1,10 +1,10 @@
 package io.bumpless.stream;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.stream.PublishedStream.Location;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,9 @@ final class FrameAssembler {
     return true;
   }
 
-  /** After {@link #hasArrived} has returned false, returns true if the missing value has expired. */
+  /**
+   * After {@link #hasArrived} has returned false, returns true if the missing value has expired.
+   */
   boolean isAwaitedValueExpired() {
     return streams[arrivedCount].isExpired(awaitedTick);
   }

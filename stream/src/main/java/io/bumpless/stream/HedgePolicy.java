@@ -79,7 +79,8 @@ final class HedgePolicy {
   /** Records that the own pipeline's {@code copy} came after the other pipelines' copies. */
   void recordOvertakenCopy(Frame copy, long acceptedEndTick) {
     long nowNs = hub.getMonotonicNs();
-    if (MODE == Mode.ON_LAG && (copy.endTick < acceptedEndTick || nowNs - acceptedNs >= MIN_GAIN_NS)) {
+    if (MODE == Mode.ON_LAG
+        && (copy.endTick < acceptedEndTick || nowNs - acceptedNs >= MIN_GAIN_NS)) {
       holdEndNs = nowNs + Math.min(MAX_HOLD_NS, MAX_HOLD_BYTES / copy.sizeBytes * getPeriodNs());
     }
   }

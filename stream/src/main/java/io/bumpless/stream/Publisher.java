@@ -1,6 +1,7 @@
 package io.bumpless.stream;
 
 import io.bumpless.protocol.StreamRoute;
+
 /** One node from which a {@link Subscription} receives copies of its frames. */
 final class Publisher {
   final Peer peer;

@@ -1,11 +1,11 @@
 package io.bumpless.stream;
 
 import io.bumpless.model.Timing;
-import io.bumpless.runtime.Scheduler;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.trace.Tracer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

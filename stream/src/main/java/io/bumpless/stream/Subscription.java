@@ -55,6 +55,7 @@ public final class Subscription {
 
   private long differingTick = Long.MAX_VALUE;
   private long differenceExpiryNs;
+
   /** Whether the own pipeline's publisher is another node, which can stall while this one runs. */
   private boolean isHedgeable;
 
@@ -223,7 +224,10 @@ public final class Subscription {
     publisher.wasTrustedAlone = isTrustedAlone;
     windowTicks = Math.clamp(WINDOW_BYTES / frame.sizeBytes, MIN_WINDOW_TICKS, MAX_WINDOW_TICKS);
     long endTick = getEndTick();
-    if (isHedgeable && isTrustedAlone && frame.endTick <= endTick && frame.endTick > publisher.newestEndTick) {
+    if (isHedgeable
+        && isTrustedAlone
+        && frame.endTick <= endTick
+        && frame.endTick > publisher.newestEndTick) {
       hedgePolicy.recordOvertakenCopy(frame, endTick);
     }
     publisher.newestEndTick = Math.max(publisher.newestEndTick, frame.endTick);
