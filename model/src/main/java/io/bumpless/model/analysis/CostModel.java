@@ -89,6 +89,11 @@ public final class CostModel {
     return stateBytes + stateBytes * SNAPSHOT_OVERHEAD_PERCENT / 100;
   }
 
+  /** Returns the largest state whose peak fits {@code memoryBytes}. */
+  public static long getMaxStateBytes(long memoryBytes) {
+    return memoryBytes / (100 + SNAPSHOT_OVERHEAD_PERCENT) * 100;
+  }
+
   public static long getPeriodUs(Timing timing) {
     return 1_000_000 / timing.rateHz();
   }

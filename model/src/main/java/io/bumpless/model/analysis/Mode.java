@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
+import io.bumpless.model.plan.Fragments;
 import io.bumpless.model.plan.Regions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,8 +31,19 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
    * A component on its workers.
    *
    * @param hosts the worker of each replica index; empty before placement
+   * @param plannedFinishUs when its fragment ends in the schedule that placement has planned
    */
-  public record Task(ComponentSpec spec, List<String> hosts, long stateBytes, String stateFormat) {
+  public record Task(
+      ComponentSpec spec,
+      List<String> hosts,
+      long plannedFinishUs,
+      long stateBytes,
+      String stateFormat) {
+    /** Creates a task that placement has not scheduled. */
+    public Task(ComponentSpec spec, List<String> hosts, long stateBytes, String stateFormat) {
+      this(spec, hosts, 0, stateBytes, stateFormat);
+    }
+
 
     public String name() {
       return spec.name();
@@ -46,7 +58,24 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     }
 
     public Task withHosts(List<String> newHosts) {
-      return new Task(spec, newHosts, stateBytes, stateFormat);
+      return withSchedule(newHosts, plannedFinishUs);
+    }
+
+    public Task withSchedule(List<String> newHosts, long newPlannedFinishUs) {
+      return new Task(spec, newHosts, newPlannedFinishUs, stateBytes, stateFormat);
+    }
+
+    public Fragments.Step toStep() {
+      return new Fragments.Step(name(), inputs(), hosts, wcetUs());
+    }
+
+    /** Returns this task on as many of {@code hostList} as it has replicas. */
+    public Task withFirstHosts(List<String> hostList, long newPlannedFinishUs) {
+      return withSchedule(
+          hostList.size() <= spec.replicas()
+              ? hostList
+              : List.copyOf(hostList.subList(0, spec.replicas())),
+          newPlannedFinishUs);
     }
 
     /** Returns the replica index of each host of this task, and of {@code other} during a move. */
@@ -88,6 +117,14 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
         tasks.stream()
             .map(task -> task.withHosts(hostsByName.getOrDefault(task.name(), task.hosts())))
             .toList());
+  }
+
+  /** Returns this mode with each task of {@code tasksByName} in place of the one with its name. */
+  public Mode withTasks(Map<String, Task> tasksByName) {
+    return new Mode(
+        timing,
+        substations,
+        tasks.stream().map(task -> tasksByName.getOrDefault(task.name(), task)).toList());
   }
 
   /** Returns this mode with the edits that turn {@code base} into {@code edited}. */

@@ -58,7 +58,7 @@ public final class ResponseTimeAnalysis {
     for (Mode.Task task : region) {
       task.hosts().forEach(host -> idleTimesUs.put(host, startUs + otherLoadsUs.applyAsLong(host)));
     }
-    JobGraph graph = new JobGraph(costs, timing, List.of(region), Map.of());
+    JobGraph graph = new JobGraph(costs, timing, new Mode(timing, List.of(), region).splitIntoRegions(), Map.of());
     var _ = graph.computeBounds(new Overlap(Set.of(), Map.of(), idleTimesUs), _ -> false);
     return graph.workers.values().stream()
             .mapToLong(WorkerSchedule::getLastFinishUs)

@@ -1,156 +1,344 @@
 package io.bumpless.model.placement;
 
+import static io.bumpless.model.plan.Fragments.HOP_US;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
-import io.bumpless.model.placement.WorkerPool.Demand;
-import io.bumpless.model.plan.Fragments;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.*;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One tick of a region, scheduled as in HEFT: critical path first, each movable component on the
- * host list where it finishes earliest. The load of other regions counts as running first.
- */
+/** Prototype. */
 final class ListSchedule {
+  record Parameters(long grainUs, long minBacklogUs, long maxLoadUs) {}
 
-  /**
-   * A variant of the heuristic. No variant is best for every graph.
-   *
-   * @param isDepthFirst whether a component's subtree of consumers directly follows it, instead of
-   *     only a chain
-   * @param affinityUs how much earlier a component must finish to leave its current hosts or, if it
-   *     is new, its producers
-   */
-  record Variant(boolean isDepthFirst, long affinityUs) {}
+  private record Event(long timeUs, int sequence, Processor processor, @Nullable ScheduledTask task) {}
 
-  private record Slot(List<String> hosts, long finishUs) {}
+  private final Parameters parameters;
+  private final long grainUs;
+  private final List<Processor> processors = new ArrayList<>();
+  private final List<Processor> openProcessors = new ArrayList<>();
+  private final List<ScheduledTask> tasks = new ArrayList<>();
+  private final Queue<Event> events =
+      new PriorityQueue<>(
+          (first, second) ->
+              first.timeUs != second.timeUs
+                  ? Long.compare(first.timeUs, second.timeUs)
+                  : Integer.compare(first.sequence, second.sequence));
+  private final Queue<ScheduledTask> unclaimed = new PriorityQueue<>();
+  private final Map<TaskGraph.Vertex, List<ScheduledTask>> sourcesByAnchor = new HashMap<>();
+  private final Set<Processor> idle = new LinkedHashSet<>();
+  private int sequence;
+  private long nowUs;
+  long makespanUs;
+  int fragmentCount;
+  private final long minBlockingUs;
+  private long maxLoadUs;
 
-  private final WorkerPool pool;
-  private final List<Mode.Task> tasks;
-  private final long affinityUs;
-  private final Map<String, Slot> slotsByName = new HashMap<>();
-  private final Map<String, Long> idleTimesUs = new HashMap<>();
-  private final Map<String, Demand> addedDemands = new HashMap<>();
-  private long makespanUs;
-  private Shortage shortage = Shortage.NONE;
-
-  /** What a host lacks, from the least to the most severe. */
-  enum Shortage {
-    NONE,
-    TIME,
-    MEMORY
-  }
-
-  /**
-   * Schedules {@code region}, which is not part of the load of {@code pool}. A movable task takes a
-   * prefix of one of {@code hostLists}.
-   */
   ListSchedule(
-      WorkerPool pool,
-      RankedTasks region,
-      Set<String> movableNames,
-      List<List<String>> hostLists,
-      Variant variant) {
-    this.pool = pool;
-    affinityUs = variant.affinityUs();
-    tasks = region.listTasks(variant.isDepthFirst());
-    tasks.stream()
-        .filter(task -> !movableNames.contains(task.name()))
-        .forEach(task -> addDemand(task, task.hosts()));
-    for (Mode.Task task : tasks) {
-      List<String> hosts =
-          movableNames.contains(task.name()) ? assignHosts(task, hostLists) : task.hosts();
-      long finishUs = computeFinishUs(task, hosts);
-      slotsByName.put(task.name(), new Slot(hosts, finishUs));
-      hosts.forEach(host -> idleTimesUs.put(host, finishUs));
-      makespanUs = Math.max(makespanUs, finishUs);
+      TaskGraph graph,
+      Predicate<Mode.Task> isMovable,
+      List<Processor.Capacity> capacities,
+      Parameters parameters) {
+    this.parameters = parameters;
+    grainUs = parameters.grainUs;
+    maxLoadUs = parameters.maxLoadUs;
+    long[] costs = graph.vertices.stream().mapToLong(v -> v.costUs).sorted().toArray();
+    minBlockingUs = Math.max(CostModel.SLICE_US, costs[costs.length * 9 / 10]);
+    Map<List<String>, Processor> byHosts = new HashMap<>();
+    for (Processor.Capacity capacity : capacities) {
+      Processor processor = new Processor(capacity, processors.size(), minBlockingUs);
+      processors.add(processor);
+      for (int count = 1; count <= capacity.hosts().size(); count++) {
+        byHosts.putIfAbsent(capacity.hosts().subList(0, count), processor);
+      }
+      if (capacity.isOpen()) openProcessors.add(processor);
+      addEvent(processor.busyUntilUs, processor, null);
+    }
+    for (TaskGraph.Vertex vertex : graph.vertices) {
+      ScheduledTask task = new ScheduledTask(vertex);
+      tasks.add(task);
+      for (TaskGraph.Vertex producer : vertex.producers) {
+        task.producers.add(tasks.get(producer.index));
+        tasks.get(producer.index).consumers.add(task);
+      }
+      task.home = byHosts.get(vertex.task.hosts());
+      if (!isMovable.test(vertex.task)) bind(task, requireNonNull(task.home));
+    }
+    computePriorities();
+    for (TaskGraph.Vertex source : graph.sources) {
+      ScheduledTask task = tasks.get(source.index);
+      task.sourceIndex = sequence++;
+      Processor home = task.home != null ? task.home : tasks.get(source.anchor.index).home;
+      if (home != null && (task.home != null || home.capacity.isOpen())) {
+        enqueue(task, home);
+      } else {
+        unclaimed.add(task);
+        sourcesByAnchor.computeIfAbsent(source.anchor, _ -> new ArrayList<>()).add(task);
+      }
+    }
+    for (ScheduledTask task : tasks) {
+      if (task.isBound && task.getCostUs() > grainUs && task.home != null) task.home.pendingAnchor = task;
+    }
+    while (!events.isEmpty()) {
+      nowUs = events.element().timeUs;
+      List<Processor> woken = new ArrayList<>();
+      while (!events.isEmpty() && events.element().timeUs == nowUs) {
+        Event event = events.remove();
+        if (event.task != null) enqueue(event.task, event.processor);
+        woken.add(event.processor);
+      }
+      dispatch(woken);
     }
   }
 
-  long getMakespanUs() {
-    return makespanUs;
+  private void bind(ScheduledTask task, Processor home) {
+    task.home = home;
+    task.isBound = true;
+    home.reserveResources(task);
   }
 
-  /** Returns the most severe shortage on the hosts of a movable task. */
-  Shortage getShortage() {
-    return shortage;
+  private void computePriorities() {
+    int width = Math.max(1, openProcessors.size());
+    long[] groupRanks = new long[tasks.size()];
+    for (ScheduledTask task : tasks.reversed()) {
+      long belowUs = task.vertex.subtreeUs - task.getCostUs();
+      long tailUs = Math.max(Math.min(belowUs, grainUs), belowUs / width);
+      for (ScheduledTask consumer : task.consumers) tailUs = Math.max(tailUs, consumer.rankUs);
+      task.rankUs = task.getCostUs() + tailUs;
+      groupRanks[task.vertex.anchor.index] = Math.max(groupRanks[task.vertex.anchor.index], task.rankUs);
+    }
+    long quantumUs = Math.max(1, grainUs / Integer.getInteger("q", 4));
+    for (ScheduledTask task : tasks) task.priority = groupRanks[task.vertex.anchor.index] / quantumUs * quantumUs;
+  }
+
+  private long getWeightUs(ScheduledTask task) {
+    return Math.max(task.getCostUs(), Math.min(grainUs, task.vertex.subtreeUs));
+  }
+
+  private void enqueue(ScheduledTask task, Processor home) {
+    task.home = home;
+    task.queueIndex = sequence++;
+    home.getQueue(task).add(task);
+    home.queuedUs += getWeightUs(task);
+  }
+
+  private void dequeue(ScheduledTask task, Processor home) {
+    home.getQueue(task).remove();
+    home.queuedUs -= getWeightUs(task);
+  }
+
+  private void addEvent(long timeUs, Processor processor, @Nullable ScheduledTask task) {
+    events.add(new Event(timeUs, sequence++, processor, task));
+  }
+
+  private boolean isFull(Processor processor) {
+    return processor.loadUs >= maxLoadUs;
+  }
+
+  private boolean mayTakeForeign(Processor processor) {
+    return processor.capacity.isOpen() && processor.pendingAnchor == null && !isFull(processor);
+  }
+
+  private void dispatch(List<Processor> woken) {
+    for (Processor processor : woken) {
+      if (processor.busyUntilUs <= nowUs) {
+        idle.add(processor);
+        runOwn(processor);
+      }
+    }
+    List<Processor> thieves = new ArrayList<>();
+    for (Processor p : idle) if (mayTakeForeign(p)) thieves.add(p);
+    if (thieves.isEmpty()) return;
+    thieves.sort(Comparator.comparingLong(p -> p.loadUs));
+    Processor victim = findVictim();
+    for (Processor thief : thieves) {
+      if (peekUnclaimed() != null) {
+        claim(thief);
+        runOwn(thief);
+        victim = findVictim();
+      } else if (victim == null) {
+        break;
+      } else if (steal(thief, victim)) {
+        victim = findVictim();
+      }
+    }
+  }
+
+  private @Nullable ScheduledTask peekUnclaimed() {
+    while (!unclaimed.isEmpty() && unclaimed.element().home != null) unclaimed.remove();
+    return unclaimed.peek();
+  }
+
+  private void claim(Processor processor) {
+    ScheduledTask anchor = tasks.get(unclaimed.element().vertex.anchor.index);
+    requireNonNull(sourcesByAnchor.remove(anchor.vertex)).forEach(source -> enqueue(source, processor));
+    if (anchor.home == null && anchor.getCostUs() > grainUs && processor.hasMemoryFor(anchor)
+        && processor.loadUs + anchor.getCostUs() <= maxLoadUs) {
+      bind(anchor, processor);
+      processor.pendingAnchor = anchor;
+    }
+  }
+
+  private void runOwn(Processor processor) {
+    ScheduledTask own = processor.peekTask();
+    if (own == null) return;
+    if (mayTakeForeign(processor) && !own.isBound) {
+      ScheduledTask source = peekUnclaimed();
+      if (source != null && source.priority > own.priority) {
+        claim(processor);
+        own = requireNonNull(processor.peekTask());
+      } else if (source == null) {
+        Processor victim = findVictim();
+        if (victim != null && victim.stealableTasks.element().priority > own.priority + grainUs * Integer.getInteger("m", 100) / 100 && steal(processor, victim)) return;
+      }
+    }
+    long releaseUs = processor.getReleaseUs(own);
+    if (releaseUs > nowUs) {
+      addEvent(releaseUs, processor, null);
+      return;
+    }
+    runFragment(processor, processor, grainUs);
+  }
+
+  private long getBacklogUs(Processor processor) {
+    ScheduledTask top = processor.stealableTasks.element();
+    long startUs = Math.max(processor.busyUntilUs, processor.getReleaseUs(top));
+    return Math.max(0, startUs - nowUs) + processor.getDurationUs(processor.queuedUs - getWeightUs(top));
+  }
+
+  private @Nullable Processor findVictim() {
+    Processor victim = null;
+    for (Processor processor : processors) {
+      ScheduledTask top = processor.stealableTasks.peek();
+      if (top != null
+          && (victim == null || top.compareTo(victim.stealableTasks.element()) < 0)
+          && getBacklogUs(processor) > parameters.minBacklogUs) victim = processor;
+    }
+    return victim;
+  }
+
+  private boolean steal(Processor thief, Processor victim) {
+    ScheduledTask top = victim.stealableTasks.element();
+    if (thief.equals(victim) || !hasRoom(thief, top)) return false;
+    long releaseUs = thief.getReleaseUs(top);
+    if (releaseUs > nowUs) {
+      if (releaseUs != thief.retryUs) { thief.retryUs = releaseUs; addEvent(releaseUs, thief, null); }
+      return false;
+    }
+    runFragment(thief, victim, Math.min(grainUs, Math.max(grainUs / 2, (getBacklogUs(victim) + getWeightUs(top)) / 2)));
+    return true;
+  }
+
+  private boolean hasRoom(Processor processor, ScheduledTask task) {
+    return task.isBound || (processor.hasMemoryFor(task) && processor.loadUs + processor.getDurationUs(task.getCostUs()) <= maxLoadUs);
+  }
+
+  private Processor findRoomiest(ScheduledTask task) {
+    return Collections.min(openProcessors,
+        Comparator.<Processor, Boolean>comparing(p -> !p.hasMemoryFor(task)).thenComparingLong(p -> p.loadUs));
+  }
+
+  private void runFragment(Processor processor, Processor owner, long limitUs) {
+    boolean isStolen = !processor.equals(owner);
+    ScheduledTask task = requireNonNull(isStolen ? owner.stealableTasks.peek() : owner.peekTask());
+    dequeue(task, owner);
+    if (!hasRoom(processor, task)) {
+      Processor other = findRoomiest(task);
+      if (hasRoom(other, task) && !other.equals(processor)) {
+        // Its siblings follow.
+        addEvent(nowUs, other, task);
+      } else {
+        if (other.hasMemoryFor(task)) maxLoadUs = Math.max(maxLoadUs, other.loadUs + task.getCostUs()) + grainUs;
+        bind(task, other);
+        addEvent(nowUs, other, task);
+      }
+      addEvent(nowUs, processor, null);
+      return;
+    }
+    List<ScheduledTask> members = new ArrayList<>();
+    Deque<ScheduledTask> enabled = new ArrayDeque<>();
+    List<ScheduledTask> deferred = new ArrayList<>();
+    long costUs = 0;
+    long urgencyUs = 0;
+    long toleranceUs = grainUs * Integer.getInteger("t", 50) / 100;
+    while (task != null) {
+      members.add(task);
+      task.processor = processor;
+      if (!task.isBound) processor.reserveResources(task);
+      if (task.equals(processor.pendingAnchor)) processor.pendingAnchor = null;
+      costUs += task.getCostUs();
+      List<ScheduledTask> ready = new ArrayList<>();
+      for (ScheduledTask consumer : task.consumers) {
+        if (--consumer.pendingInputCount == 0) {
+          consumer.sourceIndex = task.sourceIndex;
+          ready.add(consumer);
+        } else {
+          urgencyUs = Math.max(urgencyUs, consumer.rankUs);
+        }
+      }
+      if (ready.size() > 1 && costUs + task.vertex.subtreeUs - task.getCostUs() > limitUs + toleranceUs) {
+        urgencyUs = Math.max(urgencyUs, task.rankUs - task.getCostUs());
+      }
+      ready.sort(Comparator.comparingLong(c -> -c.priority));
+      ready.reversed().forEach(enabled::push);
+      task = null;
+      while (task == null) {
+        boolean isEnabled = !enabled.isEmpty();
+        ScheduledTask next = isEnabled ? enabled.pop() : isStolen ? owner.stealableTasks.peek() : owner.peekTask();
+        if (next == null && !isStolen && mayTakeForeign(processor) && peekUnclaimed() != null && costUs < limitUs / 2) {
+          claim(processor);
+          continue;
+        }
+        if (next == null) break;
+        // A chain continues past the limit, since its rest would otherwise be a fragment of its own.
+        long roomUs = limitUs - costUs + (isEnabled ? toleranceUs : 0);
+        boolean fits = (isEnabled ? next.getCostUs() : Math.min(getWeightUs(next), next.getCostUs() + limitUs / 2)) <= roomUs
+            && next.rankUs + toleranceUs >= urgencyUs
+            && (next.home == null ? processor.capacity.isOpen() : next.home.equals(processor) || (!next.isBound && next.home.equals(owner)))
+            && processor.getReleaseUs(next) <= nowUs
+            && hasRoom(processor, next);
+        if (fits) {
+          task = next;
+          if (!isEnabled) dequeue(next, owner);
+        } else if (isEnabled) {
+          deferred.add(next);
+          urgencyUs = Math.max(urgencyUs, next.rankUs);
+        } else break;
+      }
+    }
+    long finishUs = nowUs + processor.getDurationUs(costUs);
+    for (ScheduledTask member : members) member.finishUs = finishUs;
+    processor.busyUntilUs = finishUs;
+    makespanUs = Math.max(makespanUs, finishUs);
+    fragmentCount++;
+    idle.remove(processor);
+    for (ScheduledTask next : deferred) {
+      Processor home = next.home;
+      if (home == null) home = tasks.get(next.vertex.anchor.index).home;
+      if (home == null || (next.home == null && !home.capacity.isOpen())) home = requireNonNull(next.findClosestProducer().processor);
+      if (next.home == null && !home.capacity.isOpen()) home = findRoomiest(next);
+      addEvent(Math.max(next.getInputsFinishUs(), next.getRemoteArrivalUs(home) == 0 ? 0 : next.getRemoteArrivalUs(home) + minBlockingUs), home, next);
+    }
+    addEvent(finishUs, processor, null);
+  }
+
+  long getMaxLoadUs() {
+    return openProcessors.stream().mapToLong(p -> p.loadUs).max().orElse(0);
+  }
+
+  boolean lacksMemory() {
+    return openProcessors.stream().anyMatch(p -> p.freeBytes < Math.min(0, p.capacity.freeBytes()));
   }
 
   List<Mode.Task> listPlacedTasks() {
-    return tasks.stream()
-        .map(task -> task.withHosts(requireNonNull(slotsByName.get(task.name())).hosts()))
-        .toList();
-  }
-
-  private List<String> assignHosts(Mode.Task task, List<List<String>> hostLists) {
-    List<String> bestHosts = List.of();
-    Shortage bestShortage = Shortage.MEMORY;
-    long bestCostUs = Long.MAX_VALUE;
-    for (List<String> hostList : hostLists) {
-      List<String> hosts = hostList.subList(0, Math.min(hostList.size(), task.spec().replicas()));
-      Shortage hostShortage = findShortage(task, hosts);
-      long costUs = computeFinishUs(task, hosts) + (hasAffinity(task, hosts) ? 0 : affinityUs);
-      int order = hostShortage.compareTo(bestShortage);
-      if (order < 0 || (order == 0 && costUs < bestCostUs)) {
-        bestHosts = hosts;
-        bestShortage = hostShortage;
-        bestCostUs = costUs;
-      }
+    List<Mode.Task> placed = new ArrayList<>();
+    for (ScheduledTask scheduled : tasks) {
+      Mode.Task task = scheduled.vertex.task;
+      List<String> hosts = requireNonNull(scheduled.processor).capacity.hosts();
+      placed.add(task.withSchedule(hosts.size() <= task.spec().replicas() ? hosts : List.copyOf(hosts.subList(0, task.spec().replicas())), scheduled.finishUs));
     }
-    shortage = Collections.max(List.of(shortage, bestShortage));
-    addDemand(task, bestHosts);
-    return List.copyOf(bestHosts);
-  }
-
-  /** A running component prefers its hosts, and a new one those of a producer. */
-  private boolean hasAffinity(Mode.Task task, List<String> hosts) {
-    if (!task.hosts().isEmpty()) {
-      return task.hosts().equals(hosts);
-    }
-    for (String input : task.inputs()) {
-      Slot producer = slotsByName.get(input);
-      if (producer != null && producer.hosts().containsAll(hosts)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private long computeFinishUs(Mode.Task task, List<String> hosts) {
-    long startUs = 0;
-    for (String host : hosts) {
-      startUs = Math.max(startUs, idleTimesUs.getOrDefault(host, pool.getLoadUs(host)));
-    }
-    for (String input : task.inputs()) {
-      Slot producer = slotsByName.get(input);
-      if (producer != null) {
-        long hopUs = producer.hosts().containsAll(hosts) ? 0 : Fragments.HOP_US;
-        startUs = Math.max(startUs, producer.finishUs() + hopUs);
-      }
-    }
-    return startUs + CostModel.getStepUs(task.wcetUs());
-  }
-
-  private Shortage findShortage(Mode.Task task, List<String> hosts) {
-    Shortage found = Shortage.NONE;
-    for (String host : hosts) {
-      Demand demand = addedDemands.getOrDefault(host, Demand.NONE).plus(Demand.of(task));
-      if (!pool.hasMemoryFor(host, demand)) {
-        return Shortage.MEMORY;
-      }
-      if (!pool.hasTimeFor(host, demand)) {
-        found = Shortage.TIME;
-      }
-    }
-    return found;
-  }
-
-  private void addDemand(Mode.Task task, List<String> hosts) {
-    hosts.forEach(host -> addedDemands.merge(host, Demand.of(task), Demand::plus));
+    return placed;
   }
 }

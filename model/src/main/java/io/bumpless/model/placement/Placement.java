@@ -6,7 +6,9 @@ import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.WorkerPool.Demand;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +23,8 @@ import java.util.function.Predicate;
  */
 public record Placement(Topology topology, Set<String> eligibleWorkers) {
 
-  /** A region whose steps take at most this share of the workers' budget stays one fragment. */
-  private static final int CHEAP_REGION_PERCENT = 20;
+  /** New tasks join running fragments if they add at most this share of the budget to a worker. */
+  private static final int MAX_ATTACHED_LOAD_PERCENT = 10;
 
   /** A placed network, and the verdict on the change that leads to it. */
   public record Result(Mode mode, Admission admission) {}
@@ -67,16 +69,45 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
    * their pinned nodes, and moves as few replicas as that allows.
    */
   public Mode placeTasks(Mode mode, Set<String> names) {
-    return placeRegions(mode, names, names, task -> task.hosts().isEmpty());
+    if (names.isEmpty()) {
+      return mode;
+    }
+    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    CostModel costs = new CostModel(topology);
+    long budgetUs = Math.max(costs.getWorkerBudgetUs(mode.timing()), mode.timing().deadlineUs() / 10);
+    long maxCheapLoadUs = budgetUs * ScheduleSearch.MIN_LOAD_PERCENT / 100;
+    List<List<Mode.Task>> regions = poolNewRegions(findRegions(mode, names), maxCheapLoadUs);
+    List<RegionPlacement> placements = new ArrayList<>();
+    for (List<Mode.Task> region : regions) {
+      placements.add(new RegionPlacement(pool, region));
+      placements.getLast().reviseHosts(names);
+    }
+    long totalLoadUs = sumReplicaLoadsUs(mode.tasks());
+    for (int index = 0; index < regions.size() && !pool.getEligibleWorkers().isEmpty(); index++) {
+      List<Mode.Task> region = regions.get(index);
+      RegionPlacement placement = placements.get(index);
+      boolean isPlaced =
+          isNew(region)
+              ? isUnpinned(region)
+                  && Demand.sumTasks(region).loadUs() <= maxCheapLoadUs
+                  && placement.placeAsOneFragment(budgetUs)
+              : placement.getTasks().stream().noneMatch(task -> task.hosts().isEmpty())
+                  || placement.attachNewTasks(budgetUs * MAX_ATTACHED_LOAD_PERCENT / 100);
+      if (!isPlaced) {
+        placement.scheduleTasks(
+            costs,
+            mode.timing(),
+            task -> task.hosts().isEmpty(),
+            (double) sumReplicaLoadsUs(region) / totalLoadUs);
+      }
+    }
+    return collectTasks(mode, placements);
   }
 
   /** Schedules those of {@code names} that are not pinned again, starting from their hosts. */
   public Mode rescheduleTasks(Mode mode, Set<String> names) {
-    return placeRegions(
-        mode,
-        names,
-        Set.of(),
-        task -> names.contains(task.name()) && task.spec().nodes().isEmpty());
+    return scheduleRegions(
+        mode, names, task -> names.contains(task.name()) && task.spec().nodes().isEmpty());
   }
 
   /** Moves replicas to workers that have far less load than the others. */
@@ -85,45 +116,74 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
         .rebalanceWorkers(mode);
   }
 
-  private Mode placeRegions(
-      Mode mode, Set<String> names, Set<String> revisedNames, Predicate<Mode.Task> isMovable) {
-    if (names.isEmpty()) {
+  /** Schedules the regions of {@code names} again. */
+  private Mode scheduleRegions(Mode mode, Set<String> names, Predicate<Mode.Task> isMovable) {
+    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    if (pool.getEligibleWorkers().isEmpty()) {
       return mode;
     }
-    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
-    // Regions with pinned nodes choose first, and then the heaviest, as in bin packing.
-    List<RegionPlacement> regions =
-        mode.splitIntoRegions().stream()
-            .filter(region -> region.stream().anyMatch(task -> names.contains(task.name())))
-            .sorted(
-                Comparator.comparing(Placement::isUnpinned)
-                    .thenComparingLong(region -> -sumReplicaLoadsUs(region)))
-            .map(region -> new RegionPlacement(pool, region))
-            .toList();
-    regions.forEach(region -> region.reviseHosts(revisedNames));
     CostModel costs = new CostModel(topology);
-    long budgetUs = costs.getWorkerBudgetUs(mode.timing());
     long totalLoadUs = sumReplicaLoadsUs(mode.tasks());
-    Map<String, List<String>> hostsByName = new HashMap<>();
-    for (RegionPlacement region : regions) {
-      region.scheduleTasks(
-          costs,
-          mode.timing(),
-          isMovable,
-          computeFairWidth(region.getTasks(), totalLoadUs, budgetUs));
-      region.getTasks().forEach(task -> hostsByName.put(task.name(), task.hosts()));
+    List<RegionPlacement> placements = new ArrayList<>();
+    for (List<Mode.Task> region : findRegions(mode, names)) {
+      placements.add(new RegionPlacement(pool, region));
+      placements
+          .getLast()
+          .scheduleTasks(
+              costs, mode.timing(), isMovable, (double) sumReplicaLoadsUs(region) / totalLoadUs);
     }
-    return mode.withHosts(hostsByName);
+    return collectTasks(mode, placements);
   }
 
-  /** Returns a region's share of the workers, after one spare for the repair of each pipeline. */
-  private int computeFairWidth(List<Mode.Task> region, long totalLoadUs, long budgetUs) {
-    long loadUs = Demand.sumTasks(region).loadUs();
-    if (loadUs <= budgetUs * CHEAP_REGION_PERCENT / 100) {
-      return 1;
+  private static List<List<Mode.Task>> findRegions(Mode mode, Set<String> names) {
+    return sortRegions(
+        mode.splitIntoRegions().stream()
+            .filter(region -> region.stream().anyMatch(task -> names.contains(task.name()))));
+  }
+
+  /** Regions with pinned nodes choose first, and then the heaviest, as in bin packing. */
+  private static List<List<Mode.Task>> sortRegions(Stream<List<Mode.Task>> regions) {
+    return regions
+        .map(region -> Map.entry(region, sumReplicaLoadsUs(region)))
+        .sorted(
+            Comparator.<Map.Entry<List<Mode.Task>, Long>, Boolean>comparing(
+                    region -> isUnpinned(region.getKey()))
+                .thenComparingLong(region -> -region.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Joins the new regions that need several workers, so that one schedule lets each use the time in
+   * which the others wait for their longest steps.
+   */
+  private static List<List<Mode.Task>> poolNewRegions(
+      List<List<Mode.Task>> regions, long maxCheapLoadUs) {
+    List<Mode.Task> pooled = new ArrayList<>();
+    List<List<Mode.Task>> others = new ArrayList<>();
+    for (List<Mode.Task> region : regions) {
+      if (isNew(region)
+          && region.stream().anyMatch(task -> task.spec().nodes().isEmpty())
+          && Demand.sumTasks(region).loadUs() > maxCheapLoadUs) {
+        pooled.addAll(region);
+      } else {
+        others.add(region);
+      }
     }
-    int spareCount = region.stream().mapToInt(task -> task.spec().replicas()).max().orElseThrow();
-    return (int) Math.max(1, (eligibleWorkers.size() - spareCount) * loadUs / totalLoadUs);
+    return sortRegions(
+        Stream.concat(Stream.of(pooled), others.stream()).filter(region -> !region.isEmpty()));
+  }
+
+  private static Mode collectTasks(Mode mode, List<RegionPlacement> placements) {
+    Map<String, Mode.Task> tasksByName = new HashMap<>();
+    for (RegionPlacement placement : placements) {
+      placement.getTasks().forEach(task -> tasksByName.put(task.name(), task));
+    }
+    return mode.withTasks(tasksByName);
+  }
+
+  private static boolean isNew(List<Mode.Task> region) {
+    return region.stream().allMatch(task -> task.hosts().isEmpty());
   }
 
   private static boolean isOverloaded(Admission admission, Mode mode) {

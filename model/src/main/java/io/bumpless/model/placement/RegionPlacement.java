@@ -15,11 +15,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Places the components of one region, and keeps the loads of the pool up to date. */
+/** Places the components of one region, or of several new ones together, and keeps the loads of the pool up to date. */
 final class RegionPlacement {
   private final WorkerPool pool;
   private final Pipelines pipelines;
@@ -53,21 +54,67 @@ final class RegionPlacement {
     }
   }
 
-  /** Chooses the hosts of the tasks that {@code isMovable} accepts. */
-  void scheduleTasks(
-      CostModel costs, Timing timing, Predicate<Mode.Task> isMovable, int fairWidth) {
+  /**
+   * Gives the tasks without hosts to fragments that run already. Returns false, and changes nothing,
+   * if that lacks memory or time, or adds more than {@code maxAddedLoadUs} to a worker.
+   */
+  boolean attachNewTasks(long maxAddedLoadUs) {
+    Optional<List<Mode.Task>> attached = Attachment.attachTasks(getTasks(), pool);
+    if (attached.isEmpty() || !hasRoomFor(attached.get(), maxAddedLoadUs)) {
+      return false;
+    }
+    attached.get().forEach(this::addPlacedTask);
+    return true;
+  }
+
+  /**
+   * Makes tasks that all lack hosts one fragment, on the least loaded workers. Returns false, and
+   * changes nothing, if those lack memory.
+   */
+  boolean placeAsOneFragment(long plannedFinishUs) {
     List<Mode.Task> region = getTasks();
-    List<Mode.Task> movable = region.stream().filter(isMovable).toList();
-    if (movable.isEmpty() || pool.getEligibleWorkers().isEmpty()) {
-      return;
+    int replicaCount = region.stream().mapToInt(task -> task.spec().replicas()).max().orElseThrow();
+    List<String> hosts =
+        HostRevision.reviseHosts(
+            pool,
+            new Pipelines(pool, List.of()),
+            new Request(List.of(), List.of(), replicaCount),
+            Demand.sumTasks(region));
+    List<Mode.Task> placed =
+        region.stream().map(task -> task.withFirstHosts(hosts, plannedFinishUs)).toList();
+    if (!hosts.stream().allMatch(host -> pool.hasMemoryFor(host, Demand.sumTasks(region)))) {
+      return false;
     }
+    placed.forEach(this::addPlacedTask);
+    return true;
+  }
+
+  /** Plans when each task runs, and chooses the hosts of those that {@code isMovable} accepts. */
+  void scheduleTasks(
+      CostModel costs, Timing timing, Predicate<Mode.Task> isMovable, double loadShare) {
+    List<Mode.Task> region = getTasks();
     region.forEach(task -> pool.moveDemand(Demand.of(task), task.hosts(), List.of()));
-    for (Mode.Task task :
-        new ScheduleSearch(costs, timing, pool, pipelines, region, movable)
-            .findPlacement(fairWidth)) {
-      tasks.put(task.name(), task);
-      pool.moveDemand(Demand.of(task), List.of(), task.hosts());
+    new ScheduleSearch(costs, timing, pool, pipelines, region, isMovable)
+        .findSchedule(loadShare)
+        .forEach(this::addPlacedTask);
+  }
+
+  private boolean hasRoomFor(List<Mode.Task> added, long maxAddedLoadUs) {
+    Map<String, Demand> demands = new HashMap<>();
+    for (Mode.Task task : added) {
+      task.hosts().forEach(host -> demands.merge(host, Demand.of(task), Demand::plus));
     }
+    return demands.entrySet().stream()
+        .allMatch(
+            demand ->
+                demand.getValue().loadUs() <= maxAddedLoadUs
+                    && pool.hasTimeFor(demand.getKey(), demand.getValue())
+                    && pool.hasMemoryFor(demand.getKey(), demand.getValue()));
+  }
+
+  private void addPlacedTask(Mode.Task task) {
+    tasks.put(task.name(), task);
+    pool.moveDemand(Demand.of(task), List.of(), task.hosts());
   }
 
   /**

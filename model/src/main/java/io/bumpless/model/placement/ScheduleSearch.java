@@ -6,184 +6,190 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.analysis.ResponseTimeAnalysis;
-import io.bumpless.model.placement.HostRevision.Request;
-import io.bumpless.model.placement.ListSchedule.Variant;
 import io.bumpless.model.placement.WorkerPool.Demand;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches for a short schedule of one region. A host list has a worker for each replica index, and
- * the width is the count of host lists that the region may use. All pipelines thus run one
- * schedule.
+ * Searches for the narrowest and coarsest {@link ListSchedule} of some regions that leaves a good
+ * margin. The width is the count of host lists, and the grain is the size of a fragment. Each
+ * worker and each fragment on a cycle's path is one more that may stall, so a wider or finer
+ * schedule must gain time to be chosen.
+ *
+ * <p>The search rates at most {@link #MAX_GRAIN_COUNT} grains at each of five widths. Its time thus
+ * depends only on the size of the graph, and its result not on the machine.
  */
 final class ScheduleSearch {
-  /**
-   * A wider or more fragmented schedule must be shorter by this share of the budget to be worth its
-   * messages.
-   */
+  /** A host list is not worth its messages for less than this share of the budget. */
+  static final int MIN_LOAD_PERCENT = 20;
+
+  /** The share of the budget that a wider or finer schedule must gain. */
   private static final int MIN_GAIN_PERCENT = 2;
 
-  /** From the variant with the fewest fragments, which wins a tie. */
-  private static final List<Variant> VARIANTS =
-      List.of(
-          new Variant(true, 20 * HOP_US),
-          new Variant(true, 5 * HOP_US),
-          new Variant(false, 5 * HOP_US),
-          new Variant(true, HOP_US),
-          new Variant(false, HOP_US));
+  /** The share of the host lists that stays idle, for repair and for leaving slow machines. */
+  private static final int SPARE_PERCENT = 12;
 
-  /** A schedule on the first {@code width} host lists. */
-  private record Candidate(ListSchedule schedule, int width, long makespanUs) {}
+  /** Above this share of the budget or the period, later changes would lack room. */
+  private static final int TARGET_PERCENT = 75;
+
+  private static final int MAX_GRAIN_COUNT = 7;
+  private static final long MIN_GRAIN_US = 2 * HOP_US;
+
+  /** Lists that overlap can use the remaining workers of a cluster with fewer lists than this. */
+  private static final int MAX_OVERLAPPED_WIDTH = 4;
+
+  /** How well a schedule fits, from the best to the worst. */
+  private enum Fit {
+    MEETS_TARGET,
+    MEETS_LIMITS,
+    LACKS_TIME,
+    MISSES_DEADLINE,
+    LACKS_MEMORY
+  }
+
+  private record Candidate(List<Mode.Task> tasks, Fit fit, long makespanUs) {}
 
   private final CostModel costs;
   private final Timing timing;
   private final WorkerPool pool;
-  private final Pipelines pipelines;
-  private final RankedTasks rankedTasks;
-  private final Set<String> movableNames;
-  private final int replicaCount;
+  private final HostLists hostLists;
+  private final TaskGraph graph;
+  private final Predicate<Mode.Task> isMovable;
+  private final long budgetUs;
+  private final long loadUs;
+  private final boolean mayMoveRunningTasks;
 
-  /** What every host must have room for. */
-  private final Demand largestState;
-
-  private final Queue<List<String>> unusedCurrentLists;
-  private final List<List<String>> hostLists = new ArrayList<>();
-  private final Set<String> listedWorkers = new HashSet<>();
-
-  /** {@code region} is not part of the load of {@code pool}, and {@code movable} is part of it. */
+  /** {@code tasks} are not part of the load of {@code pool}. */
   ScheduleSearch(
       CostModel costs,
       Timing timing,
       WorkerPool pool,
       Pipelines pipelines,
-      List<Mode.Task> region,
-      List<Mode.Task> movable) {
+      List<Mode.Task> tasks,
+      Predicate<Mode.Task> isMovable) {
     this.costs = costs;
     this.timing = timing;
     this.pool = pool;
-    this.pipelines = pipelines;
-    rankedTasks = new RankedTasks(region);
-    movableNames = movable.stream().map(Mode.Task::name).collect(Collectors.toSet());
-    replicaCount = movable.stream().mapToInt(task -> task.spec().replicas()).max().orElseThrow();
-    largestState =
-        new Demand(0, movable.stream().mapToLong(Mode.Task::stateBytes).max().orElseThrow());
-    unusedCurrentLists = listCurrentHosts(region);
+    this.isMovable = isMovable;
+    List<Mode.Task> movable = tasks.stream().filter(isMovable).toList();
+    hostLists = new HostLists(pool, pipelines, tasks, movable);
+    graph = new TaskGraph(tasks);
+    budgetUs = costs.getWorkerBudgetUs(timing);
+    loadUs = Demand.sumTasks(tasks).loadUs();
+    mayMoveRunningTasks = movable.stream().anyMatch(task -> !task.hosts().isEmpty());
   }
 
-  /**
-   * Returns the placed tasks. The region widens while that shortens its schedule: up to {@code
-   * fairWidth}, and further until the schedule fits.
-   */
-  List<Mode.Task> findPlacement(int fairWidth) {
-    int maxWidth =
-        Math.min(unusedCurrentLists.size() + movableNames.size(), pool.getEligibleWorkers().size());
-    Candidate estimate =
-        widenSchedule(estimateSchedule(1), fairWidth, maxWidth, this::estimateSchedule);
-    Candidate best =
-        estimate.width == 1
-            ? estimate
-            : widenSchedule(analyzeVariants(estimate.width), 0, maxWidth, this::analyzeVariants);
-    return best.schedule.listPlacedTasks();
-  }
-
-  private Candidate widenSchedule(
-      Candidate first, int fairWidth, int maxWidth, IntFunction<Candidate> scheduler) {
-    Candidate best = first;
-    for (int width = first.width; width < maxWidth && (width < fairWidth || !fitsBudget(best)); ) {
-      width =
-          Math.min(
-              width + 1 + width / 8, width < fairWidth ? Math.min(fairWidth, maxWidth) : maxWidth);
-      best = chooseBetter(best, scheduler.apply(width));
-      if (width > 2 * best.width + 2 && best.schedule.getShortage() == ListSchedule.Shortage.NONE) {
-        break; // The critical path limits the schedule, not the width.
+  /** Returns the scheduled tasks, which have {@code loadShare} of the load of the cluster. */
+  List<Mode.Task> findSchedule(double loadShare) {
+    int replicaCount = hostLists.getReplicaCount();
+    if (replicaCount == 0) {
+      return searchGrains(0, null).tasks;
+    }
+    int workerCount = pool.getEligibleWorkers().size();
+    int maxWidth = Math.max(1, workerCount / replicaCount);
+    if (exceedsCapacity(workerCount, replicaCount)) {
+      int width = limitWidth(maxWidth);
+      return rateSchedule(width, Math.max(MIN_GRAIN_US, loadUs / width / 4)).tasks;
+    }
+    int spareCount = Math.max(1, maxWidth * SPARE_PERCENT / 100);
+    long minLoadUs = Math.max(graph.getCriticalPathUs(), budgetUs * MIN_LOAD_PERCENT / 100);
+    int width =
+        limitWidth(
+            Math.min(Math.ceilDiv(loadUs, minLoadUs), (long) ((maxWidth - spareCount) * loadShare)));
+    Candidate best = searchGrains(width, null);
+    for (int wider : new int[] {2 * width, 4 * width}) {
+      wider = limitWidth(Math.min(wider, maxWidth - 1));
+      if (wider > width && best.fit.compareTo(getAcceptedFit(loadShare)) > 0) {
+        width = wider;
+        best = searchGrains(width, best);
       }
     }
-    return best;
-  }
-
-  /** Rates one variant by the list schedule's own makespan, which is quick. */
-  private Candidate estimateSchedule(int width) {
-    ListSchedule schedule = createSchedule(width, VARIANTS.getLast());
-    return new Candidate(schedule, width, schedule.getMakespanUs());
-  }
-
-  /** Rates every variant by the bound that admission will compute. */
-  private Candidate analyzeVariants(int width) {
-    return VARIANTS.stream()
-        .map(variant -> createSchedule(width, variant))
-        .map(
-            schedule ->
-                new Candidate(
-                    schedule,
-                    width,
-                    ResponseTimeAnalysis.boundMakespanUs(
-                        costs, timing, schedule.listPlacedTasks(), pool::getLoadUs)))
-        .reduce(this::chooseBetter)
-        .orElseThrow();
-  }
-
-  private ListSchedule createSchedule(int width, Variant variant) {
-    while (hostLists.size() < width) {
-      addHostList(unusedCurrentLists.poll());
-    }
-    return new ListSchedule(pool, rankedTasks, movableNames, hostLists.subList(0, width), variant);
-  }
-
-  private boolean fitsBudget(Candidate candidate) {
-    return candidate.schedule.getShortage() == ListSchedule.Shortage.NONE
-        && CostModel.addPreparationLoad(candidate.makespanUs) <= costs.getWorkerBudgetUs(timing);
-  }
-
-  private Candidate chooseBetter(Candidate best, Candidate next) {
-    int order = next.schedule.getShortage().compareTo(best.schedule.getShortage());
-    long minGainUs =
-        fitsBudget(best) ? costs.getWorkerBudgetUs(timing) * MIN_GAIN_PERCENT / 100 : HOP_US;
-    return order < 0 || (order == 0 && next.makespanUs + minGainUs < best.makespanUs) ? next : best;
-  }
-
-  /** Returns the host lists that the region uses, by descending load. */
-  private static Queue<List<String>> listCurrentHosts(List<Mode.Task> region) {
-    Map<List<String>, Long> loadsUs = new LinkedHashMap<>();
-    region.forEach(task -> loadsUs.merge(task.hosts(), Demand.of(task).loadUs(), Long::sum));
-    return loadsUs.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .map(Map.Entry::getKey)
-        .filter(hosts -> !hosts.isEmpty())
-        .collect(Collectors.toCollection(ArrayDeque::new));
-  }
-
-  /**
-   * Adds {@code currentHosts}, revised to suit the movable tasks, or else a list of other workers.
-   */
-  private void addHostList(@Nullable List<String> currentHosts) {
-    List<String> hosts = new ArrayList<>();
-    if (currentHosts != null) {
-      hosts.addAll(
-          HostRevision.reviseHosts(
-              pool, pipelines, new Request(currentHosts, List.of(), replicaCount), largestState));
-      listedWorkers.addAll(hosts);
-    }
-    for (int index = hosts.size(); index < replicaCount; index++) {
-      if (listedWorkers.containsAll(pool.getEligibleWorkers())) {
-        listedWorkers.clear();
+    boolean canOverlap = maxWidth < MAX_OVERLAPPED_WIDTH && workerCount > maxWidth * replicaCount;
+    for (int wider : new int[] {maxWidth, canOverlap ? workerCount : 0}) {
+      wider = limitWidth(wider);
+      if (wider > width && best.fit.compareTo(Fit.MEETS_LIMITS) > 0) {
+        width = wider;
+        best = searchGrains(width, best);
       }
-      Optional<String> host = pipelines.chooseHost(index, hosts, largestState, listedWorkers);
-      host.ifPresent(hosts::add);
-      host.ifPresent(listedWorkers::add);
     }
-    pipelines.addHosts(hosts);
-    hostLists.add(hosts);
+    return best.tasks;
+  }
+
+  /** Only the first of several searches, or an only one, may take more than its share for a margin. */
+  private Fit getAcceptedFit(double loadShare) {
+    return mayMoveRunningTasks || loadShare < 0.5 ? Fit.MEETS_LIMITS : Fit.MEETS_TARGET;
+  }
+
+  /** Returns true if no schedule can fit, so that none is worth searching for. */
+  private boolean exceedsCapacity(int workerCount, int replicaCount) {
+    long replicaLoadUs =
+        graph.vertices.stream()
+            .mapToLong(vertex -> vertex.costUs * Math.min(replicaCount, vertex.task.spec().replicas()))
+            .sum();
+    return replicaLoadUs / workerCount > Math.min(budgetUs, CostModel.getPeriodUs(timing))
+        && replicaLoadUs / workerCount > graph.getCriticalPathUs();
+  }
+
+  private int limitWidth(long width) {
+    return Math.clamp(width, Math.max(1, hostLists.getCurrentWidth()), hostLists.getCurrentWidth() + graph.vertices.size());
+  }
+
+  private Candidate searchGrains(int width, @Nullable Candidate narrower) {
+    long grainUs = Math.max(MIN_GRAIN_US, loadUs / Math.max(1, width) + loadUs / Math.max(1, width) / 16);
+    Candidate best = rateSchedule(width, grainUs);
+    for (int count = 1, missCount = 0; count < MAX_GRAIN_COUNT && missCount < 3; count++) {
+      if (grainUs == MIN_GRAIN_US || isSufficient(best) || width == 1 && hostLists.listCapacities(1).size() == 1 && best.fit == Fit.MEETS_TARGET) {
+        break;
+      }
+      grainUs = Math.max(MIN_GRAIN_US, grainUs / 2);
+      Candidate next = rateSchedule(width, grainUs);
+      missCount = isBetter(next, best) ? 0 : missCount + 1;
+      best = missCount == 0 ? next : best;
+    }
+    return narrower == null || isBetter(best, narrower) ? best : narrower;
+  }
+
+  /** A finer schedule would move more running tasks, or could gain too little. */
+  private boolean isSufficient(Candidate candidate) {
+    return mayMoveRunningTasks
+        ? candidate.fit.compareTo(Fit.MEETS_LIMITS) <= 0
+        : candidate.fit == Fit.MEETS_TARGET && candidate.makespanUs <= budgetUs * MIN_LOAD_PERCENT / 100;
+  }
+
+  private boolean isBetter(Candidate next, Candidate best) {
+    if (next.fit != best.fit && (next.fit != Fit.MEETS_TARGET || best.fit != Fit.MEETS_LIMITS)) {
+      return next.fit.compareTo(best.fit) < 0;
+    }
+    long minGainUs = best.fit.compareTo(Fit.MEETS_LIMITS) <= 0 ? budgetUs * MIN_GAIN_PERCENT / 100 : 0;
+    return next.makespanUs + minGainUs < best.makespanUs;
+  }
+
+  private Candidate rateSchedule(int width, long grainUs) {
+    long maxLoadUs = CostModel.getMaxLoadUs(timing);
+    long t0 = System.nanoTime();
+    ListSchedule schedule =
+        new ListSchedule(
+            graph,
+            isMovable,
+            hostLists.listCapacities(width),
+            new ListSchedule.Parameters(grainUs, grainUs * Integer.getInteger("b", 100) / 100, maxLoadUs));
+    List<Mode.Task> tasks = schedule.listPlacedTasks();
+    long t1 = System.nanoTime();
+    long makespanUs = ResponseTimeAnalysis.boundMakespanUs(costs, timing, tasks, pool::getLoadUs);
+    if (Boolean.getBoolean("v") && tasks.size() > 200) System.out.printf("   width %d grain %d planned %d bound %d budget %d maxload %d mean %d fragments %d  %d+%d ms%n", width, grainUs, schedule.makespanUs, makespanUs, budgetUs, schedule.getMaxLoadUs(), loadUs / Math.max(1, width), schedule.fragmentCount, (t1 - t0) / 1000000, (System.nanoTime() - t1) / 1000000);
+    long preparedUs = CostModel.addPreparationLoad(makespanUs);
+    Fit fit;
+    if (schedule.lacksMemory()) {
+      fit = Fit.LACKS_MEMORY;
+    } else if (preparedUs > budgetUs || CostModel.addPreparationLoad(schedule.getMaxLoadUs()) > CostModel.getPeriodUs(timing)) {
+      fit = Fit.MISSES_DEADLINE;
+    } else if (schedule.getMaxLoadUs() > maxLoadUs) {
+      fit = Fit.LACKS_TIME;
+    } else {
+      fit = makespanUs > budgetUs * TARGET_PERCENT / 100 ? Fit.MEETS_LIMITS : Fit.MEETS_TARGET;
+    }
+    return new Candidate(tasks, fit, makespanUs);
   }
 }

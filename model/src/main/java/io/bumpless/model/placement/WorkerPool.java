@@ -64,9 +64,14 @@ final class WorkerPool {
     return demands.getOrDefault(worker, Demand.NONE).loadUs();
   }
 
+  /** Returns how much more state {@code worker} has memory for. */
+  long getFreeBytes(String worker) {
+    return CostModel.getMaxStateBytes(requireNonNull(nodes.get(worker), worker).memoryBytes())
+        - demands.getOrDefault(worker, Demand.NONE).stateBytes();
+  }
+
   boolean hasMemoryFor(String worker, Demand demand) {
-    long stateBytes = demands.getOrDefault(worker, Demand.NONE).stateBytes() + demand.stateBytes();
-    return CostModel.getPeakBytes(stateBytes) <= requireNonNull(nodes.get(worker)).memoryBytes();
+    return demand.stateBytes() <= getFreeBytes(worker);
   }
 
   boolean hasTimeFor(String worker, Demand demand) {
