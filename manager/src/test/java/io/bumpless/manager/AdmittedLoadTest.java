@@ -104,7 +104,6 @@ class AdmittedLoadTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 162: the move is taken only if no worker at all stays overloaded")
   void revertMovesAnUnpinnedComponentWhileAnUnrelatedWorkerIsOverloaded() {
     checkMoveBesideUnrelatedLoad(60_000);
   }

@@ -65,11 +65,7 @@ public final class PlacedNetworks {
   }
 
   public static List<Fragments.Fragment> partitionRegion(List<Mode.Task> region) {
-    return Fragments.partition(
-        region.stream()
-            .map(
-                task -> new Fragments.Step(task.name(), task.inputs(), task.hosts(), task.wcetUs()))
-            .toList());
+    return Fragments.partition(region.stream().map(Mode.Task::toStep).toList());
   }
 
   /** Returns true if {@code tasks} form three or more pipelines that share no worker. */

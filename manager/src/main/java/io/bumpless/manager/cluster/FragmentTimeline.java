@@ -149,6 +149,6 @@ final class FragmentTimeline {
         definition.name(),
         definition.inputs(),
         member.component().hosting().hosts(),
-        definition.wcetUs());
+        member.component().hosting().plannedFinishUs());
   }
 }

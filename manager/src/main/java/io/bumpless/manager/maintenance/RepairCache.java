@@ -1,5 +1,6 @@
 package io.bumpless.manager.maintenance;
 
+import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Repair;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,8 @@ public final class RepairCache {
     return result.refusals();
   }
 
-  /** Returns the new hosts of each component that moves, by name. */
-  Map<String, List<String>> planMoves(Repair.Request newRequest) {
+  /** Returns each component that gets other hosts or another planned finish, by name. */
+  Map<String, Mode.Task> planMoves(Repair.Request newRequest) {
     if (!newRequest.equals(request)) {
       List<String> oldRefusals = result.refusals();
       result = Repair.planMoves(newRequest);
@@ -32,6 +33,6 @@ public final class RepairCache {
           .filter(refusal -> !oldRefusals.contains(refusal))
           .forEach(refusal -> LOGGER.warn("Repair is refused: {}", refusal));
     }
-    return result.hostsByName();
+    return result.tasksByName();
   }
 }

@@ -10,6 +10,7 @@ import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Region;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.placement.Repair;
 import io.bumpless.model.plan.Replication;
@@ -59,7 +60,7 @@ final class RepairPlanner {
   /** Returns the hostings that should change, by stream. */
   Map<Integer, Hosting> planHostings(Layout layout, RepairCache repairs) {
     Deployment deployment = layout.getDesired().deployment();
-    Map<String, List<String>> moves = repairs.planMoves(createRequest(layout));
+    Map<String, Mode.Task> moves = repairs.planMoves(createRequest(layout));
     Map<Integer, Hosting> hostings = new TreeMap<>();
     for (Region region : layout.getRegions()) {
       Map<List<List<String>>, List<DeployedComponent>> componentsByHosts = new LinkedHashMap<>();
@@ -69,11 +70,14 @@ final class RepairPlanner {
           continue;
         }
         Hosting hosting = component.hosting();
+        Mode.Task moved = component.isRemoved() ? null : moves.get(component.spec().name());
         List<String> targets =
-            component.isRemoved()
-                ? replaceLostHosts(hosting.targets())
-                : moves.getOrDefault(component.spec().name(), hosting.targets());
-        if (!targets.equals(hosting.targets())) {
+            component.isRemoved() ? replaceLostHosts(hosting.targets()) : hosting.targets();
+        if (moved != null) {
+          hostings.put(
+              component.streamId(),
+              hosting.addTargets(moved.hosts()).withPlannedFinish(moved.plannedFinishUs()));
+        } else if (!targets.equals(hosting.targets())) {
           hostings.put(component.streamId(), hosting.addTargets(targets));
         } else if (isMoving(hosting)) {
           componentsByHosts

@@ -88,6 +88,7 @@ final class AdmissionCheck {
     return new Mode.Task(
         spec,
         old == null ? List.of() : old.hosts(),
+        old == null ? 0 : old.plannedFinishUs(),
         Math.max(profile.stateBytes(), old == null ? 0 : old.stateBytes()),
         // Like a migrated state, a replaced one is held beside the old until the switch.
         isReset ? profile.stateFormat() + " (replaced)" : profile.stateFormat());

@@ -26,6 +26,7 @@ public final class Modes {
           new Mode.Task(
               component.spec(),
               component.hosting().targets(),
+              component.hosting().plannedFinishUs(),
               observation.getStateBytes(component),
               component.profile().stateFormat()));
     }

@@ -169,7 +169,7 @@ final class TransitionPlanner {
       List<ComponentSpec> scope, Map<String, Mode.Task> tasks) {
     List<Transition.Edit> edits = new ArrayList<>();
     for (ComponentSpec spec : scope) {
-      createEdit(spec, requireNonNull(tasks.get(spec.name())).hosts()).ifPresent(edits::add);
+      createEdit(spec, requireNonNull(tasks.get(spec.name()))).ifPresent(edits::add);
     }
     for (DeployedComponent old : removed) {
       WorkerAssignment.Revision removal =
@@ -181,13 +181,15 @@ final class TransitionPlanner {
               old.profile(),
               List.of(),
               removal,
-              /* isRewiredOnly= */ false));
+              /* isRewiredOnly= */ false,
+              /* plannedFinishUs= */ 0));
     }
     return edits;
   }
 
   /** Returns no edit if nothing differs, and one without targets if the placement stays. */
-  private Optional<Transition.Edit> createEdit(ComponentSpec spec, List<String> hosts) {
+  private Optional<Transition.Edit> createEdit(ComponentSpec spec, Mode.Task task) {
+    List<String> hosts = task.hosts();
     List<Integer> inputIds = new ArrayList<>();
     spec.definition().inputs().forEach(input -> inputIds.add(streamIds.get(input)));
     for (String producer : spec.definition().delayedInputs()) {
@@ -201,7 +203,9 @@ final class TransitionPlanner {
             || !inputIds.equals(old.revisions().getLast().inputStreamIds());
     boolean isPlaced =
         old == null || !hosts.equals(old.hosting().targets()) || !old.spec().hasSamePlacement(spec);
-    if (!isRevised && !isPlaced) {
+    boolean isRescheduled =
+        old == null || task.plannedFinishUs() != old.hosting().plannedFinishUs();
+    if (!isRevised && !isPlaced && !isRescheduled) {
       return Optional.empty();
     }
     WorkerAssignment.Revision revision =
@@ -216,7 +220,8 @@ final class TransitionPlanner {
             requireNonNull(profiles.get(spec.name())),
             isPlaced ? hosts : List.of(),
             revision,
-            isRevised && old != null && !request.profiles().containsKey(spec.name())));
+            isRevised && old != null && !request.profiles().containsKey(spec.name()),
+            isRescheduled ? task.plannedFinishUs() : 0));
   }
 
   private String findUpstreamSubstation(String component) {

@@ -168,7 +168,11 @@ public record Deployment(
               old.hosting()
                   .addTargets(
                       edit.targets().isEmpty() ? old.hosting().targets() : edit.targets(),
-                      edit.spec().replicas()),
+                      edit.spec().replicas())
+                  .withPlannedFinish(
+                      edit.plannedFinishUs() == 0
+                          ? old.hosting().plannedFinishUs()
+                          : edit.plannedFinishUs()),
               old.creationEpoch(),
               revisions,
               old.cutTick(),

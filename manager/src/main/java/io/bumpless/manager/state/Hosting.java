@@ -27,6 +27,8 @@ import java.util.stream.Stream;
  * @param maxQuorum the quorum of the {@code voters} when they were named, which new replica indexes
  *     do not raise
  * @param replicaCount the declared replicas, of which fewer may have a host
+ * @param plannedFinishUs when its fragment ends in the planned schedule, which gives the fragments
+ *     and their priorities
  */
 public record Hosting(
     List<String> hosts,
@@ -35,9 +37,10 @@ public record Hosting(
     @Since(2) Map<String, Integer> formerIndexes,
     @Since(2) List<String> voters,
     @Since(2) int maxQuorum,
-    @Since(2) int replicaCount) {
+    @Since(2) int replicaCount,
+    @Since(4) long plannedFinishUs) {
   public static final Hosting NONE =
-      new Hosting(List.of(), List.of(), List.of(), Map.of(), List.of(), 0, 0);
+      new Hosting(List.of(), List.of(), List.of(), Map.of(), List.of(), 0, 0, 0);
 
   /** Starts replicas on {@code newTargets}, and stops none. */
   public Hosting addTargets(List<String> newTargets) {
@@ -54,7 +57,8 @@ public record Hosting(
             renumberFormerHosts(newTargets),
             voters,
             maxQuorum,
-            newReplicaCount);
+            newReplicaCount,
+            plannedFinishUs);
     if (hosts.isEmpty()) {
       return extended.hasQuorum(_ -> true) ? extended : extended.withVoters(newTargets);
     }
@@ -104,11 +108,25 @@ public record Hosting(
         Map.of(),
         subtract(voters, removed),
         maxQuorum,
-        replicaCount);
+        replicaCount,
+        plannedFinishUs);
   }
 
   public Hosting withArchives(List<String> newArchives) {
-    return new Hosting(hosts, targets, newArchives, formerIndexes, voters, maxQuorum, replicaCount);
+    return new Hosting(
+        hosts,
+        targets,
+        newArchives,
+        formerIndexes,
+        voters,
+        maxQuorum,
+        replicaCount,
+        plannedFinishUs);
+  }
+
+  public Hosting withPlannedFinish(long finishUs) {
+    return new Hosting(
+        hosts, targets, archives, formerIndexes, voters, maxQuorum, replicaCount, finishUs);
   }
 
   public Hosting withVoters(List<String> newVoters) {
@@ -136,7 +154,8 @@ public record Hosting(
         formerIndexes,
         newVoters,
         newVoters.isEmpty() ? 0 : quorum,
-        replicaCount);
+        replicaCount,
+        plannedFinishUs);
   }
 
   /** Returns the hosts, then the archives. */

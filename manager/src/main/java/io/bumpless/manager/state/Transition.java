@@ -45,6 +45,7 @@ public record Transition(
    * {@code targets} is empty unless the placement changes.
    *
    * @param isRewiredOnly true if the revision exists only because a producer has a new stream
+   * @param plannedFinishUs the new {@link Hosting#plannedFinishUs}, or 0 if that stays
    */
   public record Edit(
       int streamId,
@@ -52,7 +53,8 @@ public record Transition(
       ComponentProfile profile,
       List<String> targets,
       WorkerAssignment.@Nullable Revision revision,
-      @Since(3) boolean isRewiredOnly) {
+      @Since(3) boolean isRewiredOnly,
+      @Since(4) long plannedFinishUs) {
     public boolean isRemoval() {
       return revision != null && revision.definition() == null;
     }

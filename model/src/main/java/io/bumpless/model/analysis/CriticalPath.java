@@ -1,6 +1,5 @@
 package io.bumpless.model.analysis;
 
-import io.bumpless.model.plan.Fragments;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +17,7 @@ public record CriticalPath(String substation, long sealedUs, List<Stage> stages,
   static CriticalPath trace(String substation, long sealedUs, ReplicatedFragment.Copy command) {
     List<Stage> stages = new ArrayList<>();
     for (Job job = command.source(); job != null; job = job.criticalSource) {
-      List<String> components = job.fragment.steps.stream().map(Fragments.Step::name).toList();
+      List<String> components = job.fragment.steps.stream().map(Mode.Task::name).toList();
       stages.add(new Stage(job.worker.name, components, job.costUs, job.finishUs));
     }
     return new CriticalPath(

@@ -72,13 +72,13 @@ final class JobGraph {
 
   private void addRegion(List<Mode.Task> tasks) {
     Map<String, Map<String, Integer>> indexesByComponent = new HashMap<>();
-    Map<String, Integer> replicaCounts = new HashMap<>();
+    Map<String, Mode.Task> tasksByName = new HashMap<>();
     List<Replication.Replicas> replicas = new ArrayList<>();
     List<Fragments.Step> steps = new ArrayList<>();
     for (Mode.Task task : tasks) {
       Map<String, Integer> indexes = task.indexReplicas(otherTasks.get(task.name()));
       indexesByComponent.put(task.name(), indexes);
-      replicaCounts.put(task.name(), task.spec().replicas());
+      tasksByName.put(task.name(), task);
       replicas.add(
           new Replication.Replicas(
               Math.min(task.spec().replicas(), task.hosts().size()),
@@ -86,7 +86,7 @@ final class JobGraph {
               host -> requireNonNull(indexes.get(host))));
       steps.add(
           new Fragments.Step(
-              task.name(), task.inputs(), List.copyOf(indexes.keySet()), task.wcetUs()));
+              task.name(), task.inputs(), List.copyOf(indexes.keySet()), task.plannedFinishUs()));
     }
     boolean isPipelined = Replication.isPipelined(replicas);
     // A lost gateway delays only its own zone, which is no worse than the loss of that zone.
@@ -94,11 +94,12 @@ final class JobGraph {
         costs.hasLinkDelays() && !tasks.stream().allMatch(this::survivesZoneLoss);
     Map<String, Long> releasesUs = new HashMap<>();
     for (Fragments.Fragment part : Fragments.partition(steps)) {
-      int replicaCount = 0;
-      for (Fragments.Step step : part.steps()) {
-        replicaCount = Math.max(replicaCount, requireNonNull(replicaCounts.get(step.name())));
-      }
-      ReplicatedFragment fragment = new ReplicatedFragment(part, replicaCount);
+      ReplicatedFragment fragment =
+          new ReplicatedFragment(
+              part.steps().stream()
+                  .map(step -> requireNonNull(tasksByName.get(step.name())))
+                  .toList(),
+              part.priority());
       Set<ReplicatedFragment> producers = findProducers(part);
       requireNonNull(indexesByComponent.get(part.steps().getFirst().name()))
           .forEach(

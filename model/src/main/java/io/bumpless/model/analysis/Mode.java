@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
    * A component on its workers.
    *
    * @param hosts the worker of each replica index; empty before placement
-   * @param plannedFinishUs when its fragment ends in the schedule that placement has planned
+   * @param plannedFinishUs when its fragment ends in the schedule that placement has planned; 0
+   *     before that
    */
   public record Task(
       ComponentSpec spec,
@@ -43,7 +44,6 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     public Task(ComponentSpec spec, List<String> hosts, long stateBytes, String stateFormat) {
       this(spec, hosts, 0, stateBytes, stateFormat);
     }
-
 
     public String name() {
       return spec.name();
@@ -65,8 +65,12 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
       return new Task(spec, newHosts, newPlannedFinishUs, stateBytes, stateFormat);
     }
 
+    public boolean hasSameSchedule(Task other) {
+      return plannedFinishUs == other.plannedFinishUs && hosts.equals(other.hosts);
+    }
+
     public Fragments.Step toStep() {
-      return new Fragments.Step(name(), inputs(), hosts, wcetUs());
+      return new Fragments.Step(name(), inputs(), hosts, plannedFinishUs);
     }
 
     /** Returns this task on as many of {@code hostList} as it has replicas. */
@@ -93,6 +97,7 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
       return other != null
           && spec.replicas() <= other.spec.replicas()
           && wcetUs() <= other.wcetUs()
+          && plannedFinishUs == other.plannedFinishUs
           && Collections.indexOfSubList(other.hosts, hosts) == 0
           && (inputs().equals(other.inputs()) || Set.copyOf(other.inputs()).containsAll(inputs()));
     }
@@ -109,22 +114,20 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     return tasksByName;
   }
 
-  /** Returns this mode with new hosts for the tasks that {@code hostsByName} names. */
-  public Mode withHosts(Map<String, List<String>> hostsByName) {
-    return new Mode(
-        timing,
-        substations,
-        tasks.stream()
-            .map(task -> task.withHosts(hostsByName.getOrDefault(task.name(), task.hosts())))
-            .toList());
+  /** Returns this mode with the hosts and planned finishes of the tasks of {@code tasksByName}. */
+  public Mode withSchedulesOf(Map<String, Task> tasksByName) {
+    return mapTasks(
+        task -> {
+          Task other = tasksByName.get(task.name());
+          return other == null || other.hasSameSchedule(task)
+              ? task
+              : task.withSchedule(other.hosts, other.plannedFinishUs);
+        });
   }
 
-  /** Returns this mode with each task of {@code tasksByName} in place of the one with its name. */
-  public Mode withTasks(Map<String, Task> tasksByName) {
-    return new Mode(
-        timing,
-        substations,
-        tasks.stream().map(task -> tasksByName.getOrDefault(task.name(), task)).toList());
+  /** Returns this mode with the result of {@code mapper} in place of each task. */
+  public Mode mapTasks(UnaryOperator<Task> mapper) {
+    return new Mode(timing, substations, tasks.stream().map(mapper).toList());
   }
 
   /** Returns this mode with the edits that turn {@code base} into {@code edited}. */
@@ -148,10 +151,6 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     }
     merged.keySet().removeAll(removed.keySet());
     return List.copyOf(merged.values());
-  }
-
-  Mode withHostsOf(Mode other) {
-    return withHosts(other.tasks.stream().collect(Collectors.toMap(Task::name, Task::hosts)));
   }
 
   /** Returns the stepping time per tick of each worker that has a replica. */

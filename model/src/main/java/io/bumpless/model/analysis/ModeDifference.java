@@ -41,7 +41,7 @@ record ModeDifference(Mode oldEntries, Mode newEntries) {
 
   /** Returns the difference that remains if the old mode already has the new hosts. */
   ModeDifference withoutMoves() {
-    return new ModeDifference(oldEntries.withHostsOf(newEntries), newEntries);
+    return new ModeDifference(oldEntries.withSchedulesOf(newEntries.indexTasks()), newEntries);
   }
 
   boolean changesDemand() {

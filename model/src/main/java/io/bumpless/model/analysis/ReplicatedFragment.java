@@ -1,6 +1,5 @@
 package io.bumpless.model.analysis;
 
-import io.bumpless.model.plan.Fragments;
 import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +13,7 @@ final class ReplicatedFragment {
 
   record Copy(Job source, long arrivalUs) {}
 
-  final List<Fragments.Step> steps;
+  final List<Mode.Task> steps;
   final long priority;
   final long costUs;
   final long longestStepUs;
@@ -22,15 +21,17 @@ final class ReplicatedFragment {
   final List<Job> jobs = new ArrayList<>(Replication.MIN_VOTING_REPLICA_COUNT);
   private final int quorum;
 
-  ReplicatedFragment(Fragments.Fragment fragment, int replicaCount) {
-    steps = fragment.steps();
-    priority = fragment.priority();
-    quorum = Replication.getQuorum(replicaCount);
+  ReplicatedFragment(List<Mode.Task> steps, long priority) {
+    this.steps = steps;
+    this.priority = priority;
+    quorum =
+        Replication.getQuorum(
+            steps.stream().mapToInt(step -> step.spec().replicas()).max().orElseThrow());
     LongSummaryStatistics stepsUs =
         steps.stream().mapToLong(step -> CostModel.getStepUs(step.wcetUs())).summaryStatistics();
     costUs = CostModel.FRAGMENT_OVERHEAD_US + stepsUs.getSum();
     longestStepUs = stepsUs.getMax();
-    minWcetUs = steps.stream().mapToLong(Fragments.Step::wcetUs).min().orElseThrow();
+    minWcetUs = steps.stream().mapToLong(Mode.Task::wcetUs).min().orElseThrow();
   }
 
   /**

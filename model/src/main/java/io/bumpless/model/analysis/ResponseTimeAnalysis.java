@@ -48,8 +48,8 @@ public final class ResponseTimeAnalysis {
   }
 
   /**
-   * Bounds the time from the seal to the last step of one region, if each worker first runs {@code
-   * otherLoadsUs}.
+   * Bounds the time from the seal to the last step of whole regions, if each worker first runs
+   * {@code otherLoadsUs}.
    */
   public static long boundMakespanUs(
       CostModel costs, Timing timing, List<Mode.Task> region, ToLongFunction<String> otherLoadsUs) {
@@ -58,7 +58,9 @@ public final class ResponseTimeAnalysis {
     for (Mode.Task task : region) {
       task.hosts().forEach(host -> idleTimesUs.put(host, startUs + otherLoadsUs.applyAsLong(host)));
     }
-    JobGraph graph = new JobGraph(costs, timing, new Mode(timing, List.of(), region).splitIntoRegions(), Map.of());
+    JobGraph graph =
+        new JobGraph(
+            costs, timing, new Mode(timing, List.of(), region).splitIntoRegions(), Map.of());
     var _ = graph.computeBounds(new Overlap(Set.of(), Map.of(), idleTimesUs), _ -> false);
     return graph.workers.values().stream()
             .mapToLong(WorkerSchedule::getLastFinishUs)
@@ -79,7 +81,10 @@ public final class ResponseTimeAnalysis {
     Regions regions = Mode.findRegions(List.of(oldMode, newMode));
     ResponseTimes during =
         oldTicks
-            .extendToOverlap(regions, difference.newEntries())
+            .extendToOverlap(
+                regions,
+                difference.newEntries(),
+                withPlannedFinishesOf(oldMode, difference.newEntries()))
             .analyzeFaultCases(oldOverlap, backlogEndsUs);
     ResponseTimeAnalysis newTicks = new ResponseTimeAnalysis(costs, newMode);
     // During the overlap both modes run on all hosts, so a move alone changes no job.
@@ -88,23 +93,34 @@ public final class ResponseTimeAnalysis {
       during =
           during.mergeWorst(
               newTicks
-                  .extendToOverlap(regions, difference.oldEntries())
+                  .extendToOverlap(regions, difference.oldEntries(), newMode)
                   .analyzeFaultCases(newOverlap, new HashMap<>()));
     }
     return new Phases(before, during, newTicks.analyzeFaultCases(Overlap.NONE, new HashMap<>()));
   }
 
-  /** Returns an analysis of this mode in {@code regions}, also on the hosts of {@code other}. */
-  private ResponseTimeAnalysis extendToOverlap(Regions regions, Mode other) {
+  /** Like its hosts, the new planned finish of a task holds from the preparation on. */
+  private static Mode withPlannedFinishesOf(Mode mode, Mode other) {
     Map<String, Mode.Task> otherTasks = other.indexTasks();
-    List<List<Mode.Task>> mergedRegions = mode.splitIntoRegions(regions);
+    return mode.mapTasks(
+        task ->
+            task.withSchedule(
+                task.hosts(), otherTasks.getOrDefault(task.name(), task).plannedFinishUs()));
+  }
+
+  /**
+   * Returns an analysis of {@code planned} in {@code regions}, also on the hosts of {@code other}.
+   */
+  private ResponseTimeAnalysis extendToOverlap(Regions regions, Mode other, Mode planned) {
+    Map<String, Mode.Task> otherTasks = other.indexTasks();
+    List<List<Mode.Task>> mergedRegions = planned.splitIntoRegions(regions);
     boolean addsHosts =
         mode.tasks().stream()
             .anyMatch(
                 task ->
                     !task.hosts().containsAll(otherTasks.getOrDefault(task.name(), task).hosts()));
-    return addsHosts || mergedRegions.size() != regionCount
-        ? new ResponseTimeAnalysis(costs, mode, mergedRegions, otherTasks)
+    return addsHosts || !planned.equals(mode) || mergedRegions.size() != regionCount
+        ? new ResponseTimeAnalysis(costs, planned, mergedRegions, otherTasks)
         : this;
   }
 

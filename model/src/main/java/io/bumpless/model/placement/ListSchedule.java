@@ -3,342 +3,420 @@ package io.bumpless.model.placement;
 import static io.bumpless.model.plan.Fragments.HOP_US;
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Prototype. */
+/**
+ * Plans one tick by simulating a work-stealing scheduler. An idle processor claims the sources of
+ * the most urgent area, and their consumers become ready on the same processor. One without work
+ * steals a fragment's worth from the processor that would finish last. An area thus spreads only as
+ * far as other processors have nothing else to do.
+ */
 final class ListSchedule {
-  record Parameters(long grainUs, long minBacklogUs, long maxLoadUs) {}
+  /** Priorities are rounded to, and outputs or steals may wait for, this share of the grain. */
+  private static final int TOLERANCE_DIVISOR = 4;
 
-  private record Event(long timeUs, int sequence, Processor processor, @Nullable ScheduledTask task) {}
+  /**
+   * A variant of the heuristic. No variant is best for every graph.
+   *
+   * @param grainUs the size of a fragment, before neighbors are merged
+   * @param isStaggered whether idle processors help one area after another with its sources,
+   *     instead of all areas equally. The long steps of the areas then overlap other work
+   */
+  record Variant(long grainUs, boolean isStaggered) {}
 
-  private final Parameters parameters;
+  /** The arrival of {@code task} at {@code processor}, or else a wake-up of that. */
+  private record Event(
+      long timeUs, int sequence, Processor processor, @Nullable ScheduledTask task) {
+    static int compareTimes(Event first, Event second) {
+      return first.timeUs != second.timeUs
+          ? Long.compare(first.timeUs, second.timeUs)
+          : Integer.compare(first.sequence, second.sequence);
+    }
+  }
+
+  private final Variant variant;
   private final long grainUs;
+  private final long toleranceUs;
+  private final long usualStepUs;
   private final List<Processor> processors = new ArrayList<>();
   private final List<Processor> openProcessors = new ArrayList<>();
+  private final Set<Processor> idleProcessors = new LinkedHashSet<>();
+
+  /** The processors that have a task to steal, and some that had one. */
+  private final Set<Processor> possibleVictims = new LinkedHashSet<>();
+
+  /** By vertex index. */
   private final List<ScheduledTask> tasks = new ArrayList<>();
-  private final Queue<Event> events =
-      new PriorityQueue<>(
-          (first, second) ->
-              first.timeUs != second.timeUs
-                  ? Long.compare(first.timeUs, second.timeUs)
-                  : Integer.compare(first.sequence, second.sequence));
-  private final Queue<ScheduledTask> unclaimed = new PriorityQueue<>();
-  private final Map<TaskGraph.Vertex, List<ScheduledTask>> sourcesByAnchor = new HashMap<>();
-  private final Set<Processor> idle = new LinkedHashSet<>();
+
+  private final Queue<ScheduledTask> unclaimedSources =
+      new PriorityQueue<>(ScheduledTask::compareUrgency);
+  private final Map<ScheduledTask, List<ScheduledTask>> sourcesByAnchor = new HashMap<>();
+  private final Queue<Event> events = new PriorityQueue<>(Event::compareTimes);
   private int sequence;
   private long nowUs;
-  long makespanUs;
-  int fragmentCount;
-  private final long minBlockingUs;
-  private long maxLoadUs;
 
+  /**
+   * Schedules {@code graph}. Each task that has hosts starts on the processor with those, and stays
+   * there unless {@code isMovable} accepts it. No processor takes over {@code maxLoadUs} while
+   * another has room.
+   */
   ListSchedule(
       TaskGraph graph,
       Predicate<Mode.Task> isMovable,
       List<Processor.Capacity> capacities,
-      Parameters parameters) {
-    this.parameters = parameters;
-    grainUs = parameters.grainUs;
-    maxLoadUs = parameters.maxLoadUs;
-    long[] costs = graph.vertices.stream().mapToLong(v -> v.costUs).sorted().toArray();
-    minBlockingUs = Math.max(CostModel.SLICE_US, costs[costs.length * 9 / 10]);
-    Map<List<String>, Processor> byHosts = new HashMap<>();
-    for (Processor.Capacity capacity : capacities) {
-      Processor processor = new Processor(capacity, processors.size(), minBlockingUs);
-      processors.add(processor);
-      for (int count = 1; count <= capacity.hosts().size(); count++) {
-        byHosts.putIfAbsent(capacity.hosts().subList(0, count), processor);
-      }
-      if (capacity.isOpen()) openProcessors.add(processor);
-      addEvent(processor.busyUntilUs, processor, null);
-    }
-    for (TaskGraph.Vertex vertex : graph.vertices) {
-      ScheduledTask task = new ScheduledTask(vertex);
-      tasks.add(task);
-      for (TaskGraph.Vertex producer : vertex.producers) {
-        task.producers.add(tasks.get(producer.index));
-        tasks.get(producer.index).consumers.add(task);
-      }
-      task.home = byHosts.get(vertex.task.hosts());
-      if (!isMovable.test(vertex.task)) bind(task, requireNonNull(task.home));
-    }
+      long maxLoadUs,
+      Variant variant) {
+    this.variant = variant;
+    grainUs = variant.grainUs;
+    toleranceUs = grainUs / TOLERANCE_DIVISOR;
+    usualStepUs = graph.usualStepUs;
+    Map<List<String>, Processor> processorsByHosts = addProcessors(capacities, maxLoadUs);
+    graph.vertices.forEach(
+        vertex -> addTask(vertex, processorsByHosts.get(vertex.task.hosts()), isMovable));
     computePriorities();
-    for (TaskGraph.Vertex source : graph.sources) {
-      ScheduledTask task = tasks.get(source.index);
-      task.sourceIndex = sequence++;
-      Processor home = task.home != null ? task.home : tasks.get(source.anchor.index).home;
-      if (home != null && (task.home != null || home.capacity.isOpen())) {
-        enqueue(task, home);
-      } else {
-        unclaimed.add(task);
-        sourcesByAnchor.computeIfAbsent(source.anchor, _ -> new ArrayList<>()).add(task);
-      }
-    }
-    for (ScheduledTask task : tasks) {
-      if (task.isBound && task.getCostUs() > grainUs && task.home != null) task.home.pendingAnchor = task;
-    }
-    while (!events.isEmpty()) {
-      nowUs = events.element().timeUs;
-      List<Processor> woken = new ArrayList<>();
-      while (!events.isEmpty() && events.element().timeUs == nowUs) {
-        Event event = events.remove();
-        if (event.task != null) enqueue(event.task, event.processor);
-        woken.add(event.processor);
-      }
-      dispatch(woken);
+    graph.sources.forEach(source -> addSource(tasks.get(source.index)));
+    while (!events.isEmpty() || peekUnclaimedSource() != null) {
+      handleNextEvents();
     }
   }
 
-  private void bind(ScheduledTask task, Processor home) {
+  /** Merges consecutive fragments up to {@code maxDurationUs}, wherever that delays none. */
+  void mergeFragments(long maxDurationUs) {
+    processors.forEach(processor -> processor.mergeFragments(maxDurationUs));
+  }
+
+  long getMakespanUs() {
+    return listUsedProcessors().mapToLong(processor -> processor.busyUntilUs).max().orElse(0);
+  }
+
+  long getMaxLoadUs() {
+    return listUsedProcessors().mapToLong(processor -> processor.loadUs).max().orElse(0);
+  }
+
+  int countFragments() {
+    return processors.stream().mapToInt(processor -> processor.fragments.size()).sum();
+  }
+
+  boolean lacksMemory() {
+    return openProcessors.stream().anyMatch(Processor::lacksMemory);
+  }
+
+  List<Mode.Task> listPlacedTasks() {
+    List<Mode.Task> placed = new ArrayList<>(tasks.size());
+    for (ScheduledTask task : tasks) {
+      PlannedFragment fragment = task.getFragment();
+      placed.add(
+          task.isFixed
+              ? task.vertex.task.withSchedule(task.vertex.task.hosts(), fragment.finishUs)
+              : task.vertex.task.withFirstHosts(
+                  fragment.processor.capacity.hosts(), fragment.finishUs));
+    }
+    return placed;
+  }
+
+  private Stream<Processor> listUsedProcessors() {
+    return processors.stream().filter(processor -> !processor.fragments.isEmpty());
+  }
+
+  /** Returns the processors by their hosts. An open one also has each prefix of its hosts. */
+  private Map<List<String>, Processor> addProcessors(
+      List<Processor.Capacity> capacities, long maxLoadUs) {
+    Map<List<String>, Processor> processorsByHosts = new HashMap<>();
+    for (Processor.Capacity capacity : capacities) {
+      Processor processor = new Processor(capacity, maxLoadUs, usualStepUs);
+      processors.add(processor);
+      processorsByHosts.putIfAbsent(capacity.hosts(), processor);
+      if (capacity.isOpen()) {
+        openProcessors.add(processor);
+        for (int count = 1; count < capacity.hosts().size(); count++) {
+          processorsByHosts.putIfAbsent(capacity.hosts().subList(0, count), processor);
+        }
+      }
+      wakeUp(processor, processor.busyUntilUs);
+    }
+    return processorsByHosts;
+  }
+
+  private void addTask(
+      TaskGraph.Vertex vertex, @Nullable Processor home, Predicate<Mode.Task> isMovable) {
+    ScheduledTask task = new ScheduledTask(vertex, !isMovable.test(vertex.task));
+    tasks.add(task);
+    for (TaskGraph.Vertex producer : vertex.producers) {
+      task.producers.add(tasks.get(producer.index));
+      tasks.get(producer.index).consumers.add(task);
+    }
     task.home = home;
-    task.isBound = true;
-    home.reserveResources(task);
+    if (task.isFixed) {
+      bindTask(task, requireNonNull(home));
+    }
+  }
+
+  private void bindTask(ScheduledTask task, Processor home) {
+    task.bindTo(home);
+    if (task.getCostUs() > grainUs) {
+      home.pendingAnchor = task;
+    }
   }
 
   private void computePriorities() {
     int width = Math.max(1, openProcessors.size());
-    long[] groupRanks = new long[tasks.size()];
     for (ScheduledTask task : tasks.reversed()) {
       long belowUs = task.vertex.subtreeUs - task.getCostUs();
       long tailUs = Math.max(Math.min(belowUs, grainUs), belowUs / width);
-      for (ScheduledTask consumer : task.consumers) tailUs = Math.max(tailUs, consumer.rankUs);
+      for (ScheduledTask consumer : task.consumers) {
+        tailUs = Math.max(tailUs, consumer.rankUs);
+      }
       task.rankUs = task.getCostUs() + tailUs;
-      groupRanks[task.vertex.anchor.index] = Math.max(groupRanks[task.vertex.anchor.index], task.rankUs);
+      ScheduledTask anchor = getAnchor(task);
+      anchor.priorityUs = Math.max(anchor.priorityUs, task.rankUs - task.rankUs % toleranceUs);
     }
-    long quantumUs = Math.max(1, grainUs / Integer.getInteger("q", 4));
-    for (ScheduledTask task : tasks) task.priority = groupRanks[task.vertex.anchor.index] / quantumUs * quantumUs;
+    tasks.forEach(task -> task.priorityUs = getAnchor(task).priorityUs);
   }
 
-  private long getWeightUs(ScheduledTask task) {
-    return Math.max(task.getCostUs(), Math.min(grainUs, task.vertex.subtreeUs));
+  private ScheduledTask getAnchor(ScheduledTask task) {
+    return tasks.get(task.vertex.anchor.index);
   }
 
-  private void enqueue(ScheduledTask task, Processor home) {
-    task.home = home;
+  /** Returns the home of {@code task}, or else that of its anchor if that is open, or else null. */
+  private @Nullable Processor findKnownHome(ScheduledTask task) {
+    Processor anchorHome = getAnchor(task).home;
+    return task.home == null && anchorHome != null && anchorHome.capacity.isOpen()
+        ? anchorHome
+        : task.home;
+  }
+
+  private void addSource(ScheduledTask source) {
+    source.sourceIndex = sequence++;
+    Processor home = findKnownHome(source);
+    if (home != null) {
+      addReadyTask(source, home);
+    } else {
+      unclaimedSources.add(source);
+      sourcesByAnchor.computeIfAbsent(getAnchor(source), _ -> new ArrayList<>()).add(source);
+    }
+  }
+
+  private void addReadyTask(ScheduledTask task, Processor home) {
     task.queueIndex = sequence++;
-    home.getQueue(task).add(task);
-    home.queuedUs += getWeightUs(task);
+    home.addReadyTask(task);
+    if (!task.isBound) {
+      possibleVictims.add(home);
+    }
   }
 
-  private void dequeue(ScheduledTask task, Processor home) {
-    home.getQueue(task).remove();
-    home.queuedUs -= getWeightUs(task);
+  private void wakeUp(Processor processor, long timeUs) {
+    if (timeUs != processor.wakeUpUs) {
+      processor.wakeUpUs = timeUs;
+      events.add(new Event(timeUs, sequence++, processor, null));
+    }
   }
 
-  private void addEvent(long timeUs, Processor processor, @Nullable ScheduledTask task) {
-    events.add(new Event(timeUs, sequence++, processor, task));
-  }
-
-  private boolean isFull(Processor processor) {
-    return processor.loadUs >= maxLoadUs;
-  }
-
-  private boolean mayTakeForeign(Processor processor) {
-    return processor.capacity.isOpen() && processor.pendingAnchor == null && !isFull(processor);
-  }
-
-  private void dispatch(List<Processor> woken) {
+  private void handleNextEvents() {
+    List<Processor> woken = new ArrayList<>();
+    if (events.isEmpty()) {
+      // Every processor is full, or waits for an anchor that needs the remaining sources.
+      woken.add(Collections.min(openProcessors, Comparator.comparingLong(open -> open.loadUs)));
+      claimSources(woken.getFirst());
+    } else {
+      nowUs = events.element().timeUs;
+    }
+    while (!events.isEmpty() && events.element().timeUs == nowUs) {
+      Event event = events.remove();
+      if (event.task != null) {
+        addReadyTask(event.task, event.processor);
+      }
+      woken.add(event.processor);
+    }
     for (Processor processor : woken) {
       if (processor.busyUntilUs <= nowUs) {
-        idle.add(processor);
-        runOwn(processor);
+        if (processor.capacity.isOpen()) {
+          idleProcessors.add(processor);
+        }
+        runOwnTasks(processor);
       }
     }
-    List<Processor> thieves = new ArrayList<>();
-    for (Processor p : idle) if (mayTakeForeign(p)) thieves.add(p);
-    if (thieves.isEmpty()) return;
-    thieves.sort(Comparator.comparingLong(p -> p.loadUs));
-    Processor victim = findVictim();
-    for (Processor thief : thieves) {
-      if (peekUnclaimed() != null) {
-        claim(thief);
-        runOwn(thief);
-        victim = findVictim();
-      } else if (victim == null) {
-        break;
-      } else if (steal(thief, victim)) {
-        victim = findVictim();
-      }
-    }
+    employIdleProcessors();
   }
 
-  private @Nullable ScheduledTask peekUnclaimed() {
-    while (!unclaimed.isEmpty() && unclaimed.element().home != null) unclaimed.remove();
-    return unclaimed.peek();
-  }
-
-  private void claim(Processor processor) {
-    ScheduledTask anchor = tasks.get(unclaimed.element().vertex.anchor.index);
-    requireNonNull(sourcesByAnchor.remove(anchor.vertex)).forEach(source -> enqueue(source, processor));
-    if (anchor.home == null && anchor.getCostUs() > grainUs && processor.hasMemoryFor(anchor)
-        && processor.loadUs + anchor.getCostUs() <= maxLoadUs) {
-      bind(anchor, processor);
-      processor.pendingAnchor = anchor;
-    }
-  }
-
-  private void runOwn(Processor processor) {
-    ScheduledTask own = processor.peekTask();
-    if (own == null) return;
-    if (mayTakeForeign(processor) && !own.isBound) {
-      ScheduledTask source = peekUnclaimed();
-      if (source != null && source.priority > own.priority) {
-        claim(processor);
-        own = requireNonNull(processor.peekTask());
-      } else if (source == null) {
+  private void runOwnTasks(Processor processor) {
+    ScheduledTask own = processor.peekTask(processor);
+    if (own != null && !own.isBound && processor.acceptsOtherTasks()) {
+      ScheduledTask source = peekUnclaimedSource();
+      if (source == null) {
         Processor victim = findVictim();
-        if (victim != null && victim.stealableTasks.element().priority > own.priority + grainUs * Integer.getInteger("m", 100) / 100 && steal(processor, victim)) return;
+        if (victim != null
+            && getStealableTask(victim).priorityUs > own.priorityUs + grainUs
+            && stealTasks(processor, victim)) {
+          return;
+        }
+      } else if (source.priorityUs > own.priorityUs) {
+        claimSources(processor);
       }
     }
-    long releaseUs = processor.getReleaseUs(own);
-    if (releaseUs > nowUs) {
-      addEvent(releaseUs, processor, null);
+    while ((own = processor.peekTask(processor)) != null && !processor.hasRoomFor(own)) {
+      processor.removeReadyTask(own);
+      redirectTask(own);
+    }
+    if (own != null && isReleased(own, processor)) {
+      runFragment(processor, processor, grainUs);
+    }
+  }
+
+  /** The least loaded processors choose first. */
+  private void employIdleProcessors() {
+    Processor victim = idleProcessors.isEmpty() ? null : findVictim();
+    if (victim == null && peekUnclaimedSource() == null) {
       return;
     }
-    runFragment(processor, processor, grainUs);
+    List<Processor> idle = new ArrayList<>(idleProcessors);
+    idle.removeIf(processor -> !processor.acceptsOtherTasks());
+    idle.sort(Comparator.comparingLong(processor -> processor.loadUs));
+    for (Processor processor : idle) {
+      if (peekUnclaimedSource() != null) {
+        claimSources(processor);
+        runOwnTasks(processor);
+        victim = peekUnclaimedSource() == null ? findVictim() : null;
+      } else if (victim != null && stealTasks(processor, victim)) {
+        victim = findVictim();
+      }
+    }
   }
 
-  private long getBacklogUs(Processor processor) {
-    ScheduledTask top = processor.stealableTasks.element();
-    long startUs = Math.max(processor.busyUntilUs, processor.getReleaseUs(top));
-    return Math.max(0, startUs - nowUs) + processor.getDurationUs(processor.queuedUs - getWeightUs(top));
+  private @Nullable ScheduledTask peekUnclaimedSource() {
+    while (!unclaimedSources.isEmpty() && unclaimedSources.element().home != null) {
+      unclaimedSources.remove();
+    }
+    return unclaimedSources.peek();
   }
 
+  /**
+   * Gives {@code processor} the most urgent sources, with all that share their anchors, until it
+   * has half a grain of work. A long anchor stays with its sources.
+   */
+  private void claimSources(Processor processor) {
+    long claimedUs = 0;
+    while (claimedUs < grainUs / 2 && peekUnclaimedSource() != null) {
+      ScheduledTask anchor = getAnchor(unclaimedSources.element());
+      claimedUs += anchor.vertex.subtreeUs;
+      if (anchor.home == null && anchor.getCostUs() > grainUs && processor.hasRoomFor(anchor)) {
+        bindTask(anchor, processor);
+      }
+      for (ScheduledTask source : requireNonNull(sourcesByAnchor.remove(anchor))) {
+        addReadyTask(source, processor);
+        claimedUs += source.equals(anchor) ? 0 : source.vertex.branchUs;
+      }
+    }
+  }
+
+  /** Returns the processor that most needs help, or null if none has enough of a backlog. */
   private @Nullable Processor findVictim() {
+    possibleVictims.removeIf(processor -> processor.peekTask(null) == null);
     Processor victim = null;
-    for (Processor processor : processors) {
-      ScheduledTask top = processor.stealableTasks.peek();
-      if (top != null
-          && (victim == null || top.compareTo(victim.stealableTasks.element()) < 0)
-          && getBacklogUs(processor) > parameters.minBacklogUs) victim = processor;
+    long victimBacklogUs = 0;
+    for (Processor processor : possibleVictims) {
+      ScheduledTask task = getStealableTask(processor);
+      long backlogUs = processor.getBacklogUs(task, nowUs);
+      if (backlogUs > toleranceUs
+          && (victim == null
+              || isMoreUrgent(task, backlogUs, getStealableTask(victim), victimBacklogUs))) {
+        victim = processor;
+        victimBacklogUs = backlogUs;
+      }
     }
     return victim;
   }
 
-  private boolean steal(Processor thief, Processor victim) {
-    ScheduledTask top = victim.stealableTasks.element();
-    if (thief.equals(victim) || !hasRoom(thief, top)) return false;
-    long releaseUs = thief.getReleaseUs(top);
-    if (releaseUs > nowUs) {
-      if (releaseUs != thief.retryUs) { thief.retryUs = releaseUs; addEvent(releaseUs, thief, null); }
+  private boolean isMoreUrgent(
+      ScheduledTask task, long backlogUs, ScheduledTask other, long otherBacklogUs) {
+    long leadUs = task.priorityUs - other.priorityUs;
+    if (Math.abs(leadUs) > grainUs
+        || (variant.isStaggered && (isSource(task) || isSource(other)))) {
+      return ScheduledTask.compareUrgency(task, other) < 0;
+    }
+    return leadUs + backlogUs > otherBacklogUs;
+  }
+
+  private static boolean isSource(ScheduledTask task) {
+    return task.producers.isEmpty();
+  }
+
+  private static ScheduledTask getStealableTask(Processor victim) {
+    return requireNonNull(victim.peekTask(null));
+  }
+
+  /** Takes up to half of the backlog of {@code victim}. Returns false if it cannot start now. */
+  private boolean stealTasks(Processor thief, Processor victim) {
+    ScheduledTask task = getStealableTask(victim);
+    if (thief.equals(victim) || !thief.hasRoomFor(task) || !isReleased(task, thief)) {
       return false;
     }
-    runFragment(thief, victim, Math.min(grainUs, Math.max(grainUs / 2, (getBacklogUs(victim) + getWeightUs(top)) / 2)));
+    long backlogUs = victim.getBacklogUs(task, nowUs) + task.vertex.branchUs;
+    runFragment(thief, victim, Math.clamp(backlogUs / 2, grainUs / 2, grainUs));
     return true;
   }
 
-  private boolean hasRoom(Processor processor, ScheduledTask task) {
-    return task.isBound || (processor.hasMemoryFor(task) && processor.loadUs + processor.getDurationUs(task.getCostUs()) <= maxLoadUs);
+  /** Returns true if {@code task} can start on {@code processor} now, or else wakes that then. */
+  private boolean isReleased(ScheduledTask task, Processor processor) {
+    long releaseUs = processor.getReleaseUs(task);
+    if (releaseUs > nowUs) {
+      wakeUp(processor, releaseUs);
+    }
+    return releaseUs <= nowUs;
   }
 
-  private Processor findRoomiest(ScheduledTask task) {
-    return Collections.min(openProcessors,
-        Comparator.<Processor, Boolean>comparing(p -> !p.hasMemoryFor(task)).thenComparingLong(p -> p.loadUs));
+  /** Passes on a task for which its home has no room. If no processor has any, one must run it. */
+  private void redirectTask(ScheduledTask task) {
+    Processor processor = findLeastLoaded(task);
+    if (!processor.hasRoomFor(task)) {
+      task.bindTo(processor);
+    }
+    events.add(new Event(nowUs, sequence++, processor, task));
+  }
+
+  private Processor findLeastLoaded(ScheduledTask task) {
+    return Collections.min(
+        openProcessors,
+        Comparator.<Processor, Boolean>comparing(processor -> !processor.hasMemoryFor(task))
+            .thenComparingLong(processor -> processor.loadUs));
   }
 
   private void runFragment(Processor processor, Processor owner, long limitUs) {
-    boolean isStolen = !processor.equals(owner);
-    ScheduledTask task = requireNonNull(isStolen ? owner.stealableTasks.peek() : owner.peekTask());
-    dequeue(task, owner);
-    if (!hasRoom(processor, task)) {
-      Processor other = findRoomiest(task);
-      if (hasRoom(other, task) && !other.equals(processor)) {
-        // Its siblings follow.
-        addEvent(nowUs, other, task);
-      } else {
-        if (other.hasMemoryFor(task)) maxLoadUs = Math.max(maxLoadUs, other.loadUs + task.getCostUs()) + grainUs;
-        bind(task, other);
-        addEvent(nowUs, other, task);
-      }
-      addEvent(nowUs, processor, null);
-      return;
-    }
-    List<ScheduledTask> members = new ArrayList<>();
-    Deque<ScheduledTask> enabled = new ArrayDeque<>();
-    List<ScheduledTask> deferred = new ArrayList<>();
-    long costUs = 0;
-    long urgencyUs = 0;
-    long toleranceUs = grainUs * Integer.getInteger("t", 50) / 100;
-    while (task != null) {
-      members.add(task);
-      task.processor = processor;
-      if (!task.isBound) processor.reserveResources(task);
-      if (task.equals(processor.pendingAnchor)) processor.pendingAnchor = null;
-      costUs += task.getCostUs();
-      List<ScheduledTask> ready = new ArrayList<>();
-      for (ScheduledTask consumer : task.consumers) {
-        if (--consumer.pendingInputCount == 0) {
-          consumer.sourceIndex = task.sourceIndex;
-          ready.add(consumer);
-        } else {
-          urgencyUs = Math.max(urgencyUs, consumer.rankUs);
-        }
-      }
-      if (ready.size() > 1 && costUs + task.vertex.subtreeUs - task.getCostUs() > limitUs + toleranceUs) {
-        urgencyUs = Math.max(urgencyUs, task.rankUs - task.getCostUs());
-      }
-      ready.sort(Comparator.comparingLong(c -> -c.priority));
-      ready.reversed().forEach(enabled::push);
-      task = null;
-      while (task == null) {
-        boolean isEnabled = !enabled.isEmpty();
-        ScheduledTask next = isEnabled ? enabled.pop() : isStolen ? owner.stealableTasks.peek() : owner.peekTask();
-        if (next == null && !isStolen && mayTakeForeign(processor) && peekUnclaimed() != null && costUs < limitUs / 2) {
-          claim(processor);
-          continue;
-        }
-        if (next == null) break;
-        // A chain continues past the limit, since its rest would otherwise be a fragment of its own.
-        long roomUs = limitUs - costUs + (isEnabled ? toleranceUs : 0);
-        boolean fits = (isEnabled ? next.getCostUs() : Math.min(getWeightUs(next), next.getCostUs() + limitUs / 2)) <= roomUs
-            && next.rankUs + toleranceUs >= urgencyUs
-            && (next.home == null ? processor.capacity.isOpen() : next.home.equals(processor) || (!next.isBound && next.home.equals(owner)))
-            && processor.getReleaseUs(next) <= nowUs
-            && hasRoom(processor, next);
-        if (fits) {
-          task = next;
-          if (!isEnabled) dequeue(next, owner);
-        } else if (isEnabled) {
-          deferred.add(next);
-          urgencyUs = Math.max(urgencyUs, next.rankUs);
-        } else break;
-      }
-    }
-    long finishUs = nowUs + processor.getDurationUs(costUs);
-    for (ScheduledTask member : members) member.finishUs = finishUs;
-    processor.busyUntilUs = finishUs;
-    makespanUs = Math.max(makespanUs, finishUs);
-    fragmentCount++;
-    idle.remove(processor);
-    for (ScheduledTask next : deferred) {
-      Processor home = next.home;
-      if (home == null) home = tasks.get(next.vertex.anchor.index).home;
-      if (home == null || (next.home == null && !home.capacity.isOpen())) home = requireNonNull(next.findClosestProducer().processor);
-      if (next.home == null && !home.capacity.isOpen()) home = findRoomiest(next);
-      addEvent(Math.max(next.getInputsFinishUs(), next.getRemoteArrivalUs(home) == 0 ? 0 : next.getRemoteArrivalUs(home) + minBlockingUs), home, next);
-    }
-    addEvent(finishUs, processor, null);
+    ScheduledTask first = requireNonNull(owner.peekTask(processor));
+    owner.removeReadyTask(first);
+    PlannedFragment fragment = new PlannedFragment(processor, nowUs);
+    FragmentBuilder builder =
+        new FragmentBuilder(fragment, owner, limitUs, toleranceUs, usualStepUs);
+    builder.addTasks(first);
+    processor.fragments.add(fragment);
+    processor.busyUntilUs = fragment.finishUs;
+    idleProcessors.remove(processor);
+    builder.deferredTasks.forEach(this::sendToHome);
+    wakeUp(processor, fragment.finishUs);
   }
 
-  long getMaxLoadUs() {
-    return openProcessors.stream().mapToLong(p -> p.loadUs).max().orElse(0);
-  }
-
-  boolean lacksMemory() {
-    return openProcessors.stream().anyMatch(p -> p.freeBytes < Math.min(0, p.capacity.freeBytes()));
-  }
-
-  List<Mode.Task> listPlacedTasks() {
-    List<Mode.Task> placed = new ArrayList<>();
-    for (ScheduledTask scheduled : tasks) {
-      Mode.Task task = scheduled.vertex.task;
-      List<String> hosts = requireNonNull(scheduled.processor).capacity.hosts();
-      placed.add(task.withSchedule(hosts.size() <= task.spec().replicas() ? hosts : List.copyOf(hosts.subList(0, task.spec().replicas())), scheduled.finishUs));
+  /** Makes {@code task}, whose producers are all scheduled, ready when their outputs arrive. */
+  private void sendToHome(ScheduledTask task) {
+    Processor home = findKnownHome(task);
+    if (home == null) {
+      home = task.findClosestProcessor();
+      home = home.capacity.isOpen() ? home : findLeastLoaded(task);
     }
-    return placed;
+    long remoteUs = task.getInputsFinishUs(home);
+    long arrivalUs =
+        Math.max(task.getInputsFinishUs(null), remoteUs == 0 ? 0 : remoteUs + HOP_US + usualStepUs);
+    events.add(new Event(arrivalUs, sequence++, home, task));
   }
 }

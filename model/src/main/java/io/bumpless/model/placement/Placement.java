@@ -8,12 +8,11 @@ import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.WorkerPool.Demand;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the worker of each replica index, for a change or a repair. The result does not depend on
@@ -26,6 +25,9 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
   /** New tasks join running fragments if they add at most this share of the budget to a worker. */
   private static final int MAX_ATTACHED_LOAD_PERCENT = 10;
 
+  /** A larger state moves only if moving the smaller ones does not suffice. */
+  private static final long SMALL_STATE_BYTES = 16 << 20;
+
   /** A placed network, and the verdict on the change that leads to it. */
   public record Result(Mode mode, Admission admission) {}
 
@@ -37,31 +39,32 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
   }
 
   /**
-   * Places {@code placedNames} and analyzes the change. Only if that is refused, and moving {@code
-   * movableNames} as well helps, do those move.
+   * Places {@code placedNames} and analyzes the change. Only if that is refused are the regions of
+   * {@code movableNames} scheduled again: first on their hosts, and then with moves.
    */
   public Result planChange(
       Mode oldMode, Mode newMode, Set<String> placedNames, Set<String> movableNames) {
-    Mode placed = placeTasks(newMode, placedNames);
-    Admission admission = Admission.analyzeChange(topology, oldMode, placed);
-    if (!admission.listRefusals().isEmpty() && !movableNames.isEmpty()) {
-      Mode moved = rescheduleTasks(placed, movableNames);
-      Admission movedAdmission =
-          moved.equals(placed) ? admission : Admission.analyzeChange(topology, oldMode, moved);
-      // If only the overlap stays unproven, an operator who accepts that gets a proven network.
-      boolean isProvenOnlyByMoving =
-          admission.marginAfterUs() < 0 && movedAdmission.marginAfterUs() >= 0;
-      // A revert is admitted without a proof, but an overloaded worker would never catch up.
-      boolean isBoundedOnlyByMoving =
-          isOverloaded(admission, placed) && !isOverloaded(movedAdmission, moved);
-      if (movedAdmission.capacityRefusals().isEmpty()
-          && (movedAdmission.deadlineRefusals().isEmpty()
-              || isProvenOnlyByMoving
-              || isBoundedOnlyByMoving)) {
-        return new Result(moved, movedAdmission);
-      }
+    Result placed = analyzeChange(oldMode, placeTasks(newMode, placedNames));
+    if (placed.admission.listRefusals().isEmpty()
+        || oldMode.tasks().stream().noneMatch(task -> movableNames.contains(task.name()))) {
+      return placed;
     }
-    return new Result(placed, admission);
+    Result best = placed;
+    Set<String> runningNames = oldMode.indexTasks().keySet();
+    Mode start =
+        placed.mode.mapTasks(
+            task ->
+                runningNames.contains(task.name()) || !isMovable(task, placedNames)
+                    ? task
+                    : task.withHosts(List.of()));
+    for (long maxStateBytes : listMovedStateLimits(placed.mode, movableNames)) {
+      Result next = analyzeChange(oldMode, rescheduleTasks(start, movableNames, maxStateBytes));
+      if (next.admission.listRefusals().isEmpty()) {
+        return next;
+      }
+      best = isBetterIfUnproven(next, best, oldMode) ? next : best;
+    }
+    return best;
   }
 
   /**
@@ -74,7 +77,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     }
     WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
     CostModel costs = new CostModel(topology);
-    long budgetUs = Math.max(costs.getWorkerBudgetUs(mode.timing()), mode.timing().deadlineUs() / 10);
+    long budgetUs = ScheduleSearch.getBudgetUs(costs, mode.timing());
     long maxCheapLoadUs = budgetUs * ScheduleSearch.MIN_LOAD_PERCENT / 100;
     List<List<Mode.Task>> regions = poolNewRegions(findRegions(mode, names), maxCheapLoadUs);
     List<RegionPlacement> placements = new ArrayList<>();
@@ -104,10 +107,24 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     return collectTasks(mode, placements);
   }
 
-  /** Schedules those of {@code names} that are not pinned again, starting from their hosts. */
-  public Mode rescheduleTasks(Mode mode, Set<String> names) {
-    return scheduleRegions(
-        mode, names, task -> names.contains(task.name()) && task.spec().nodes().isEmpty());
+  /**
+   * Schedules the regions of {@code names} again. Those of {@code names} may move that are not
+   * pinned, and have less state than {@code maxStateBytes}.
+   */
+  Mode rescheduleTasks(Mode mode, Set<String> names, long maxStateBytes) {
+    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    List<Mode.Task> tasks = findRegions(mode, names).stream().flatMap(List::stream).toList();
+    if (tasks.isEmpty() || pool.getEligibleWorkers().isEmpty()) {
+      return mode;
+    }
+    RegionPlacement placement = new RegionPlacement(pool, tasks);
+    placement.scheduleTasks(
+        new CostModel(topology),
+        mode.timing(),
+        task ->
+            task.hosts().isEmpty() || (isMovable(task, names) && task.stateBytes() < maxStateBytes),
+        (double) sumReplicaLoadsUs(tasks) / sumReplicaLoadsUs(mode.tasks()));
+    return collectTasks(mode, List.of(placement));
   }
 
   /** Moves replicas to workers that have far less load than the others. */
@@ -116,23 +133,37 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
         .rebalanceWorkers(mode);
   }
 
-  /** Schedules the regions of {@code names} again. */
-  private Mode scheduleRegions(Mode mode, Set<String> names, Predicate<Mode.Task> isMovable) {
-    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
-    if (pool.getEligibleWorkers().isEmpty()) {
-      return mode;
-    }
-    CostModel costs = new CostModel(topology);
-    long totalLoadUs = sumReplicaLoadsUs(mode.tasks());
-    List<RegionPlacement> placements = new ArrayList<>();
-    for (List<Mode.Task> region : findRegions(mode, names)) {
-      placements.add(new RegionPlacement(pool, region));
-      placements
-          .getLast()
-          .scheduleTasks(
-              costs, mode.timing(), isMovable, (double) sumReplicaLoadsUs(region) / totalLoadUs);
-    }
-    return collectTasks(mode, placements);
+  private Result analyzeChange(Mode oldMode, Mode newMode) {
+    return new Result(newMode, Admission.analyzeChange(topology, oldMode, newMode));
+  }
+
+  /** Returns limits that let no task move, then those with small states, and then all. */
+  private static List<Long> listMovedStateLimits(Mode mode, Set<String> movableNames) {
+    return Stream.concat(
+            Stream.of(0L),
+            mode.tasks().stream()
+                .filter(task -> isMovable(task, movableNames))
+                .map(
+                    task ->
+                        task.stateBytes() < SMALL_STATE_BYTES ? SMALL_STATE_BYTES : Long.MAX_VALUE))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isMovable(Mode.Task task, Set<String> movableNames) {
+    return movableNames.contains(task.name()) && task.spec().nodes().isEmpty();
+  }
+
+  /**
+   * An operator or a revert may accept unproven deadlines. The network should then be proven once
+   * the change has ended, or at least overload no worker, which would never catch up.
+   */
+  private static boolean isBetterIfUnproven(Result next, Result best, Mode oldMode) {
+    return next.admission.capacityRefusals().isEmpty()
+        && (!best.admission.capacityRefusals().isEmpty()
+            || (best.admission.marginAfterUs() < 0 && next.admission.marginAfterUs() >= 0)
+            || (addsOverload(best.mode, oldMode) && !addsOverload(next.mode, oldMode)));
   }
 
   private static List<List<Mode.Task>> findRegions(Mode mode, Set<String> names) {
@@ -179,16 +210,20 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     for (RegionPlacement placement : placements) {
       placement.getTasks().forEach(task -> tasksByName.put(task.name(), task));
     }
-    return mode.withTasks(tasksByName);
+    return mode.withSchedulesOf(tasksByName);
   }
 
   private static boolean isNew(List<Mode.Task> region) {
     return region.stream().allMatch(task -> task.hosts().isEmpty());
   }
 
-  private static boolean isOverloaded(Admission admission, Mode mode) {
+  private static boolean addsOverload(Mode mode, Mode oldMode) {
     long periodUs = CostModel.getPeriodUs(mode.timing());
-    return admission.workerLoadsUs().values().stream().anyMatch(loadUs -> loadUs > periodUs);
+    Map<String, Long> oldLoadsUs = oldMode.computeLoadsUs();
+    return mode.computeLoadsUs().entrySet().stream()
+        .anyMatch(
+            load ->
+                load.getValue() > Math.max(periodUs, oldLoadsUs.getOrDefault(load.getKey(), 0L)));
   }
 
   private static boolean isUnpinned(List<Mode.Task> region) {

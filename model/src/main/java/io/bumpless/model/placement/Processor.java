@@ -1,5 +1,8 @@
 package io.bumpless.model.placement;
 
+import static io.bumpless.model.plan.Fragments.HOP_US;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -22,36 +25,42 @@ final class Processor {
       List<String> hosts, boolean isOpen, int sharingCount, long otherLoadUs, long freeBytes) {}
 
   final Capacity capacity;
-  final int index;
+  final List<PlannedFragment> fragments = new ArrayList<>();
 
-  /** The ready tasks that another processor may steal, and those that none may. */
-  final Queue<ScheduledTask> stealableTasks = new PriorityQueue<>();
-
-  final Queue<ScheduledTask> boundTasks = new PriorityQueue<>();
-
-  /** The estimated time that its ready tasks take. */
-  long queuedUs;
-
+  /** The other load counts as running first. */
   long busyUntilUs;
-  long retryUs;
+
+  /** The time of its latest wake-up event. */
+  long wakeUpUs = -1;
+
   long loadUs;
-  long freeBytes;
 
   /** A long step that is bound to it and has not run. It would block every other area's tasks. */
   @Nullable ScheduledTask pendingAnchor;
 
-  private @Nullable ScheduledTask longestTask;
+  private final Queue<ScheduledTask> stealableTasks =
+      new PriorityQueue<>(ScheduledTask::compareUrgency);
+  private final Queue<ScheduledTask> boundTasks =
+      new PriorityQueue<>(ScheduledTask::compareUrgency);
+  private final long maxLoadUs;
+
+  /** The steps of the ready tasks, and of those that only wait for them. */
+  private long queuedUs;
+
+  private long freeBytes;
+  private TaskGraph.@Nullable Vertex longestVertex;
   private long longestStepUs;
   private long secondLongestStepUs;
 
-  Processor(Capacity capacity, int index, long minBlockingUs) {
+  /** {@code usualStepUs} stands in for the steps that it will get later. */
+  Processor(Capacity capacity, long maxLoadUs, long usualStepUs) {
     this.capacity = capacity;
-    this.index = index;
+    this.maxLoadUs = maxLoadUs;
     busyUntilUs = capacity.otherLoadUs;
     loadUs = capacity.otherLoadUs;
     freeBytes = capacity.freeBytes;
-    longestStepUs = minBlockingUs;
-    secondLongestStepUs = minBlockingUs;
+    longestStepUs = usualStepUs;
+    secondLongestStepUs = usualStepUs;
   }
 
   long getDurationUs(long costUs) {
@@ -61,35 +70,87 @@ final class Processor {
   /** Counts the time and the memory of {@code task}. */
   void reserveResources(ScheduledTask task) {
     loadUs += getDurationUs(task.getCostUs());
-    freeBytes -= task.vertex.task.stateBytes() * capacity.sharingCount;
+    freeBytes -= getSizeBytes(task);
     secondLongestStepUs = Math.max(secondLongestStepUs, Math.min(longestStepUs, task.getCostUs()));
     if (task.getCostUs() > longestStepUs) {
       longestStepUs = task.getCostUs();
-      longestTask = task;
+      longestVertex = task.vertex;
     }
   }
 
   boolean hasMemoryFor(ScheduledTask task) {
-    return task.vertex.task.stateBytes() * capacity.sharingCount <= freeBytes;
+    return getSizeBytes(task) <= Math.max(0, freeBytes);
   }
 
-  /** Returns when {@code task} can start here, if another step has just begun at its arrival. */
+  boolean hasRoomFor(ScheduledTask task) {
+    return task.isBound
+        || (hasMemoryFor(task) && loadUs + getDurationUs(task.getCostUs()) <= maxLoadUs);
+  }
+
+  /** Returns true if its tasks have taken more memory than it had. */
+  boolean lacksMemory() {
+    return freeBytes < Math.min(0, capacity.freeBytes);
+  }
+
+  /** Returns true if it may take tasks that have another home, or none. */
+  boolean acceptsOtherTasks() {
+    return capacity.isOpen && pendingAnchor == null && loadUs < maxLoadUs;
+  }
+
+  /** Returns the hop of a remote input of {@code task}, and the step that may have just begun. */
+  long getInputDelayUs(ScheduledTask task) {
+    return HOP_US
+        + (task.vertex.anchor.equals(longestVertex) ? secondLongestStepUs : longestStepUs);
+  }
+
+  /** Returns when the remote inputs of {@code task} let it start here. */
   long getReleaseUs(ScheduledTask task) {
-    long arrivalUs = task.getRemoteArrivalUs(this);
-    boolean precedesLongest = longestTask != null && task.vertex.anchor.equals(longestTask.vertex);
-    return arrivalUs == 0 ? 0 : arrivalUs + (precedesLongest ? secondLongestStepUs : longestStepUs);
+    long finishUs = task.getInputsFinishUs(this);
+    return finishUs == 0 ? 0 : finishUs + getInputDelayUs(task);
   }
 
-  Queue<ScheduledTask> getQueue(ScheduledTask task) {
-    return task.isBound ? boundTasks : stealableTasks;
+  /** Returns for how long after {@code nowUs} it needs for all ready tasks but {@code first}. */
+  long getBacklogUs(ScheduledTask first, long nowUs) {
+    return Math.max(0, Math.max(busyUntilUs, getReleaseUs(first)) - nowUs)
+        + getDurationUs(queuedUs - first.vertex.branchUs);
   }
 
-  /** Returns the ready task that should run first, or null. */
-  @Nullable ScheduledTask peekTask() {
-    ScheduledTask bound = boundTasks.peek();
+  void addReadyTask(ScheduledTask task) {
+    task.home = this;
+    (task.isBound ? boundTasks : stealableTasks).add(task);
+    queuedUs += task.vertex.branchUs;
+  }
+
+  /** Removes a task that {@link #peekTask} has returned. */
+  void removeReadyTask(ScheduledTask task) {
+    (task.isBound ? boundTasks : stealableTasks).remove();
+    queuedUs -= task.vertex.branchUs;
+  }
+
+  /** Returns the most urgent ready task that {@code taker} may run, or null. */
+  @Nullable ScheduledTask peekTask(@Nullable Processor taker) {
+    ScheduledTask bound = equals(taker) ? boundTasks.peek() : null;
     ScheduledTask stealable = stealableTasks.peek();
-    return bound == null || (stealable != null && stealable.compareTo(bound) < 0)
+    return bound == null
+            || (stealable != null && ScheduledTask.compareUrgency(stealable, bound) < 0)
         ? stealable
         : bound;
+  }
+
+  /** Merges its consecutive fragments up to {@code maxDurationUs}, wherever that delays none. */
+  void mergeFragments(long maxDurationUs) {
+    List<PlannedFragment> unmerged = List.copyOf(fragments);
+    fragments.clear();
+    for (PlannedFragment next : unmerged) {
+      if (fragments.isEmpty()
+          || next.finishUs - fragments.getLast().startUs > maxDurationUs
+          || !fragments.getLast().mergeIfFree(next)) {
+        fragments.add(next);
+      }
+    }
+  }
+
+  private long getSizeBytes(ScheduledTask task) {
+    return task.vertex.task.stateBytes() * capacity.sharingCount;
   }
 }

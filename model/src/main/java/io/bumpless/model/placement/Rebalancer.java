@@ -72,7 +72,8 @@ final class Rebalancer {
           .ifPresentOrElse(
               replica -> moveReplica(replica, receiver), () -> receivers.remove(receiver));
     }
-    return mode.withHosts(hostsByName);
+    return mode.mapTasks(
+        task -> task.withHosts(hostsByName.getOrDefault(task.name(), task.hosts())));
   }
 
   /** A group with a pinned component stays, because moving the rest would split its fragments. */

@@ -20,8 +20,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Places the components of one region, or of several new ones together, and keeps the loads of the pool up to date. */
+/**
+ * Places the components of one region, or of several new ones together, and keeps the loads of the
+ * pool up to date.
+ */
 final class RegionPlacement {
+  /** A pinned task that joins a running region runs as early as its inputs allow. */
+  private static final long EARLIEST_FINISH_US = 1;
+
   private final WorkerPool pool;
   private final Pipelines pipelines;
   private final Map<String, Mode.Task> tasks = new LinkedHashMap<>();
@@ -50,13 +56,19 @@ final class RegionPlacement {
       Demand demand = Demand.sumTasks(group);
       List<String> hosts = HostRevision.reviseHosts(pool, pipelines, request, demand);
       pool.moveDemand(demand, request.currentHosts(), hosts);
-      group.forEach(task -> tasks.put(task.name(), task.withHosts(hosts)));
+      group.forEach(
+          task ->
+              tasks.put(
+                  task.name(),
+                  task.withSchedule(
+                      hosts,
+                      task.hosts().isEmpty() ? EARLIEST_FINISH_US : task.plannedFinishUs())));
     }
   }
 
   /**
-   * Gives the tasks without hosts to fragments that run already. Returns false, and changes nothing,
-   * if that lacks memory or time, or adds more than {@code maxAddedLoadUs} to a worker.
+   * Gives the tasks without hosts to fragments that run already. Returns false, and changes
+   * nothing, if that lacks memory or time, or adds more than {@code maxAddedLoadUs} to a worker.
    */
   boolean attachNewTasks(long maxAddedLoadUs) {
     Optional<List<Mode.Task>> attached = Attachment.attachTasks(getTasks(), pool);

@@ -36,10 +36,10 @@ public final class Repair {
   /**
    * The admitted moves.
    *
-   * @param hostsByName the new hosts of each component that moves
+   * @param tasksByName each component that gets other hosts or another planned finish
    * @param refusals one reason for each region that keeps misplaced components
    */
-  public record Result(Map<String, List<String>> hostsByName, List<String> refusals) {}
+  public record Result(Map<String, Mode.Task> tasksByName, List<String> refusals) {}
 
   private final Request request;
   private final List<String> refusals = new ArrayList<>();
@@ -65,9 +65,23 @@ public final class Repair {
               .toList());
     }
     if (request.allowsRebalancing() && repair.admittedMode.equals(request.mode())) {
-      var _ = repair.admitMode(request.placement().rebalanceWorkers(request.mode()));
+      var _ = repair.admitMode(repair.improvePlacement());
     }
     return new Result(repair.findMoves(repair.admittedMode), List.copyOf(repair.refusals));
+  }
+
+  /**
+   * Plans the regions that a release before log format 4 has placed, or else evens out the load.
+   */
+  private Mode improvePlacement() {
+    Set<String> unplannedNames =
+        admittedMode.tasks().stream()
+            .filter(task -> task.plannedFinishUs() == 0)
+            .map(Mode.Task::name)
+            .collect(Collectors.toSet());
+    return unplannedNames.isEmpty()
+        ? request.placement().rebalanceWorkers(admittedMode)
+        : request.placement().rescheduleTasks(admittedMode, unplannedNames, 0);
   }
 
   /** Bisects the regions, so that those that fit do not wait for those that do not. */
@@ -89,7 +103,7 @@ public final class Repair {
       repairRegions(namesByRegion.subList(middleIndex, namesByRegion.size()));
       return;
     }
-    Mode rescheduled = request.placement().rescheduleTasks(placed, names);
+    Mode rescheduled = request.placement().rescheduleTasks(placed, names, Long.MAX_VALUE);
     if (rescheduled.equals(admittedMode) || admitMode(rescheduled).isPresent()) {
       addRefusal(namesByRegion.getFirst(), refusal.get());
     }
@@ -106,7 +120,7 @@ public final class Repair {
 
   /** Adopts {@code candidate}, or returns the reason against it. */
   private Optional<String> admitMode(Mode candidate) {
-    Map<String, List<String>> moves = findMoves(candidate);
+    Map<String, Mode.Task> moves = findMoves(candidate);
     Optional<String> refusal = findRefusal(request.mode(), moves);
     Mode pendingMode = request.pendingMode();
     if (refusal.isEmpty() && pendingMode != null) {
@@ -119,11 +133,11 @@ public final class Repair {
     return refusal;
   }
 
-  private Optional<String> findRefusal(Mode before, Map<String, List<String>> moves) {
+  private Optional<String> findRefusal(Mode before, Map<String, Mode.Task> moves) {
     if (moves.isEmpty()) {
       return Optional.empty();
     }
-    Mode after = before.withHosts(moves);
+    Mode after = before.withSchedulesOf(moves);
     Map<String, Long> oldLoadsUs = before.computeLoadsUs();
     // Operators who run a worker above the limit accept that load on its replacement too.
     long maxLoadUs =
@@ -146,13 +160,13 @@ public final class Repair {
         .findFirst();
   }
 
-  private Map<String, List<String>> findMoves(Mode candidate) {
+  private Map<String, Mode.Task> findMoves(Mode candidate) {
     Map<String, Mode.Task> runningTasks = request.mode().indexTasks();
-    Map<String, List<String>> moves = new HashMap<>();
+    Map<String, Mode.Task> moves = new HashMap<>();
     for (Mode.Task task : candidate.tasks()) {
       Mode.Task running = runningTasks.get(task.name());
-      if (running != null && !running.hosts().equals(task.hosts())) {
-        moves.put(task.name(), task.hosts());
+      if (running != null && !running.hasSameSchedule(task)) {
+        moves.put(task.name(), task);
       }
     }
     return moves;

@@ -6,50 +6,63 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.analysis.ResponseTimeAnalysis;
+import io.bumpless.model.placement.ListSchedule.Variant;
 import io.bumpless.model.placement.WorkerPool.Demand;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Searches for the narrowest and coarsest {@link ListSchedule} of some regions that leaves a good
- * margin. The width is the count of host lists, and the grain is the size of a fragment. Each
- * worker and each fragment on a cycle's path is one more that may stall, so a wider or finer
- * schedule must gain time to be chosen.
+ * Searches for a narrow and coarse {@link ListSchedule} that leaves a good margin. The width is the
+ * count of open host lists. Each worker and each fragment on a cycle's path is one more that may
+ * stall, so a wider or finer schedule must gain time to be chosen.
  *
- * <p>The search rates at most {@link #MAX_GRAIN_COUNT} grains at each of five widths. Its time thus
- * depends only on the size of the graph, and its result not on the machine.
+ * <p>The search tries a fixed list of variants at no more than five widths. Its time thus depends
+ * only on the size of the graph, and its result not on the speed of the machine.
  */
 final class ScheduleSearch {
   /** A host list is not worth its messages for less than this share of the budget. */
   static final int MIN_LOAD_PERCENT = 20;
 
-  /** The share of the budget that a wider or finer schedule must gain. */
-  private static final int MIN_GAIN_PERCENT = 2;
+  /** Each further fragment per host list must gain this share of the budget. */
+  private static final double FRAGMENT_COST_SHARE = 0.01;
 
   /** The share of the host lists that stays idle, for repair and for leaving slow machines. */
   private static final int SPARE_PERCENT = 12;
 
-  /** Above this share of the budget or the period, later changes would lack room. */
+  /** A schedule that takes more of the budget leaves little room for changes and stalls. */
   private static final int TARGET_PERCENT = 75;
 
-  private static final int MAX_GRAIN_COUNT = 7;
-  private static final long MIN_GRAIN_US = 2 * HOP_US;
+  /** The grains, as fractions of the mean load of a host list. */
+  private static final List<Integer> GRAIN_DIVISORS = List.of(1, 3, 6, 12, 24);
+
+  /** The further grains for a schedule that misses the budget by less than a tenth. */
+  private static final List<Integer> EXTRA_GRAIN_DIVISORS = List.of(8, 10, 14, 17, 20, 32);
+
+  /** The analysis takes most of the time, so it rates only this many variants of each width. */
+  private static final int ANALYZED_COUNT = 3;
 
   /** Lists that overlap can use the remaining workers of a cluster with fewer lists than this. */
   private static final int MAX_OVERLAPPED_WIDTH = 4;
 
-  /** How well a schedule fits, from the best to the worst. */
-  private enum Fit {
-    MEETS_TARGET,
-    MEETS_LIMITS,
-    LACKS_TIME,
-    MISSES_DEADLINE,
-    LACKS_MEMORY
+  /** What a schedule lacks, from the least to the most severe. */
+  private enum Shortage {
+    NONE,
+    IDLE_TIME,
+    DEADLINE,
+    PERIOD,
+    MEMORY
   }
 
-  private record Candidate(List<Mode.Task> tasks, Fit fit, long makespanUs) {}
+  /** {@code scoreUs} is the makespan, with the cost of the fragments if nothing is lacking. */
+  private record Candidate(
+      ListSchedule schedule, long makespanUs, Shortage shortage, long scoreUs) {}
+
+  private static final Comparator<Candidate> BEST_FIRST =
+      Comparator.comparing(Candidate::shortage).thenComparingLong(Candidate::scoreUs);
 
   private final CostModel costs;
   private final Timing timing;
@@ -59,7 +72,9 @@ final class ScheduleSearch {
   private final Predicate<Mode.Task> isMovable;
   private final long budgetUs;
   private final long loadUs;
+  private final int movableCount;
   private final boolean mayMoveRunningTasks;
+  private int firstWidth = 1;
 
   /** {@code tasks} are not part of the load of {@code pool}. */
   ScheduleSearch(
@@ -76,120 +91,172 @@ final class ScheduleSearch {
     List<Mode.Task> movable = tasks.stream().filter(isMovable).toList();
     hostLists = new HostLists(pool, pipelines, tasks, movable);
     graph = new TaskGraph(tasks);
-    budgetUs = costs.getWorkerBudgetUs(timing);
+    budgetUs = getBudgetUs(costs, timing);
     loadUs = Demand.sumTasks(tasks).loadUs();
+    movableCount = movable.size();
     mayMoveRunningTasks = movable.stream().anyMatch(task -> !task.hosts().isEmpty());
+  }
+
+  /** Returns the workers' part of the deadline, or a useful scale if the links take all of it. */
+  static long getBudgetUs(CostModel costs, Timing timing) {
+    return Math.max(costs.getWorkerBudgetUs(timing), Math.max(HOP_US, timing.deadlineUs() / 20));
   }
 
   /** Returns the scheduled tasks, which have {@code loadShare} of the load of the cluster. */
   List<Mode.Task> findSchedule(double loadShare) {
-    int replicaCount = hostLists.getReplicaCount();
-    if (replicaCount == 0) {
-      return searchGrains(0, null).tasks;
-    }
+    return (movableCount == 0 ? searchFixedHosts() : searchWidths(loadShare))
+        .schedule.listPlacedTasks();
+  }
+
+  private Candidate searchFixedHosts() {
+    firstWidth = hostLists.listCapacities(0).size();
+    // A short schedule has nothing to gain from smaller fragments.
+    return loadUs <= budgetUs * MIN_LOAD_PERCENT / 100
+        ? planSchedule(0, new Variant(budgetUs, false))
+        : searchVariants(0, GRAIN_DIVISORS);
+  }
+
+  private Candidate searchWidths(double loadShare) {
     int workerCount = pool.getEligibleWorkers().size();
-    int maxWidth = Math.max(1, workerCount / replicaCount);
-    if (exceedsCapacity(workerCount, replicaCount)) {
+    int maxWidth = Math.max(1, workerCount / hostLists.getReplicaCount());
+    boolean canOverlap =
+        maxWidth < MAX_OVERLAPPED_WIDTH && workerCount > maxWidth * hostLists.getReplicaCount();
+    if (exceedsCapacity(workerCount)) {
+      // An operator may still apply it unproven, so it needs an even placement.
       int width = limitWidth(maxWidth);
-      return rateSchedule(width, Math.max(MIN_GRAIN_US, loadUs / width / 4)).tasks;
+      return planSchedule(width, createVariant(width, GRAIN_DIVISORS.get(2), false));
     }
-    int spareCount = Math.max(1, maxWidth * SPARE_PERCENT / 100);
     long minLoadUs = Math.max(graph.getCriticalPathUs(), budgetUs * MIN_LOAD_PERCENT / 100);
-    int width =
-        limitWidth(
-            Math.min(Math.ceilDiv(loadUs, minLoadUs), (long) ((maxWidth - spareCount) * loadShare)));
-    Candidate best = searchGrains(width, null);
-    for (int wider : new int[] {2 * width, 4 * width}) {
-      wider = limitWidth(Math.min(wider, maxWidth - 1));
-      if (wider > width && best.fit.compareTo(getAcceptedFit(loadShare)) > 0) {
-        width = wider;
-        best = searchGrains(width, best);
+    int usableWidth = maxWidth - Math.max(1, maxWidth * SPARE_PERCENT / 100);
+    firstWidth =
+        limitWidth(Math.min(Math.ceilDiv(loadUs, minLoadUs), (long) (usableWidth * loadShare)));
+    int width = firstWidth;
+    Candidate best = searchVariants(width, GRAIN_DIVISORS);
+    // Regions that are placed later need their share, so a better margin justifies no more.
+    long ownWidth = (long) ((maxWidth - 1) * loadShare);
+    for (long wider :
+        new long[] {
+          Math.min(2L * width, maxWidth - 1), maxWidth - 1, maxWidth, canOverlap ? workerCount : 0
+        }) {
+      boolean missesTarget =
+          !mayMoveRunningTasks && best.makespanUs > budgetUs * TARGET_PERCENT / 100;
+      int nextWidth =
+          limitWidth(best.shortage == Shortage.NONE ? Math.min(wider, ownWidth) : wider);
+      if (nextWidth > width && (best.shortage != Shortage.NONE || missesTarget)) {
+        width = nextWidth;
+        best = chooseBest(List.of(best, searchVariants(width, GRAIN_DIVISORS)));
       }
     }
-    boolean canOverlap = maxWidth < MAX_OVERLAPPED_WIDTH && workerCount > maxWidth * replicaCount;
-    for (int wider : new int[] {maxWidth, canOverlap ? workerCount : 0}) {
-      wider = limitWidth(wider);
-      if (wider > width && best.fit.compareTo(Fit.MEETS_LIMITS) > 0) {
-        width = wider;
-        best = searchGrains(width, best);
-      }
+    if (best.shortage == Shortage.DEADLINE && best.makespanUs < budgetUs + budgetUs / 10) {
+      best = chooseBest(List.of(best, searchVariants(width, EXTRA_GRAIN_DIVISORS)));
     }
-    return best.tasks;
+    return best;
   }
 
-  /** Only the first of several searches, or an only one, may take more than its share for a margin. */
-  private Fit getAcceptedFit(double loadShare) {
-    return mayMoveRunningTasks || loadShare < 0.5 ? Fit.MEETS_LIMITS : Fit.MEETS_TARGET;
-  }
-
-  /** Returns true if no schedule can fit, so that none is worth searching for. */
-  private boolean exceedsCapacity(int workerCount, int replicaCount) {
-    long replicaLoadUs =
-        graph.vertices.stream()
-            .mapToLong(vertex -> vertex.costUs * Math.min(replicaCount, vertex.task.spec().replicas()))
-            .sum();
-    return replicaLoadUs / workerCount > Math.min(budgetUs, CostModel.getPeriodUs(timing))
-        && replicaLoadUs / workerCount > graph.getCriticalPathUs();
+  /** Returns true if the mean load alone exceeds the budget or the period. */
+  private boolean exceedsCapacity(int workerCount) {
+    long replicaLoadUs = 0;
+    for (TaskGraph.Vertex vertex : graph.vertices) {
+      replicaLoadUs += vertex.costUs * Math.min(workerCount, vertex.task.spec().replicas());
+    }
+    return replicaLoadUs / workerCount > Math.min(budgetUs, CostModel.getPeriodUs(timing));
   }
 
   private int limitWidth(long width) {
-    return Math.clamp(width, Math.max(1, hostLists.getCurrentWidth()), hostLists.getCurrentWidth() + graph.vertices.size());
+    int currentWidth = hostLists.getCurrentWidth();
+    return Math.clamp(width, Math.max(1, currentWidth), currentWidth + movableCount);
   }
 
-  private Candidate searchGrains(int width, @Nullable Candidate narrower) {
-    long grainUs = Math.max(MIN_GRAIN_US, loadUs / Math.max(1, width) + loadUs / Math.max(1, width) / 16);
-    Candidate best = rateSchedule(width, grainUs);
-    for (int count = 1, missCount = 0; count < MAX_GRAIN_COUNT && missCount < 3; count++) {
-      if (grainUs == MIN_GRAIN_US || isSufficient(best) || width == 1 && hostLists.listCapacities(1).size() == 1 && best.fit == Fit.MEETS_TARGET) {
-        break;
+  private Candidate searchVariants(int width, List<Integer> grainDivisors) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (Variant variant : listVariants(width, grainDivisors)) {
+      Candidate candidate = planSchedule(width, variant);
+      // A finer grain would move more running tasks.
+      if (mayMoveRunningTasks && candidate.shortage == Shortage.NONE) {
+        candidate = analyzeSchedule(candidate);
+        if (candidate.shortage == Shortage.NONE) {
+          return candidate;
+        }
       }
-      grainUs = Math.max(MIN_GRAIN_US, grainUs / 2);
-      Candidate next = rateSchedule(width, grainUs);
-      missCount = isBetter(next, best) ? 0 : missCount + 1;
-      best = missCount == 0 ? next : best;
+      candidates.add(candidate);
+      candidates.sort(BEST_FIRST);
+      candidates.subList(Math.min(ANALYZED_COUNT, candidates.size()), candidates.size()).clear();
     }
-    return narrower == null || isBetter(best, narrower) ? best : narrower;
+    return chooseBest(candidates.stream().map(this::analyzeSchedule).toList());
   }
 
-  /** A finer schedule would move more running tasks, or could gain too little. */
-  private boolean isSufficient(Candidate candidate) {
-    return mayMoveRunningTasks
-        ? candidate.fit.compareTo(Fit.MEETS_LIMITS) <= 0
-        : candidate.fit == Fit.MEETS_TARGET && candidate.makespanUs <= budgetUs * MIN_LOAD_PERCENT / 100;
+  /** Returns the variants from the coarsest on. Without several processors, nothing is stolen. */
+  private List<Variant> listVariants(int width, List<Integer> grainDivisors) {
+    return grainDivisors.stream()
+        .flatMap(
+            divisor ->
+                IntStream.range(0, width > 1 && divisor > 1 ? 2 : 1)
+                    .mapToObj(index -> createVariant(width, divisor, index == 1)))
+        .distinct()
+        .toList();
   }
 
-  private boolean isBetter(Candidate next, Candidate best) {
-    if (next.fit != best.fit && (next.fit != Fit.MEETS_TARGET || best.fit != Fit.MEETS_LIMITS)) {
-      return next.fit.compareTo(best.fit) < 0;
-    }
-    long minGainUs = best.fit.compareTo(Fit.MEETS_LIMITS) <= 0 ? budgetUs * MIN_GAIN_PERCENT / 100 : 0;
-    return next.makespanUs + minGainUs < best.makespanUs;
+  private Variant createVariant(int width, int grainDivisor, boolean isStaggered) {
+    long meanLoadUs = Math.ceilDiv(loadUs, width == 0 ? firstWidth : width);
+    return new Variant(Math.max(HOP_US, meanLoadUs / grainDivisor), isStaggered);
   }
 
-  private Candidate rateSchedule(int width, long grainUs) {
+  private static Candidate chooseBest(List<Candidate> candidates) {
+    return Collections.min(candidates, BEST_FIRST);
+  }
+
+  /** Rates a variant by the makespan that the list schedule itself predicts. */
+  private Candidate planSchedule(int width, Variant variant) {
+    List<Processor.Capacity> capacities = hostLists.listCapacities(width);
+    // Where the limit cannot hold, all processors should exceed it equally.
+    long meanLoadUs =
+        (loadUs * capacities.getFirst().sharingCount()
+                + capacities.stream().mapToLong(Processor.Capacity::otherLoadUs).sum())
+            / Math.max(1, width);
     long maxLoadUs = CostModel.getMaxLoadUs(timing);
-    long t0 = System.nanoTime();
     ListSchedule schedule =
         new ListSchedule(
             graph,
             isMovable,
-            hostLists.listCapacities(width),
-            new ListSchedule.Parameters(grainUs, grainUs * Integer.getInteger("b", 100) / 100, maxLoadUs));
-    List<Mode.Task> tasks = schedule.listPlacedTasks();
-    long t1 = System.nanoTime();
-    long makespanUs = ResponseTimeAnalysis.boundMakespanUs(costs, timing, tasks, pool::getLoadUs);
-    if (Boolean.getBoolean("v") && tasks.size() > 200) System.out.printf("   width %d grain %d planned %d bound %d budget %d maxload %d mean %d fragments %d  %d+%d ms%n", width, grainUs, schedule.makespanUs, makespanUs, budgetUs, schedule.getMaxLoadUs(), loadUs / Math.max(1, width), schedule.fragmentCount, (t1 - t0) / 1000000, (System.nanoTime() - t1) / 1000000);
-    long preparedUs = CostModel.addPreparationLoad(makespanUs);
-    Fit fit;
+            capacities,
+            meanLoadUs < maxLoadUs ? maxLoadUs : meanLoadUs + meanLoadUs / 50,
+            variant);
+    schedule.mergeFragments(budgetUs * MIN_LOAD_PERCENT / 100);
+    return rateSchedule(schedule, schedule.getMakespanUs());
+  }
+
+  /** Rates a schedule by the bound that admission will compute. */
+  private Candidate analyzeSchedule(Candidate candidate) {
+    return rateSchedule(
+        candidate.schedule,
+        ResponseTimeAnalysis.boundMakespanUs(
+            costs, timing, candidate.schedule.listPlacedTasks(), pool::getLoadUs));
+  }
+
+  private Candidate rateSchedule(ListSchedule schedule, long makespanUs) {
+    Shortage shortage = findShortage(schedule, makespanUs);
+    double fragmentsUs = FRAGMENT_COST_SHARE * budgetUs * schedule.countFragments() / firstWidth;
+    long scoreUs =
+        switch (shortage) {
+          case NONE, IDLE_TIME -> makespanUs + (long) fragmentsUs;
+          case DEADLINE, MEMORY -> makespanUs;
+          case PERIOD -> schedule.getMaxLoadUs();
+        };
+    return new Candidate(schedule, makespanUs, shortage, scoreUs);
+  }
+
+  private Shortage findShortage(ListSchedule schedule, long makespanUs) {
     if (schedule.lacksMemory()) {
-      fit = Fit.LACKS_MEMORY;
-    } else if (preparedUs > budgetUs || CostModel.addPreparationLoad(schedule.getMaxLoadUs()) > CostModel.getPeriodUs(timing)) {
-      fit = Fit.MISSES_DEADLINE;
-    } else if (schedule.getMaxLoadUs() > maxLoadUs) {
-      fit = Fit.LACKS_TIME;
-    } else {
-      fit = makespanUs > budgetUs * TARGET_PERCENT / 100 ? Fit.MEETS_LIMITS : Fit.MEETS_TARGET;
+      return Shortage.MEMORY;
     }
-    return new Candidate(tasks, fit, makespanUs);
+    if (CostModel.addPreparationLoad(schedule.getMaxLoadUs()) > CostModel.getPeriodUs(timing)) {
+      return Shortage.PERIOD;
+    }
+    if (CostModel.addPreparationLoad(makespanUs) > budgetUs) {
+      return Shortage.DEADLINE;
+    }
+    return schedule.getMaxLoadUs() > CostModel.getMaxLoadUs(timing)
+        ? Shortage.IDLE_TIME
+        : Shortage.NONE;
   }
 }

@@ -1,99 +1,107 @@
 package io.bumpless.model.placement;
 
-import static io.bumpless.model.plan.Fragments.HOP_US;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one task in one {@link ListSchedule}. */
-final class ScheduledTask implements Comparable<ScheduledTask> {
+final class ScheduledTask {
   final TaskGraph.Vertex vertex;
   final List<ScheduledTask> producers;
   final List<ScheduledTask> consumers;
+
+  /** Whether it keeps the hosts that it has. */
+  final boolean isFixed;
+
   int pendingInputCount;
 
   /** The time from its start to the end of the cycle, with the queuing of its subtree. */
   long rankUs;
 
-  /** The rounded rank, so that similar tasks tie and keep their order. */
-  long priority;
+  /** The rounded rank of its anchor's longest path, so that an area's tasks stay together. */
+  long priorityUs;
 
-  /** The position of the source from which it descends, and then its position in the queues. */
+  /** The position of the source from which it descends. It breaks ties of the priority. */
   int sourceIndex;
 
+  /** The order in which it became ready. It breaks the remaining ties. */
   int queueIndex;
 
-  /** The processor that runs it unless another one steals it. Null if any may take it. */
+  /** The processor that runs it unless another one steals it. Null while any may take it. */
   @Nullable Processor home;
 
-  /** Whether only its home may run it. The load of its home then includes it from the start. */
+  /** Whether only its home may run it. The load of its home then includes it already. */
   boolean isBound;
 
-  /** The processor that runs it, once it is scheduled. */
-  @Nullable Processor processor;
+  /** Null until it is scheduled. */
+  @Nullable PlannedFragment fragment;
 
-  /** The end of its fragment, or 0 until that is complete. */
-  long finishUs;
-
-  ScheduledTask(TaskGraph.Vertex vertex) {
+  ScheduledTask(TaskGraph.Vertex vertex, boolean isFixed) {
+    this.isFixed = isFixed;
     this.vertex = vertex;
     producers = new ArrayList<>(vertex.producers.size());
     consumers = new ArrayList<>(vertex.consumers.size());
     pendingInputCount = vertex.producers.size();
   }
 
+  /** The task that should run first is the least. */
+  static int compareUrgency(ScheduledTask first, ScheduledTask second) {
+    if (first.priorityUs != second.priorityUs) {
+      return Long.compare(second.priorityUs, first.priorityUs);
+    }
+    return first.sourceIndex != second.sourceIndex
+        ? Integer.compare(first.sourceIndex, second.sourceIndex)
+        : Integer.compare(first.queueIndex, second.queueIndex);
+  }
+
   long getCostUs() {
     return vertex.costUs;
   }
 
-  /** Returns when the last input from another processor reaches {@code receiver}, or 0. */
-  long getRemoteArrivalUs(@Nullable Processor receiver) {
-    long arrivalUs = 0;
-    for (ScheduledTask producer : producers) {
-      if (producer.processor != null && !producer.processor.equals(receiver)) {
-        arrivalUs = Math.max(arrivalUs, producer.finishUs + HOP_US);
-      }
-    }
-    return arrivalUs;
+  PlannedFragment getFragment() {
+    return requireNonNull(fragment);
   }
 
-  /** Returns when the last producer ends. */
-  long getInputsFinishUs() {
-    long latestUs = 0;
-    for (ScheduledTask producer : producers) {
-      latestUs = Math.max(latestUs, producer.finishUs);
+  void bindTo(Processor processor) {
+    home = processor;
+    isBound = true;
+    processor.reserveResources(this);
+  }
+
+  /** Returns when its last producer outside {@code excluded} ends, or 0 without one. */
+  long getInputsFinishUs(@Nullable Processor excluded) {
+    long finishUs = 0;
+    for (int index = 0; index < producers.size(); index++) {
+      PlannedFragment source = producers.get(index).getFragment();
+      if (!source.processor.equals(excluded)) {
+        finishUs = Math.max(finishUs, source.finishUs);
+      }
     }
-    return latestUs;
+    return finishUs;
   }
 
   /**
-   * Returns the producer beside which it should run: of the late ones, that with the fewest
-   * consumers. A zone thus stays with its estimator, and not with a scheme that feeds every area.
+   * Returns the processor of the producer beside which it should run: of the late ones, that with
+   * the fewest consumers. A zone thus stays with its estimator, and not with a scheme that feeds
+   * every area.
    */
-  ScheduledTask findClosestProducer() {
-    long lateUs = getInputsFinishUs() / 2;
-    ScheduledTask closest = producers.getFirst();
+  Processor findClosestProcessor() {
+    long lateUs = getInputsFinishUs(null) / 2;
+    ScheduledTask closest = null;
     for (ScheduledTask producer : producers) {
-      int order = Integer.compare(closest.consumers.size(), producer.consumers.size());
-      if (producer.finishUs >= lateUs
-          && (closest.finishUs < lateUs
-              || order > 0
-              || (order == 0 && producer.finishUs > closest.finishUs))) {
+      if (producer.getFragment().finishUs >= lateUs
+          && (closest == null || producer.isCloserThan(closest))) {
         closest = producer;
       }
     }
-    return closest;
+    return requireNonNull(closest).getFragment().processor;
   }
 
-  /** The task that should run first is the least. */
-  @Override
-  public int compareTo(ScheduledTask other) {
-    if (priority != other.priority) {
-      return Long.compare(other.priority, priority);
-    }
-    return sourceIndex != other.sourceIndex
-        ? Integer.compare(sourceIndex, other.sourceIndex)
-        : Integer.compare(queueIndex, other.queueIndex);
+  private boolean isCloserThan(ScheduledTask other) {
+    return consumers.size() != other.consumers.size()
+        ? consumers.size() < other.consumers.size()
+        : getFragment().finishUs > other.getFragment().finishUs;
   }
 }

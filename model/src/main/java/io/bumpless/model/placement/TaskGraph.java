@@ -33,9 +33,16 @@ final class TaskGraph {
     /** Its cost, and that of all tasks whose longest path from the seal leads through it. */
     long subtreeUs;
 
+    /** The part of its subtree that lies before any task that joins several longest paths. */
+    long branchUs;
+
+    /** Its cost, and that of the chain that follows it. */
+    long chainUs;
+
     /** The longest step on its longest path to the end of the cycle, such as its estimator. */
     Vertex anchor = this;
 
+    private int joinedPathCount;
     private @Nullable Vertex criticalProducer;
     private @Nullable Vertex criticalConsumer;
 
@@ -44,6 +51,11 @@ final class TaskGraph {
       this.index = index;
       costUs = CostModel.getStepUs(task.wcetUs());
     }
+
+    /** Returns true if it is the only consumer of its only producer. */
+    boolean continuesChain() {
+      return producers.size() == 1 && producers.getFirst().consumers.size() == 1;
+    }
   }
 
   /** In topological order. */
@@ -51,6 +63,9 @@ final class TaskGraph {
 
   /** Sources whose longest paths join early are adjacent. */
   final List<Vertex> sources = new ArrayList<>();
+
+  /** The time that nine in ten steps keep to, or a slice if that is longer. */
+  final long usualStepUs;
 
   TaskGraph(List<Mode.Task> tasks) {
     Map<String, Vertex> verticesByName = HashMap.newHashMap(tasks.size());
@@ -67,7 +82,10 @@ final class TaskGraph {
       verticesByName.put(task.name(), vertex);
     }
     vertices.reversed().forEach(TaskGraph::computeTail);
+    vertices.reversed().forEach(TaskGraph::computeSubtree);
     sortSources();
+    long[] costsUs = vertices.stream().mapToLong(vertex -> vertex.costUs).sorted().toArray();
+    usualStepUs = Math.max(CostModel.SLICE_US, costsUs[(costsUs.length - 1) * 9 / 10]);
   }
 
   long getCriticalPathUs() {
@@ -92,9 +110,20 @@ final class TaskGraph {
       }
     }
     vertex.tailUs += vertex.costUs;
+    if (vertex.criticalConsumer != null) {
+      vertex.criticalConsumer.joinedPathCount++;
+    }
+  }
+
+  private static void computeSubtree(Vertex vertex) {
     vertex.subtreeUs += vertex.costUs;
-    if (vertex.criticalProducer != null) {
-      vertex.criticalProducer.subtreeUs += vertex.subtreeUs;
+    vertex.branchUs += vertex.costUs;
+    vertex.chainUs += vertex.costUs;
+    Vertex producer = vertex.criticalProducer;
+    if (producer != null) {
+      producer.subtreeUs += vertex.subtreeUs;
+      producer.branchUs += vertex.joinedPathCount > 1 ? 0 : vertex.branchUs;
+      producer.chainUs += vertex.continuesChain() ? vertex.chainUs : 0;
     }
   }
 

@@ -173,7 +173,10 @@ final class ScheduleSimulation {
                     .thenComparingLong(run -> -run.fragment.priority()));
     if (next.isPresent() && busyWorkers.add(worker)) {
       Run run = next.get();
-      long stepUs = CostModel.getStepUs(run.fragment.steps().get(run.nextStepIndex).wcetUs());
+      long stepUs =
+          CostModel.getStepUs(
+              requireNonNull(tasks.get(run.fragment.steps().get(run.nextStepIndex).name()))
+                  .wcetUs());
       scheduleEvent(drawDurationUs(stepUs), () -> finishStep(run));
     }
   }

@@ -27,9 +27,9 @@ class RepairTest {
     Repair.Result result = planRepair(topology, mode, "w4");
 
     assertThat(result.refusals()).isEmpty();
-    assertThat(result.hostsByName()).isNotEmpty();
+    assertThat(result.tasksByName()).isNotEmpty();
     for (Mode.Task task : mode.tasks()) {
-      assertThat(result.hostsByName().getOrDefault(task.name(), task.hosts()))
+      assertThat(result.tasksByName().getOrDefault(task.name(), task).hosts())
           .isEqualTo(task.hosts().stream().map(host -> host.equals("w4") ? "w13" : host).toList());
     }
   }
@@ -41,7 +41,7 @@ class RepairTest {
 
     Repair.Result result = planRepair(topology, mode, "w2");
 
-    assertThat(result.hostsByName()).isEmpty();
+    assertThat(result.tasksByName()).isEmpty();
     assertThat(result.refusals())
         .singleElement()
         .asString()
@@ -55,7 +55,7 @@ class RepairTest {
 
     Repair.Result result = planRepair(topology, mode, "w2");
 
-    assertThat(result.hostsByName()).hasSize(120);
+    assertThat(result.tasksByName()).hasSize(120);
     assertThat(result.refusals()).hasSize(1);
   }
 
@@ -71,13 +71,13 @@ class RepairTest {
             Repair.planMoves(
                     new Repair.Request(
                         placement, createMode(degraded), null, Set.of("degraded"), false))
-                .hostsByName())
+                .tasksByName())
         .hasSize(1);
     assertThat(
             Repair.planMoves(
                     new Repair.Request(
                         placement, createMode(degraded), pending, Set.of("degraded"), false))
-                .hostsByName())
+                .tasksByName())
         .isEmpty();
   }
 
@@ -85,15 +85,15 @@ class RepairTest {
   void refillsAWorkerThatReturnsAndThenMovesNothing() {
     Topology topology = createTopology(6, 0);
     Mode balanced = Placement.planInitialNetwork(topology, createGrid(8, 5)).mode();
-    Mode repaired = balanced.withHosts(planRepair(topology, balanced, "w2").hostsByName());
+    Mode repaired = balanced.withSchedulesOf(planRepair(topology, balanced, "w2").tasksByName());
 
-    Mode rebalanced = repaired.withHosts(planRepair(topology, repaired).hostsByName());
+    Mode rebalanced = repaired.withSchedulesOf(planRepair(topology, repaired).tasksByName());
 
     assertThat(repaired.computeLoadsUs()).doesNotContainKey("w2");
     assertThat(rebalanced.computeLoadsUs()).isEqualTo(balanced.computeLoadsUs());
     assertThat(rebalanced.splitIntoRegions())
         .allMatch(region -> partitionRegion(region).size() == 1);
-    assertThat(planRepair(topology, rebalanced).hostsByName()).isEmpty();
+    assertThat(planRepair(topology, rebalanced).tasksByName()).isEmpty();
   }
 
   @Test
@@ -101,7 +101,7 @@ class RepairTest {
     Topology topology = createTopology(15, 5_000);
     Mode mode = Placement.planInitialNetwork(topology, createGrid(1, 500)).mode();
 
-    assertThat(planRepair(topology, mode).hostsByName()).isEmpty();
+    assertThat(planRepair(topology, mode).tasksByName()).isEmpty();
   }
 
   private static Repair.Result planRepair(Topology topology, Mode mode, String... lostWorkers) {

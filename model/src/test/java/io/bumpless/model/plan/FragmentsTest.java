@@ -16,24 +16,24 @@ import org.junit.jupiter.api.Test;
 class FragmentsTest {
 
   @Test
-  void mergesARegionOnOneHostSet() {
+  void mergesStepsWithEqualHostsAndPlannedFinishes() {
     List<Step> steps =
         List.of(
             new Step("relay", List.of("filter"), List.of("b", "a"), 9_000),
-            new Step("filter", List.of("substation"), List.of("a", "b"), 5));
+            new Step("filter", List.of("substation"), List.of("a", "b"), 9_000));
 
     assertThat(listNames(steps)).containsExactly(List.of("filter", "relay"));
   }
 
   @Test
-  void sendsAnOutputBeforeLongStepsThatDoNotContributeToIt() {
-    assertThat(listNames(createFanOut(5_000)))
-        .containsExactly(List.of("estimator"), List.of("local"), List.of("remote"));
+  void ordersFragmentsByTheirPlannedFinishes() {
+    assertThat(listNames(createFanOut(1_000, 3_000, 2_000)))
+        .containsExactly(List.of("estimator"), List.of("remote"), List.of("local"));
   }
 
   @Test
-  void mergesStepsThatAreShorterThanAHop() {
-    assertThat(listNames(createFanOut(5)))
+  void postponesAStepThatIsPlannedBeforeItsInput() {
+    assertThat(listNames(createFanOut(3_000, 1_000, 3_000)))
         .containsExactly(List.of("estimator", "local"), List.of("remote"));
   }
 
@@ -82,11 +82,12 @@ class FragmentsTest {
     return steps;
   }
 
-  private static List<Step> createFanOut(long wcetUs) {
+  private static List<Step> createFanOut(
+      long estimatorFinishUs, long localFinishUs, long remoteFinishUs) {
     return List.of(
-        new Step("estimator", List.of("substation"), List.of("a"), wcetUs),
-        new Step("local", List.of("estimator"), List.of("a"), wcetUs),
-        new Step("remote", List.of("estimator"), List.of("b"), wcetUs));
+        new Step("estimator", List.of("substation"), List.of("a"), estimatorFinishUs),
+        new Step("local", List.of("estimator"), List.of("a"), localFinishUs),
+        new Step("remote", List.of("estimator"), List.of("b"), remoteFinishUs));
   }
 
   private static List<List<String>> listNames(List<Step> steps) {
