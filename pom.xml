@@ -23,6 +23,7 @@
     <module>manager</module>
     <module>client</module>
     <module>pmu</module>
+    <module>bridge</module>
     <module>node</module>
     <module>simulator</module>
     <module>rig</module>

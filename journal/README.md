@@ -30,6 +30,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Determinism by construction, stack overflows and leaks](component-determinism.md)
 - [The state estimator](grid-components.md)
 - [The IEEE C37.118 adapter](pmu-adapter.md)
+- [The bridge to field equipment](bridge.md)
 
 ## Managers and changes
 

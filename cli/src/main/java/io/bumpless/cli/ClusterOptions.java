@@ -1,6 +1,12 @@
 package io.bumpless.cli;
 
 import io.bumpless.cli.deployment.HostBundles;
+import io.bumpless.client.substation.SubstationClient;
+import io.bumpless.client.substation.SubstationListener;
+import io.bumpless.client.substation.SubstationOptions;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
+import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
@@ -53,5 +59,20 @@ public final class ClusterOptions {
       System.err.println("warning: cannot update the directories in hosts/: " + e);
     }
     return opened;
+  }
+
+  /** Starts a client that asks all gateways for locations, and follows the cluster file. */
+  public SubstationClient connectSubstationClient(
+      String credentialName, Timing timing, SubstationListener listener) throws IOException {
+    ClusterDirectory directory = openDirectory();
+    Cluster cluster = directory.readCluster();
+    SubstationClient client =
+        SubstationClient.connect(
+            cluster,
+            directory.readCredential(credentialName),
+            new SubstationOptions(cluster.getTopology().getNames(NodeRole.GATEWAY), timing),
+            listener);
+    client.followClusterFile(directory.getClusterFile());
+    return client;
   }
 }

@@ -2,6 +2,7 @@ package io.bumpless.cli;
 
 import io.bumpless.cli.backup.BackupCommand;
 import io.bumpless.cli.backup.RestoreCommand;
+import io.bumpless.cli.bridge.BridgeCommand;
 import io.bumpless.cli.cluster.ClusterCommand;
 import io.bumpless.cli.cluster.NodeCommand;
 import io.bumpless.cli.credential.CredentialCommand;
@@ -65,6 +66,7 @@ public final class Main {
           CredentialCommand.class,
           DoctorCommand.class,
           PmuCommand.class,
+          BridgeCommand.class,
           RigCommand.class,
           CommandLine.HelpCommand.class);
 

@@ -40,6 +40,7 @@ class ArchitectureTest {
     "manager, model protocol runtime",
     "client, model protocol runtime",
     "node, model protocol runtime engine gateway worker manager",
+    "bridge, model protocol runtime client",
     "pmu, model protocol runtime client",
     "rig, model protocol runtime sdk engine client pmu node"
   })

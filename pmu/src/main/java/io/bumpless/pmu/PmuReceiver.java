@@ -3,13 +3,16 @@ package io.bumpless.pmu;
 import io.bumpless.pmu.frame.DataFrame;
 import io.bumpless.pmu.frame.Frames;
 import io.bumpless.pmu.frame.StreamDecoder;
+import io.bumpless.runtime.cluster.AddressCache;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +59,7 @@ public final class PmuReceiver {
           source.protocol == Protocol.TCP
               ? new PmuSocket.Tcp(new Socket())
               : new PmuSocket.Udp(new DatagramSocket())) {
-        socket.connect(new InetSocketAddress(source.host, source.port));
+        socket.connect(new InetSocketAddress(lookUpHost(), source.port));
         runSession(socket);
       } catch (IOException e) {
         if (Long.bitCount(++consecutiveFailureCount) == 1) {
@@ -76,6 +79,15 @@ public final class PmuReceiver {
   /** Returns the totals over all connections. Any thread may call it. */
   public StreamDecoder.Counts getCounts() {
     return decoder.getCounts();
+  }
+
+  /** Returns the last known address while DNS is down. */
+  private InetAddress lookUpHost() throws IOException, InterruptedException {
+    try {
+      return AddressCache.getShared().lookUpHost(source.host).get().getFirst();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot resolve " + source.host, e);
+    }
   }
 
   private void runSession(PmuSocket socket) throws IOException, InterruptedException {

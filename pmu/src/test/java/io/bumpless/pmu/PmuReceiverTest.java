@@ -50,6 +50,18 @@ class PmuReceiverTest {
   }
 
   @Test
+  void replacesAConnectionThatStaysSilent() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, LOOPBACK)) {
+      startReceiver(PmuReceiver.Protocol.TCP, server.getLocalPort());
+      try (Socket silent = server.accept();
+          Socket next = server.accept()) {
+        assertThat(next.getPort()).isNotEqualTo(silent.getPort());
+        assertThat(next.getInputStream().readNBytes(REQUEST_BYTES)).hasSize(REQUEST_BYTES);
+      }
+    }
+  }
+
+  @Test
   void repeatsLostUdpRequest() throws Exception {
     try (DatagramSocket server = new DatagramSocket(0, LOOPBACK)) {
       startReceiver(PmuReceiver.Protocol.UDP, server.getLocalPort());

@@ -6,9 +6,6 @@ import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.client.substation.SensorInput;
 import io.bumpless.client.substation.SubstationClient;
-import io.bumpless.client.substation.SubstationListener;
-import io.bumpless.client.substation.SubstationOptions;
-import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.validation.NetworkLimits;
 import io.bumpless.pmu.ChannelFile;
@@ -16,8 +13,6 @@ import io.bumpless.pmu.FramePayload;
 import io.bumpless.pmu.PmuReceiver;
 import io.bumpless.pmu.TickSampler;
 import io.bumpless.pmu.frame.DataFrame;
-import io.bumpless.runtime.cluster.Cluster;
-import io.bumpless.runtime.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -116,9 +111,10 @@ final class PmuForwardCommand implements Callable<Integer> {
             clusterOptions.openDirectory().getDataDirectory(substation).resolve("channels.json"));
     TickSampler sampler = new TickSampler(substation, timing, delayTicks);
     ForwardingMonitor monitor = new ForwardingMonitor(timing, delayTicks);
-    try (SubstationClient client = connectClient(timing, monitor);
+    try (SubstationClient client =
+            clusterOptions.connectSubstationClient(
+                Objects.requireNonNullElse(credentialName, substation), timing, monitor);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-      client.followClusterFile(clusterOptions.openDirectory().getClusterFile());
       PmuReceiver receiver =
           new PmuReceiver(
               new PmuReceiver.Source(protocol, host, port, idCode),
@@ -161,17 +157,6 @@ final class PmuForwardCommand implements Callable<Integer> {
       output.printProgress("Wrote the device's channels to " + file + ".");
     }
     return new FramePayload(ChannelFile.readLayout(file));
-  }
-
-  private SubstationClient connectClient(Timing timing, SubstationListener listener)
-      throws IOException {
-    ClusterDirectory directory = clusterOptions.openDirectory();
-    Cluster cluster = directory.readCluster();
-    return SubstationClient.connect(
-        cluster,
-        directory.readCredential(Objects.requireNonNullElse(credentialName, substation)),
-        new SubstationOptions(cluster.getTopology().getNames(NodeRole.GATEWAY), timing),
-        listener);
   }
 
   private void printReport(ForwardingMonitor.Report report) {

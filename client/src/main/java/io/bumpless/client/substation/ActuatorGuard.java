@@ -49,6 +49,10 @@ final class ActuatorGuard {
     }
   }
 
+  void reportSeal(long tick, SealedInput input, long deadlineUs) {
+    listener.handleSeal(substation, tick, input, deadlineUs);
+  }
+
   void reportLateCommand(Command command) {
     listener.handleWithheldCommand(command, WithholdReason.LATE);
   }

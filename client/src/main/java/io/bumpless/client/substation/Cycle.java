@@ -104,6 +104,7 @@ final class Cycle {
       sealedDigest = record.inputDigest();
       sealedHash = record.inputHash();
       payload = null;
+      substation.guard.reportSeal(tick, getSealedInput(), deadlineUs);
     }
     if (!isSealed(record.inputDigest(), record.inputHash()) || hasDifferentCommand(record)) {
       conflictCount++;
@@ -177,6 +178,13 @@ final class Cycle {
 
   private boolean isSealed(long digest, long hash) {
     return digest == sealedDigest && !InputHasher.areDifferent(hash, sealedHash);
+  }
+
+  private SealedInput getSealedInput() {
+    if (sealedDigest == CycleRecord.NO_INPUT) {
+      return SealedInput.NONE;
+    }
+    return isAccepted() ? SealedInput.OWN : SealedInput.OTHER;
   }
 
   private InputAnswer getAnswer() {

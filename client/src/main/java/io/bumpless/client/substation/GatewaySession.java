@@ -6,6 +6,7 @@ import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,7 @@ final class GatewaySession {
   private final Map<Integer, SubstationRequest.Binding> bindingsByHandle = new TreeMap<>();
   private final BatchBuffer inputs = new BatchBuffer();
   private final IntArrayList lateHandles = new IntArrayList();
+  private final List<SubstationRequest.Alarm> alarms = new ArrayList<>();
 
   private long generation = 1;
   private boolean isAttachDue = true;
@@ -97,6 +99,10 @@ final class GatewaySession {
     }
   }
 
+  void addAlarm(SubstationRequest.Alarm alarm) {
+    alarms.add(alarm);
+  }
+
   /** Sends a further heartbeat at the end of a turn, at most one in each interval. */
   void requestStatus() {
     isStatusRequestDue = true;
@@ -130,6 +136,11 @@ final class GatewaySession {
     if (!lateHandles.isEmpty()) {
       sendRequest(new SubstationRequest.ReportLate(sessionId, lateHandles.toIntArray()));
       lateHandles.clear();
+    }
+    if (!alarms.isEmpty()) {
+      RequestParts.splitList(alarms, SubstationRequest.Alarm::description)
+          .forEach(part -> sendRequest(new SubstationRequest.ReportAlarms(sessionId, part)));
+      alarms.clear();
     }
     if (isStatusRequestDue && environment.clock().getMonotonicNs() >= nextStatusRequestNs) {
       isStatusRequestDue = false;

@@ -125,6 +125,7 @@ final class RouteTable {
   /** Call it once a second. */
   void sendHeartbeats() {
     substations.values().forEach(Substation::startNextSecond);
+    substations.values().forEach(Substation::repeatAlarm);
     sessions.values().forEach(GatewaySession::sendHeartbeat);
   }
 

@@ -41,6 +41,9 @@ final class Substation {
   /** The version of the locations that {@link #route} comes from. */
   long locationVersion;
 
+  /** What operators are shown about it; empty if nothing. */
+  String alarm = "";
+
   private long unreportedLateCount;
 
   /** The reports that were sent in this second. */
@@ -74,6 +77,13 @@ final class Substation {
         sentReportCount++;
         addLateCycle(route);
       }
+    }
+  }
+
+  void repeatAlarm() {
+    if (!alarm.isEmpty() && route != null) {
+      var report = new SubstationRequest.Alarm(route.binding().handle(), alarm);
+      route.group().sessions().forEach(session -> session.addAlarm(report));
     }
   }
 

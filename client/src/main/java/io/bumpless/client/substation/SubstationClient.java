@@ -99,6 +99,11 @@ public final class SubstationClient implements AutoCloseable {
         });
   }
 
+  /** See {@link SubstationRole#setAlarm}. */
+  public void setAlarm(String substation, String description) {
+    executeOnLoop(() -> role.setAlarm(substation, description));
+  }
+
   /** See {@link SubstationRole#getOutstandingCount}. */
   public CompletableFuture<Integer> getOutstandingCount() {
     return startRequest(count -> count.complete(role.getOutstandingCount()));

@@ -28,6 +28,15 @@ public interface SubstationListener {
    */
   default void handleWithheldCommand(Command command, WithholdReason reason) {}
 
+  /**
+   * Reports whose input a tick has, once and before the tick's command, also if this client sent
+   * none. Ticks can be out of order, or missing after an outage. Redundant clients whose payloads
+   * differ can so agree on which of them executes a command.
+   *
+   * @param deadlineUs the time from the start of the tick until its command is late
+   */
+  default void handleSeal(String substation, long tick, SealedInput input, long deadlineUs) {}
+
   /** Reports the status of a sent cycle, exactly once, at its deadline at the latest. */
   default void handleStatus(String substation, long tick, CycleStatus status) {}
 

@@ -1,5 +1,6 @@
 package io.bumpless.client.substation;
 
+import io.bumpless.protocol.AlarmText;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.substation.BatchBuffer;
@@ -95,6 +96,14 @@ public final class SubstationRole implements Role {
           "substation=%s already has a different input for tick=%d"
               .formatted(input.substation(), input.tick()));
     }
+  }
+
+  /**
+   * Shows {@code description} as a problem of {@code substation} in the cluster's status, from the
+   * next heartbeat on and for as long as this client runs. An empty one ends that.
+   */
+  public void setAlarm(String substation, String description) {
+    routes.getSubstation(substation).alarm = AlarmText.normalizeDescription(description);
   }
 
   /** Returns the count of sent cycles whose final result has not been reported. */

@@ -159,9 +159,14 @@ public final class Entry {
     return isPresent() ? getEnum(defaultValue.getDeclaringClass()) : defaultValue;
   }
 
+  /** Returns false once a getter has rejected the value, and so returned a placeholder. */
+  public boolean isWellFormed() {
+    return !document.isMalformed(getPosition());
+  }
+
   /** Adds an error that a later check found, unless that check saw only a placeholder. */
   void addErrorIfWellFormed(String cause) {
-    if (!document.isMalformed(getPosition())) {
+    if (isWellFormed()) {
       addError(cause);
     }
   }
@@ -170,7 +175,8 @@ public final class Entry {
     return syntax.line() + ":" + getLocation();
   }
 
-  private <T> T getChoice(List<T> choices) {
+  /** Returns the choice whose text is the value, in any letter case. */
+  public <T> T getChoice(List<T> choices) {
     List<String> names =
         choices.stream().map(choice -> choice.toString().toLowerCase(Locale.ROOT)).toList();
     int index =

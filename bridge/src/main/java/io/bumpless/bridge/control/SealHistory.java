@@ -1,0 +1,81 @@
+package io.bumpless.bridge.control;
+
+import io.bumpless.client.substation.SealedInput;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.substation.TickRanges;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * Whose inputs one station's recent ticks have. The gateways seal at most one input for a tick, so
+ * this elects the bridge that may execute the tick's command, whatever the links and clocks do.
+ */
+final class SealHistory {
+  /** A standby starts after one to two times this without another bridge's input. */
+  private static final long MIN_TAKEOVER_US = 100_000;
+
+  private static final int MIN_TAKEOVER_TICKS = 2;
+  private static final long RETENTION_US = 3_600_000_000L;
+
+  private final Timing timing;
+  private final RandomGenerator random;
+
+  /** The ticks that are known to have no other bridge's input. */
+  private final TickRanges exclusiveTicks = new TickRanges();
+
+  /** The Unix time at which the command of each own tick is late. */
+  private final NavigableMap<Long, Long> ownDeadlinesUs = new TreeMap<>();
+
+  private long newestTick = -1;
+  private long takeoverTick = Long.MAX_VALUE;
+  private long deadlineUs;
+
+  SealHistory(Timing timing, RandomGenerator random) {
+    this.timing = timing;
+    this.random = random;
+  }
+
+  void recordSeal(long tick, SealedInput input, long tickDeadlineUs) {
+    if (newestTick < 0 || input == SealedInput.OTHER) {
+      // Two bridges that start together both stop. Different delays then let one of them win.
+      long delayTicks = Math.max(MIN_TAKEOVER_TICKS, timing.countTicks(MIN_TAKEOVER_US));
+      takeoverTick = Math.max(newestTick, tick) + random.nextLong(delayTicks, 2 * delayTicks + 1);
+      exclusiveTicks.removeRange(0, Math.max(1, tick - timing.countTicks(RETENTION_US)));
+    }
+    if (input != SealedInput.OTHER) {
+      exclusiveTicks.addRange(tick, tick + 1);
+    }
+    if (input == SealedInput.OWN) {
+      ownDeadlinesUs.put(tick, timing.getStartUs(tick) + tickDeadlineUs);
+      ownDeadlinesUs.headMap(tick - timing.countTicks(tickDeadlineUs)).clear();
+    }
+    if (tick > newestTick) {
+      newestTick = tick;
+      deadlineUs = tickDeadlineUs;
+    }
+  }
+
+  /** Returns true if no other bridge seems to send inputs, so that this one should. */
+  boolean isVacant() {
+    return newestTick >= takeoverTick;
+  }
+
+  long getNewestTick() {
+    return newestTick;
+  }
+
+  long getDeadlineUs() {
+    return deadlineUs;
+  }
+
+  /** Returns until when this bridge may execute the command of {@code tick}; never, if not own. */
+  long getAuthorizationEndUs(long tick) {
+    return ownDeadlinesUs.getOrDefault(tick, Long.MIN_VALUE);
+  }
+
+  /** Returns true if no other bridge can have executed a command of these ticks, inclusive. */
+  boolean isExclusive(long firstTick, long lastTick) {
+    return exclusiveTicks.findMissingTick(firstTick) > lastTick;
+  }
+}

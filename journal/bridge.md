@@ -1,0 +1,44 @@
+# The bridge to field equipment
+
+A model that played a protection engineer wrote its own Modbus bridge. After one trip, two redundant copies each wrote the coil 95 times in 5 s.
+
+## Which bridge writes
+
+| option | consequence |
+| --- | --- |
+| Both write, on a change | Two writes; with select-before-operate, each can refuse the other |
+| Heartbeats between the bridges | A partition between them gives two writers, or none |
+| A lease from the managers | A trip would depend on the managers, which are not on the path of a cycle, and on clocks |
+| A lock register in the device | Neither protocol has compare-and-set |
+| Both always send inputs, and the sealed one writes | No takeover time, but every tick has two competing values, and half of all cycles count as refused |
+| One sends, and the other starts when ticks are empty; the sealed one writes (chosen) | The agreement that exists anyway elects a writer for each tick. A takeover costs a few ticks of inputs |
+
+No protocol can make the write and the record of it atomic, so the breaker's feedback is that record. Waiting for it at every takeover would delay each trip that follows a crash by 2 s.
+But a bridge can only have written for a tick that has its input. So the successor waits only if such a tick, or an unknown one, lies after the change of the command.
+
+A first rule for who sends was "the owner of the newest sealed tick". With two ticks in flight, two bridges can then alternate forever, and neither ever sees a hold-off without the other.
+That was found on paper. Now both stop when they see the other's input, and start again after a random delay.
+
+## What counts as a change
+
+The first command after a start has no predecessor. Writing it closes a breaker that field staff have opened; not writing it loses a trip that was raised during a restart.
+A change that is a minute old because a link was down poses the same question. So one key, `catch_up`, decides both, and the default operates nothing and raises an alarm.
+
+## Libraries
+
+Both libraries' codecs run on Netty 4.2, without their own dependencies. Their clients are not used, because they queue a request and reconnect by themselves, so a write could leave after its deadline.
+
+Reading the source of NeoSCADA 0.4.0, its only release in Maven Central, showed that no more than its framing is safe:
+
+| class | defect |
+| --- | --- |
+| `SingleCommand`, `DoubleCommand` | The select flag is 0x100 in a byte, so a select is sent as an execute |
+| `CauseOfTransmission` | The negative flag is 0x100 too, so a refusal of most causes reads as a confirmation |
+| `AckBuffer` | Sequence numbers wrap at 32,767 instead of 32,768 |
+
+So the link layer and the ASDUs are the project's own, and the tests have Wireshark's dissector decode every type of both directions.
+
+## What failed
+
+The first version closed the connection unless a Modbus response repeated the written value, as the specification says it does. pymodbus reads the coil back, and the example's trip coil resets itself.
+The write counted as unanswered, and with a stuck breaker it was repeated every 1.2 s. Now only the address must match, and an unanswered write is repeated once.
