@@ -49,5 +49,11 @@
       <version>0.46.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.ojalgo</groupId>
+      <artifactId>ojalgo</artifactId>
+      <version>56.0.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -27,6 +27,7 @@ time; the [manual](../README.md#documentation) describes today's.
 ## Components
 
 - [A deterministic execution budget that numeric code can afford](execution-budget.md)
+- [Semantics have versions](semantics-versions.md)
 - [Determinism by construction, stack overflows and leaks](component-determinism.md)
 - [The state estimator](grid-components.md)
 - [The IEEE C37.118 adapter](pmu-adapter.md)
@@ -374,7 +375,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 273: an under-voltage timer survived one missing tick too many](bug-273-missing-phasor-gap.md)
 - [Bug 274: deferred late reports exceeded the gateways' rate limit](bug-274-late-reports-exceed-rate-limit.md)
 - [Bug 275: the first use of a class whose initializer fails differed from later ones](bug-275-failed-class-initializer.md)
-- [Bug 276: a stack overflow in a class initializer is not repeated (open)](bug-276-stack-overflow-in-class-initializer.md)
+- [Bug 276: a stack overflow in a class initializer is not repeated](bug-276-stack-overflow-in-class-initializer.md)
 - [Bug 277: `Parameters.getEnum` did not match names](bug-277-enum-parameter-by-name.md)
 - [Bug 278: the MATPOWER reader ignored `eval`](bug-278-matpower-eval.md)
 - [Bug 279: a gateway that reaches no worker blocks every move](bug-279-isolated-gateway-blocks-moves.md)

@@ -5,7 +5,8 @@ steps.
 
 **Cause.** An identity hash counts the earlier allocations of its class in the step.
 
-**Open.** An earlier release delivered results that depend on this formula, and an upgrade replays them, so the formula must stay. A pooled object also keeps the hash from the step that allocated it.
+**Fix.** From [semantics version 1](semantics-versions.md) on, a `HashMap` or `HashSet` iterates in insertion order, so its order depends on no hash. The formula stays, because the attempts below found no better one.
+The value of such a hash, and the order of a `ConcurrentHashMap` or `Hashtable` with such keys, still depend on the allocation, as the manual says.
 
 **Failed attempts.** Counting objects for each chain of constructor and factory calls cured all but growing pools. It was undone, because a model that tested it found two
 worse bugs: the upgrade moved 96 delivered increments to another record, and steps that allocate small objects took 2 to 9 times as long.
@@ -19,4 +20,4 @@ activation took twice their admitted time (16 late cycles), and that a component
 No formula can serve both: the pinned one makes a step's hashes depend on whether it allocates the scratch object, and a replica cannot know whether the delivering one did.
 A lazy static constant with a factory method now has its own count (bug 260).
 
-**Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOtherHash` and `growthOfAScratchPoolChangesNoHash` are expected to fail. `identityHashesEqualThoseOfTheLastRelease` pins the formula.
+**Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOrder` and `growthOfAScratchPoolChangesNoOrder`. They compared hashes before, and now compare the order of a set. `identityHashesEqualThoseOfTheLastRelease` pins the formula.

@@ -9,9 +9,9 @@ created, up to 65,536 of them, so that earlier steps do not matter either.
 
 A constant identity hash was rejected, because it makes the JVM's own tables linear. A generated `compareTo` would cover only records. Patching the JDK would not reach a run from source.
 
-**Still open:** keys that outlive a step but were not there at `create`, as in a `DerivedCache`, are numbered by their first collision. The JVM's counter also wraps after 2^31 objects, and is not atomic.
+**Second fix.** From [semantics version 1](semantics-versions.md) on, hash collections iterate in insertion order. The first fix had left this open: keys that outlive a step but were not there at `create`, as in a `DerivedCache`, are numbered by their first collision. The JVM's counter also wraps after 2^31 objects, and is not atomic.
 Numbering a cached value when it is derived would not cure it: a warm replica has numbered it before all keys of the step, and a cold one after those that have already collided. The JVM cannot number an object again.
 
 **Cost.** An experimental JVM option, and one traversal of a component's fields when it is created.
 
-**Test.** `HashOrderTest` and `DeterminismTest.keysWithEqualHashCodesHaveOneOrderAfterARestart`. `cachedKeysWithEqualHashCodesHaveOneOrderAfterARestart` is expected to fail.
+**Test.** `HashOrderTest` and `DeterminismTest.keysWithEqualHashCodesHaveOneOrderAfterARestart`.

@@ -12,8 +12,9 @@ by a `toString` or `compareTo` that the JDK calls; and to an array that only the
 
 **Wrong guess.** Commons Math prints vectors with a static `DecimalFormat`. A test with four threads passed without any fix, because that class locks its digits, so the fix for it was dropped.
 
-**Still open:** if `create` makes the JDK call such a method, and the method modifies a static object, it can run at the same time as another thread's use of that object.
+**Second fix.** If `create` made the JDK call such a method, it could still run beside another thread's use of the object. Each component now gets its own classes if such a method has a known write,
+and `create` reads any mutable object from a static field. Both conditions are rare, and `hashCode` still does not count.
 
 **Cost.** More types get their own copy of their classes. A refused call in such an enum now refuses the JAR at admission.
 
-**Test.** `StaticScratchTest`; `findsSetupScratchInAToStringThatTheJdkCalls` is expected to fail.
+**Test.** `StaticScratchTest`.

@@ -1,6 +1,7 @@
 package io.bumpless.engine;
 
 import io.bumpless.engine.binding.BoundComponent;
+import io.bumpless.engine.binding.ComponentSource;
 import io.bumpless.engine.binding.Failures;
 import io.bumpless.engine.binding.StepContext;
 import io.bumpless.engine.binding.TableOrigin;
@@ -13,6 +14,7 @@ import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.SemanticsVersion;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
@@ -23,7 +25,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class Instance {
   private static final Timing DEFAULT_TIMING = new Timing(20, 0, 0);
 
-  private final Function<ClassScope, ComponentType> typeFactory;
+  private final ComponentSource source;
   private final ClassScope scope;
-  private final Timing timing;
-  private final ComponentDefinition definition;
   private final BoundComponent component;
   private final ComponentProfile profile;
   private final long definitionHash;
@@ -62,9 +61,11 @@ public final class Instance {
   public Instance(
       ComponentCode code, ComponentDefinition definition, Timing timing, ClassScope scope) {
     this(
-        objectScope -> code.createAdmittedType(definition.type(), objectScope),
-        definition,
-        timing,
+        new ComponentSource(
+            objectScope -> code.createAdmittedType(definition, objectScope),
+            definition,
+            timing,
+            code.hasCacheAllowance(definition)),
         scope);
   }
 
@@ -78,9 +79,11 @@ public final class Instance {
 
   private Instance(ComponentCode code, ComponentDefinition definition, ClassScope scope) {
     this(
-        objectScope -> code.createType(definition.type(), objectScope),
-        definition,
-        DEFAULT_TIMING,
+        new ComponentSource(
+            objectScope -> code.createType(definition, objectScope),
+            definition,
+            DEFAULT_TIMING,
+            code.hasCacheAllowance(definition)),
         scope);
   }
 
@@ -90,35 +93,30 @@ public final class Instance {
     return new Instance(code, definition, ClassScope.THREAD);
   }
 
-  private Instance(
-      Function<ClassScope, ComponentType> typeFactory,
-      ComponentDefinition definition,
-      Timing timing,
-      ClassScope scope) {
-    this.typeFactory = typeFactory;
+  private Instance(ComponentSource source, ClassScope scope) {
+    this.source = source;
     this.scope = scope;
-    this.timing = timing;
-    this.definition = definition;
-    component = BoundComponent.create(typeFactory, scope, definition, timing);
+    component = BoundComponent.create(source, scope);
     component.enableLog();
     component.prepareSpareObjects();
     checkGrowableTables(component.getLayout());
     profile = component.createProfile();
-    definitionHash = computeHash(definition);
+    definitionHash = computeHash(source.definition());
   }
 
   /** Returns an instance of an ordinary class, for tests: its code has no execution budget. */
   public static Instance createUninstrumented(ComponentType type, ComponentDefinition definition) {
-    return new Instance(_ -> type, definition, DEFAULT_TIMING, ClassScope.PRIVATE);
+    return new Instance(
+        new ComponentSource(_ -> type, definition, DEFAULT_TIMING, false), ClassScope.PRIVATE);
   }
 
   /** Returns another instance of this definition, as a restarted replica would load it. */
   public Instance createSibling() {
-    return new Instance(typeFactory, definition, timing, scope);
+    return new Instance(source, scope);
   }
 
   public ComponentDefinition getDefinition() {
-    return definition;
+    return source.definition();
   }
 
   public ComponentProfile getProfile() {
@@ -270,8 +268,7 @@ public final class Instance {
   /** Returns another component object of this definition, for another thread or a fork. */
   BoundComponent createComponent(ClassScope componentScope) {
     boolean keepsScope = scope == ClassScope.PRIVATE || scope == ClassScope.BACKGROUND;
-    return BoundComponent.create(
-        typeFactory, keepsScope ? scope : componentScope, definition, timing);
+    return BoundComponent.create(source, keepsScope ? scope : componentScope);
   }
 
   StateLayout getLayout() {
@@ -338,7 +335,11 @@ public final class Instance {
             definition.params(),
             definition.onFailedInput(),
             definition.stepWhenAbsent());
-    byte[] text = fields.toString().getBytes(StandardCharsets.UTF_8);
+    // Stored states have the hashes of definitions without a semantics version.
+    int version = definition.semanticsVersion();
+    byte[] text =
+        (fields + (version == SemanticsVersion.INITIAL ? "" : " " + version))
+            .getBytes(StandardCharsets.UTF_8);
     return UUID.nameUUIDFromBytes(text).getLeastSignificantBits();
   }
 }

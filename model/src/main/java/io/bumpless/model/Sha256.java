@@ -10,8 +10,12 @@ public final class Sha256 {
 
   /** Returns the SHA-256 of {@code content} in lowercase hexadecimal. */
   public static String computeHex(byte[] content) {
+    return HexFormat.of().formatHex(createDigest().digest(content));
+  }
+
+  public static MessageDigest createDigest() {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK provides SHA-256", e);
     }

@@ -1,5 +1,7 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.model.SemanticsVersion;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -33,16 +35,17 @@ public class BudgetBenchmark {
 
   @Setup
   public void loadKernel() throws ReflectiveOperationException {
+    String className = Kernels.class.getName() + "$" + kernelName;
     ClassLoader loader =
         isInstrumented
-            ? new InstrumentingClassLoader(CodeArchive.openClassPath())
+            ? new InstrumentingClassLoader(
+                new InstrumentedCode(
+                    CodeArchive.openClassPath(),
+                    List.of(className.replace('.', '/')),
+                    SemanticsVersion.CURRENT))
             : Kernels.class.getClassLoader();
     kernel =
-        loader
-            .loadClass(Kernels.class.getName() + "$" + kernelName)
-            .asSubclass(DoubleSupplier.class)
-            .getConstructor()
-            .newInstance();
+        loader.loadClass(className).asSubclass(DoubleSupplier.class).getConstructor().newInstance();
   }
 
   @Benchmark

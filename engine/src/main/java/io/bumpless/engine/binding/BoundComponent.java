@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.engine.loader.CorruptClassesError;
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.LargeStack;
 import io.bumpless.engine.loader.PooledClasses;
 import io.bumpless.engine.loader.RetainedMemory;
+import io.bumpless.engine.loader.SemanticsChange;
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.ComponentDefinition;
@@ -24,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class BoundComponent {
   private static final StateLayout NO_STATE = new StateLayout("", List.of());
 
+  private final ComponentSource source;
   private final ComponentDefinition definition;
   private final Timing timing;
   private final ClassScope scope;
@@ -47,6 +50,7 @@ public final class BoundComponent {
   private final int sameTickInputCount;
   private final boolean stepsWhenAbsent;
   private final boolean failsWithInput;
+  private final boolean hasCacheAllowance;
   private final long wcetUs;
 
   private ComponentType type;
@@ -66,22 +70,17 @@ public final class BoundComponent {
    *
    * @throws ComponentException if the type is unknown or refuses the definition
    */
-  public static BoundComponent create(
-      Function<ClassScope, ComponentType> typeFactory,
-      ClassScope scope,
-      ComponentDefinition definition,
-      Timing timing) {
+  public static BoundComponent create(ComponentSource source, ClassScope scope) {
     return LargeStack.callOrRepeat(
-        () -> new BoundComponent(typeFactory, scope, definition, timing));
+        () -> new BoundComponent(source, scope, () -> source.typeFactory().apply(scope)));
   }
 
   private BoundComponent(
-      Function<ClassScope, ComponentType> typeFactory,
-      ClassScope scope,
-      ComponentDefinition definition,
-      Timing timing) {
-    this.definition = definition;
-    this.timing = timing;
+      ComponentSource source, ClassScope scope, Supplier<ComponentType> typeSupplier) {
+    this.source = source;
+    definition = source.definition();
+    timing = source.timing();
+    hasCacheAllowance = source.hasCacheAllowance();
     this.scope = scope;
     seed =
         UUID.nameUUIDFromBytes(definition.name().getBytes(StandardCharsets.UTF_8))
@@ -92,18 +91,19 @@ public final class BoundComponent {
     wcetUs = definition.wcetUs();
     declarations = new Declarations(this, definition);
     inputCount = declarations.getInputNames().size();
-    ComponentType ownType = callWithSetupBudget("", () -> typeFactory.apply(scope));
+    ComponentType ownType = callWithSetupBudget("", null, typeSupplier);
     type = ownType;
     pooledClasses = PooledClasses.findClasses(ownType);
-    component = callWithSetupBudget("", () -> ownType.create(declarations));
-    layout = callWithSetupBudget("", declarations::finish);
+    component = callWithSetupBudget("", ownType, () -> ownType.create(declarations));
+    layout = callWithSetupBudget("", ownType, declarations::finish);
     requiredLayout = declarations.getRequiredLayout(layout);
-    RetainedMemory.assignJvmHashes(ownType, listRoots(component, declarations));
+    assignJvmHashes(ownType, component, declarations);
   }
 
   /** Returns another object of this definition, in {@code copy} of its classes. */
   BoundComponent createInCopy(PooledClasses copy) {
-    return create(_ -> copy.copyType(type), scope, definition, timing);
+    return LargeStack.callOrRepeat(
+        () -> new BoundComponent(source, scope, () -> copy.copyType(type)));
   }
 
   /** Creates the objects that steps switch to while another step holds this one's classes. */
@@ -249,19 +249,41 @@ public final class BoundComponent {
       Value[] inputs,
       Value output,
       boolean isSkipped) {
+    try {
+      return attemptCall(context, tables, tick, inputs, output, isSkipped);
+    } catch (StackOverflowError | CorruptClassesError _) {
+      return LargeStack.<@Nullable Throwable>repeatCall(
+          () -> {
+            tables.restartStep();
+            replaceCorruptClasses();
+            return attemptCall(context, tables, tick, inputs, output, isSkipped);
+          });
+    }
+  }
+
+  private @Nullable Throwable attemptCall(
+      StepContext context,
+      TableSet tables,
+      long tick,
+      Value[] inputs,
+      Value output,
+      boolean isSkipped) {
     PooledClasses acquired = acquireClasses();
     try {
-      return callStep(context, tables, tick, inputs, output, isSkipped);
-    } catch (StackOverflowError _) {
-      tables.restartStep();
-      return LargeStack.<@Nullable Throwable>repeatCall(
-          () -> callStep(context, tables, tick, inputs, output, isSkipped));
+      return callStep(context, tables, tick, inputs, output, isSkipped, hasCacheAllowance);
     } catch (OutOfMemoryError _) {
       recreateComponent(type);
       tables.restartStep();
-      return callStep(context, tables, tick, inputs, output, isSkipped);
+      return callStep(context, tables, tick, inputs, output, isSkipped, hasCacheAllowance);
     } finally {
       releaseClasses(acquired);
+    }
+  }
+
+  private void replaceCorruptClasses() {
+    if (ComponentCode.isCorrupt(type)) {
+      spareObjects = null;
+      recreateComponent(source.typeFactory().apply(scope));
     }
   }
 
@@ -305,20 +327,41 @@ public final class BoundComponent {
     }
   }
 
+  /**
+   * What a step costs depends on which caches earlier steps of this replica have filled. So one
+   * that needs its allowance is repeated without, and every replica judges the cost with full
+   * caches.
+   */
   private @Nullable Throwable callStep(
       StepContext context,
       TableSet tables,
       long tick,
       Value[] inputs,
       Value output,
-      boolean isSkipped) {
+      boolean isSkipped,
+      boolean hasAllowance) {
     if (leakDetector.isCheckDue()) {
       releaseLeak();
     }
     context.reset(tick, inputs, inputCount, log);
     boundTables = tables;
     stepTick = tick;
-    ExecutionBudget.armStep(wcetUs, seed, timing, context);
+    ExecutionBudget.armStep(wcetUs, hasAllowance, seed, timing, context);
+    try {
+      Throwable failure = invokeComponent(context, output, isSkipped);
+      if (!hasAllowance || Failures.isExhaustion(failure) || !ExecutionBudget.isExceeded()) {
+        return failure;
+      }
+    } finally {
+      leakDetector.addAllocation(ExecutionBudget.disarm());
+      boundTables = null;
+    }
+    tables.restartStep();
+    return callStep(context, tables, tick, inputs, output, isSkipped, false);
+  }
+
+  private @Nullable Throwable invokeComponent(
+      StepContext context, Value output, boolean isSkipped) {
     try {
       if (isSkipped) {
         requireNonNull(declarations.getSkippedStepAction()).run();
@@ -326,20 +369,23 @@ public final class BoundComponent {
         component.step(context);
       }
     } catch (Throwable e) {
-      Failures.rethrowIfFatal(e);
+      Failures.rethrowIfFatal(e, type);
       if (scope == ClassScope.REHEARSAL && pooledClasses != null && Failures.isExhaustion(e)) {
         // The abort may have left a static cache half filled, which no later change must inherit.
         pooledClasses.removeFromPool();
       }
       output.setMarker(ValueKind.FAILED);
       return e;
-    } finally {
-      leakDetector.addAllocation(ExecutionBudget.disarm());
-      boundTables = null;
     }
     alarm = context.getAlarm();
     context.exposeOutputAs(output);
     return null;
+  }
+
+  private void assignJvmHashes(ComponentType newType, Component created, Declarations declared) {
+    if (!SemanticsChange.ORDERED_HASH_COLLECTIONS.isIn(definition.semanticsVersion())) {
+      RetainedMemory.assignJvmHashes(newType, listRoots(created, declared));
+    }
   }
 
   private static List<Object> listRoots(Component component, Declarations declarations) {
@@ -379,9 +425,9 @@ public final class BoundComponent {
     return LargeStack.callOrRepeat(
         () -> {
           Declarations repeated = new Declarations(this, definition);
-          Component created = callWithSetupBudget("", () -> newType.create(repeated));
+          Component created = callWithSetupBudget("", newType, () -> newType.create(repeated));
           repeated.finish();
-          RetainedMemory.assignJvmHashes(newType, listRoots(created, repeated));
+          assignJvmHashes(newType, created, repeated);
           return new ComponentObject(newType, created, repeated, new LeakDetector());
         });
   }
@@ -417,7 +463,7 @@ public final class BoundComponent {
     }
   }
 
-  private static void runWithSetupBudget(String failurePrefix, Runnable call) {
+  private void runWithSetupBudget(String failurePrefix, Runnable call) {
     callRepeatably(
         failurePrefix,
         () -> {
@@ -426,16 +472,18 @@ public final class BoundComponent {
         });
   }
 
-  private static <T> T callRepeatably(String failurePrefix, Supplier<T> call) {
-    return LargeStack.callOrRepeat(() -> callWithSetupBudget(failurePrefix, call));
+  private <T> T callRepeatably(String failurePrefix, Supplier<T> call) {
+    return LargeStack.callOrRepeat(() -> callWithSetupBudget(failurePrefix, type, call));
   }
 
-  private static <T> T callWithSetupBudget(String failurePrefix, Supplier<T> call) {
+  private static <T> T callWithSetupBudget(
+      String failurePrefix, @Nullable ComponentType callee, Supplier<T> call) {
     try {
       return requireNonNull(
           ExecutionBudget.callWithOwnBudget(ExecutionBudget.SETUP_US, call),
           "the component returned null");
     } catch (Throwable e) {
+      Failures.rethrowIfFatal(e, callee);
       throw Failures.toRefusal(failurePrefix, e);
     }
   }

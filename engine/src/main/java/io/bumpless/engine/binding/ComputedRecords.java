@@ -1,6 +1,7 @@
 package io.bumpless.engine.binding;
 
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.LargeStack;
 import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.TableLayout;
 import io.bumpless.sdk.RecordConverter;
@@ -17,6 +18,7 @@ abstract class ComputedRecords implements RecordSource {
   private static final int RECORD_BYTES_PER_BUDGET_US = 64;
 
   private final String action;
+  private final @Nullable Object function;
   private final TableLayout layout;
   private final long budgetUs;
   private final WritableByteView record = new WritableByteView();
@@ -26,7 +28,7 @@ abstract class ComputedRecords implements RecordSource {
     private final @Nullable RecordInitializer initializer;
 
     Initial(TableLayout layout, @Nullable RecordInitializer initializer) {
-      super("initialization", layout, layout.recordBytes());
+      super("initialization", initializer, layout, layout.recordBytes());
       this.initializer = initializer;
     }
 
@@ -53,7 +55,11 @@ abstract class ComputedRecords implements RecordSource {
         RecordConverter converter,
         TableLayout sourceLayout,
         RecordSource source) {
-      super("migration", layout, Math.max(layout.recordBytes(), sourceLayout.recordBytes()));
+      super(
+          "migration",
+          converter,
+          layout,
+          Math.max(layout.recordBytes(), sourceLayout.recordBytes()));
       this.converter = converter;
       this.source = source;
       sourceRecordBytes = sourceLayout.recordBytes();
@@ -80,7 +86,9 @@ abstract class ComputedRecords implements RecordSource {
     }
   }
 
-  private ComputedRecords(String action, TableLayout layout, int accessedBytes) {
+  private ComputedRecords(
+      String action, @Nullable Object function, TableLayout layout, int accessedBytes) {
+    this.function = function;
     this.action = action;
     this.layout = layout;
     budgetUs = accessedBytes / RECORD_BYTES_PER_BUDGET_US;
@@ -119,7 +127,7 @@ abstract class ComputedRecords implements RecordSource {
         record.moveToNext();
       }
     } catch (Throwable e) {
-      Failures.rethrowIfFatal(e);
+      Failures.rethrowIfFatal(e, function);
       throw new RecordException(action, layout.name(), firstIndex + completedCount, e);
     } finally {
       ExecutionBudget.disarm();

@@ -4,6 +4,7 @@ import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
 import io.bumpless.engine.loader.ComponentAbortedError;
 import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.InitializerFailedError;
 import io.bumpless.engine.loader.MachineErrors;
 import io.bumpless.engine.loader.Meter;
 import io.bumpless.engine.loader.RegexOverflowError;
@@ -18,15 +19,13 @@ public final class Failures {
   private Failures() {}
 
   /**
-   * Rethrows a failure of the machine or of an ordinary stack, which other replicas do not share.
+   * Rethrows a failure that other replicas do not share.
+   *
+   * @param thrower the object whose code has thrown, if it is known
    */
-  static void rethrowIfFatal(Throwable thrown) {
-    boolean isDeterministic =
-        thrown instanceof RegexOverflowError
-            || (thrown instanceof StackOverflowError && LargeStack.isCurrent());
-    if (MachineErrors.isMachineError(thrown) && !isDeterministic) {
-      throw (VirtualMachineError) thrown;
-    }
+  static void rethrowIfFatal(Throwable thrown, @Nullable Object thrower) {
+    MachineErrors.rethrowIfFatal(
+        thrown, thrower == null ? null : thrower.getClass().getClassLoader());
   }
 
   /** Returns true if a step that threw {@code thrown} took so long that the next should wait. */
@@ -37,13 +36,12 @@ public final class Failures {
 
   /** Returns true if the call that threw {@code thrown}, or a class initializer, was aborted. */
   public static boolean isAbort(Throwable thrown) {
-    boolean isWrapped = thrown.getClass() == ExceptionInInitializerError.class;
+    boolean isWrapped = thrown instanceof InitializerFailedError;
     return (isWrapped ? thrown.getCause() : thrown) instanceof ComponentAbortedError;
   }
 
   /** Returns the message of a deliberate refusal, or the stack trace of anything else. */
   static ComponentException toRefusal(String prefix, Throwable thrown) {
-    rethrowIfFatal(thrown);
     boolean isDeliberate =
         thrown.getClass() == IllegalArgumentException.class
             || thrown instanceof CodeRefusedException;
@@ -57,7 +55,7 @@ public final class Failures {
       // A component's exception class can override getMessage.
       return ExecutionBudget.callWithOwnBudget(0, () -> truncate(formatTrace(thrown)));
     } catch (Throwable e) {
-      rethrowIfFatal(e);
+      rethrowIfFatal(e, thrown);
       return thrown.getClass().getName();
     }
   }
@@ -68,7 +66,9 @@ public final class Failures {
     for (int depth = 0; cause != null && depth < MAX_CAUSE_COUNT; depth++) {
       text.append(depth == 0 ? "" : "\ncaused by ");
       text.append(
-          cause instanceof ComponentAbortedError || cause instanceof RegexOverflowError
+          cause instanceof ComponentAbortedError
+                  || cause instanceof RegexOverflowError
+                  || cause instanceof InitializerFailedError
               ? cause.getMessage()
               : cause.toString());
       appendFrames(text, cause.getStackTrace());

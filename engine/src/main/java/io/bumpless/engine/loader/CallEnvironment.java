@@ -2,6 +2,7 @@ package io.bumpless.engine.loader;
 
 import io.bumpless.model.Timing;
 import io.bumpless.sdk.Step;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ final class CallEnvironment {
   /** By class, so that scratch objects that only one replica allocates shift few other hashes. */
   private int @Nullable [] objectCounts;
 
+  private @Nullable IdentityHashMap<CallLocal<?>, @Nullable Object> localValues;
   private @Nullable Timing timing;
   private @Nullable Step step;
   private long randomState;
@@ -29,6 +31,7 @@ final class CallEnvironment {
     this.step = step;
     randomState = seed;
     objectCounts = null;
+    localValues = null;
     isStopwatchRunning = false;
   }
 
@@ -52,6 +55,13 @@ final class CallEnvironment {
       stopwatchStartNs = nowNs;
     }
     return nowNs - stopwatchStartNs;
+  }
+
+  IdentityHashMap<CallLocal<?>, @Nullable Object> getLocalValues() {
+    if (localValues == null) {
+      localValues = new IdentityHashMap<>();
+    }
+    return localValues;
   }
 
   long drawSeed() {

@@ -26,7 +26,10 @@ final class CallPolicy {
               IdentityHashes.class,
               IdentityHashes.Hashed.class,
               LibraryCaches.class,
-              RetainedMemory.class,
+              ClassInitializers.class,
+              SingleCoreMachine.class,
+              CallerRunsExecutor.class,
+              CallLocal.class,
               ComponentLoggers.class)
           .map(type -> type.getName().replace('.', '/'))
           .collect(Collectors.toUnmodifiableSet());
@@ -120,6 +123,23 @@ final class CallPolicy {
   private static final Set<String> UNBOUNDED_BIG_INTEGER_METHODS =
       splitWords("isProbablePrime modPow nextProbablePrime parallelMultiply probablePrime");
 
+  /** Types whose methods call back into component code only through an argument. */
+  private static final Set<String> VALUE_CLASSES =
+      Set.of(
+          "io/bumpless/sdk/Input",
+          "io/bumpless/sdk/ReadableBytes",
+          "io/bumpless/sdk/Table",
+          "io/bumpless/sdk/WritableBytes",
+          "java/lang/Double",
+          "java/lang/Float",
+          "java/lang/Integer",
+          "java/lang/Long",
+          "java/lang/Math",
+          "java/lang/StrictMath",
+          "java/lang/String",
+          "java/lang/StringBuilder",
+          "java/util/BitSet");
+
   private static final String RANDOM_PRIME_CONSTRUCTOR = "(IILjava/util/Random;)V";
 
   private CallPolicy() {}
@@ -139,6 +159,12 @@ final class CallPolicy {
     return isJdkClass(className)
         || className.startsWith("io/bumpless/sdk/")
         || SUPPORT_CLASSES.contains(className);
+  }
+
+  /** Returns true if {@code callee} can call component code only through an argument. */
+  static boolean isValueOperation(MethodReference callee) {
+    return VALUE_CLASSES.contains(callee.owner())
+        || (callee.isConstructor() && callee.owner().startsWith("java/lang/"));
   }
 
   /**
@@ -182,9 +208,6 @@ final class CallPolicy {
    * callee}.
    */
   static Optional<String> findAlternative(String caller, String callee) {
-    if (caller.startsWith("org/ojalgo/")) {
-      return Optional.of("use EJML or Commons Math instead of ojAlgo, which adapts to its machine");
-    }
     if (callee.equals("java/util/concurrent/ThreadLocalRandom")) {
       return Optional.of("use new Random() instead");
     }

@@ -43,13 +43,16 @@ final class CallTargets {
 
   private final Map<String, ClassModel> classes;
   private final Map<MethodReference, MethodModel> declarations = new HashMap<>();
+  private final Map<String, List<String>> ancestorsByClass = new HashMap<>();
   private final Map<String, Set<String>> subtypesByName = new HashMap<>();
   private final Map<String, List<Lambda>> lambdasByMethodName = new HashMap<>();
   private final Map<MethodReference, List<MethodReference>> targetsByCallee = new HashMap<>();
   private final Map<String, List<Method>> methodsBySharedClass = new HashMap<>();
 
-  CallTargets(Map<String, ClassModel> classes) {
+  /** The lambdas that {@code methods} create are targets of calls too. */
+  CallTargets(Map<String, ClassModel> classes, List<MethodModel> methods) {
     this.classes = classes;
+    methods.forEach(this::addLambdas);
     classes.forEach(
         (name, model) -> {
           model.methods().forEach(method -> declarations.put(MethodReference.of(method), method));
@@ -62,8 +65,7 @@ final class CallTargets {
         });
   }
 
-  /** Makes the lambdas of {@code method} targets of calls. */
-  void addLambdas(MethodModel method) {
+  private void addLambdas(MethodModel method) {
     method.code().stream()
         .flatMap(code -> code.elementStream())
         .flatMap(element -> Lambda.of(element).stream())
@@ -79,7 +81,7 @@ final class CallTargets {
   }
 
   Optional<FieldModel> findField(String owner, String name) {
-    return listAncestors(owner)
+    return listAncestors(owner).stream()
         .flatMap(ancestor -> Stream.ofNullable(classes.get(ancestor)))
         .flatMap(model -> model.fields().stream())
         .filter(field -> field.fieldName().equalsString(name))
@@ -107,13 +109,13 @@ final class CallTargets {
 
   List<Lambda> findLambdas(String interfaceName, String methodName) {
     return lambdasByMethodName.getOrDefault(methodName, List.of()).stream()
-        .filter(lambda -> listAncestors(lambda.interfaceName).anyMatch(interfaceName::equals))
+        .filter(lambda -> listAncestors(lambda.interfaceName).contains(interfaceName))
         .toList();
   }
 
   /** Returns the methods of an object of {@code className} that the JDK or the runtime can call. */
   List<MethodModel> findCallbacks(String className) {
-    List<String> ancestors = listAncestors(className).toList();
+    List<String> ancestors = listAncestors(className);
     return ancestors.stream()
         .flatMap(ancestor -> Stream.ofNullable(classes.get(ancestor)))
         .flatMap(model -> model.methods().stream())
@@ -155,7 +157,16 @@ final class CallTargets {
   }
 
   /** Returns {@code className} and all its supertypes, also those in the JDK. */
-  private Stream<String> listAncestors(String className) {
+  private List<String> listAncestors(String className) {
+    List<String> ancestors = ancestorsByClass.get(className);
+    if (ancestors == null) {
+      ancestors = computeAncestors(className);
+      ancestorsByClass.put(className, ancestors);
+    }
+    return ancestors;
+  }
+
+  private List<String> computeAncestors(String className) {
     ClassModel model = classes.get(className);
     Stream<String> supertypes =
         model != null
@@ -167,7 +178,11 @@ final class CallTargets {
                             Stream.ofNullable(type.getSuperclass()),
                             Arrays.stream(type.getInterfaces())))
                 .map(type -> type.getName().replace('.', '/'));
-    return Stream.concat(Stream.of(className), supertypes.flatMap(this::listAncestors)).distinct();
+    return Stream.concat(
+            Stream.of(className),
+            supertypes.flatMap(supertype -> listAncestors(supertype).stream()))
+        .distinct()
+        .toList();
   }
 
   private boolean hasSharedMethod(String className, String methodName) {

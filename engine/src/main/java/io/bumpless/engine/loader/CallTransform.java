@@ -35,6 +35,7 @@ final class CallTransform implements CodeTransform {
 
   private final MethodReference caller;
   private final ClassHierarchy hierarchy;
+  private final JdkSubstitutions substitutions;
   private final MethodReferenceBridges bridges;
   private final boolean isCompact;
   private boolean followsConstant;
@@ -43,18 +44,31 @@ final class CallTransform implements CodeTransform {
   CallTransform(
       MethodReference caller,
       ClassHierarchy hierarchy,
+      JdkSubstitutions substitutions,
       MethodReferenceBridges bridges,
       boolean isCompact) {
     this.isCompact = isCompact;
     this.caller = caller;
     this.hierarchy = hierarchy;
+    this.substitutions = substitutions;
     this.bridges = bridges;
+  }
+
+  /** Returns false if a call of {@code method} is emitted unchanged. */
+  boolean isRewritten(MethodReference method) {
+    return hierarchy
+        .findJdkMethod(method)
+        .filter(
+            callee ->
+                JdkCallEmitter.isCharged(callee)
+                    || substitutions.findSubstitution(callee).isPresent())
+        .isPresent();
   }
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
     for (MethodReference callee : MethodReference.findCallees(element)) {
-      if (hierarchy.findJdkMethod(callee).orElse(callee).isForbidden()) {
+      if (!substitutions.isAvailable(hierarchy.findJdkMethod(callee).orElse(callee))) {
         code.loadConstant(caller.describeCall(callee))
             .invokestatic(METER, "abortCall", MethodTypeDesc.of(CD_void, CD_String))
             .with(element);
@@ -64,12 +78,16 @@ final class CallTransform implements CodeTransform {
     switch (element) {
       case InvokeInstruction call -> emitCall(code, call);
       case InvokeDynamicInstruction call -> emitDynamicCall(code, call);
-      case FieldInstruction field -> JdkSubstitutions.emitFieldConversion(code.with(field), field);
+      case FieldInstruction field -> substitutions.emitFieldConversion(code.with(field), field);
       default -> {
         if (!isCompact || !(followsConstant || element instanceof NewObjectInstruction)) {
           emitAllocationCharge(code, element);
         }
-        code.with(element);
+        if (element instanceof NewObjectInstruction allocation) {
+          code.new_(substitutions.replaceClass(allocation.className().asSymbol()));
+        } else {
+          code.with(element);
+        }
       }
     }
     if (element instanceof Instruction) {
@@ -81,14 +99,15 @@ final class CallTransform implements CodeTransform {
     if (LibraryCaches.tryEmitCall(code, caller, call)) {
       return;
     }
-    MethodReference callee = hierarchy.findJdkMethod(MethodReference.of(call)).orElse(null);
-    if (!isCompact && callee != null && JdkCallEmitter.isRewritten(callee)) {
+    MethodReference named = MethodReference.of(call);
+    MethodReference callee = hierarchy.findJdkMethod(named).orElse(named);
+    JdkSubstitutions.Substitution substitution =
+        substitutions.findSubstitution(callee).orElse(CodeBuilder::with);
+    if (!isCompact && isRewritten(named)) {
       // The block releases the local variables that hold the operands.
-      code.block(block -> new JdkCallEmitter(block, call, callee).emitCall());
+      code.block(block -> new JdkCallEmitter(block, call, callee).emitCall(substitution));
     } else {
-      JdkSubstitutions.findSubstitution(callee != null ? callee : MethodReference.of(call))
-          .orElse(CodeBuilder::with)
-          .emit(code, call);
+      substitution.emit(code, call);
     }
   }
 

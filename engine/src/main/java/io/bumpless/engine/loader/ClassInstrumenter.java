@@ -13,10 +13,12 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Superclass;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Instruments the methods of one class. */
 final class ClassInstrumenter implements ClassTransform {
@@ -28,18 +30,25 @@ final class ClassInstrumenter implements ClassTransform {
 
   private final boolean compactsLargeMethods;
   private final ClassHierarchy hierarchy;
-  private final BoundedMethods boundedMethods;
+  private final Predicate<MethodModel> isUnmetered;
+  private final JdkSubstitutions substitutions;
   private final MethodReferenceBridges bridges;
   private final ClassModel model;
   private final Set<MethodReference> lazyFactories;
 
-  ClassInstrumenter(ClassModel model, CodeArchive archive, boolean compactsLargeMethods) {
-    this.compactsLargeMethods = compactsLargeMethods;
+  ClassInstrumenter(
+      ClassModel model,
+      CodeArchive archive,
+      JdkSubstitutions substitutions,
+      Predicate<MethodModel> isUnmetered,
+      boolean compactsLargeMethods) {
     this.model = model;
+    this.substitutions = substitutions;
+    this.isUnmetered = isUnmetered;
+    this.compactsLargeMethods = compactsLargeMethods;
     lazyFactories = LazyConstants.findFactories(model, archive);
     hierarchy = new ClassHierarchy(archive);
-    boundedMethods = new BoundedMethods(hierarchy);
-    bridges = new MethodReferenceBridges(model, hierarchy);
+    bridges = new MethodReferenceBridges(model);
   }
 
   @Override
@@ -55,6 +64,8 @@ final class ClassInstrumenter implements ClassTransform {
             method.flags().flagsMask() | ClassFile.ACC_SYNTHETIC,
             copy -> copy.transformCode(method.code().orElseThrow(), createTransform(method, true)));
       }
+    } else if (element instanceof Superclass superclass) {
+      builder.withSuperclass(substitutions.replaceClass(superclass.superclassEntry().asSymbol()));
     } else {
       builder.with(element);
     }
@@ -77,7 +88,7 @@ final class ClassInstrumenter implements ClassTransform {
           MTD_void,
           ClassFile.ACC_STATIC,
           code -> {
-            MethodReference.emitStaticCall(code, RetainedMemory.class, "registerStaticFields");
+            MethodReference.emitStaticCall(code, ClassInitializers.class, "reportCompletion");
             code.return_();
           });
     }
@@ -103,10 +114,11 @@ final class ClassInstrumenter implements ClassTransform {
         compactsLargeMethods
             && method.findAttribute(Attributes.code()).orElseThrow().codeLength()
                 > LARGE_METHOD_BYTES;
-    CallTransform calls = new CallTransform(reference, hierarchy, bridges, isCompact);
+    CallTransform calls =
+        new CallTransform(reference, hierarchy, substitutions, bridges, isCompact);
     return !reference.name().equals(ConstantDescs.CLASS_INIT_NAME)
             && !fillsCache
-            && boundedMethods.isBounded(method)
+            && isUnmetered.test(method)
         ? calls
         : CodeTransform.ofStateful(
             () -> new MeteringTransform(reference, method.code().orElseThrow(), calls, fillsCache));

@@ -28,6 +28,16 @@ final class ControlFlow {
         .toList();
   }
 
+  /** Returns true if {@code method} must be metered, whichever methods it calls. */
+  static boolean needsMeter(MethodModel method) {
+    CodeModel code = method.code().orElse(null);
+    // A hash table calls equals once per colliding key, in a loop that nothing else charges.
+    return code == null
+        || MethodReference.of(method).getSignature().equals("equals(Ljava/lang/Object;)Z")
+        || !code.exceptionHandlers().isEmpty()
+        || hasLoop(code);
+  }
+
   static boolean hasLoop(CodeModel code) {
     ControlFlow flow = new ControlFlow();
     for (CodeElement element : code) {

@@ -34,6 +34,9 @@ public final class ExecutionBudget {
   /** Below a worker's heap size, because running out of memory is not deterministic. */
   private static final long MAX_ALLOCATION_BYTES = 128 << 20;
 
+  /** An infinite loop takes this many budgets, and delays its fragment for as long. */
+  private static final int ALLOWANCE_BUDGET_COUNT = 8;
+
   private final Meter meter;
 
   private ExecutionBudget(Meter meter) {
@@ -67,24 +70,35 @@ public final class ExecutionBudget {
 
   /** Starts a budget for a call whose declared worst-case execution time is {@code wcetUs}. */
   public static void arm(long wcetUs) {
-    arm(Meter.prepareCurrent(), wcetUs);
+    arm(Meter.prepareCurrent(), wcetUs, 1);
   }
 
   /**
    * Like {@link #arm(long)}, for a step whose clock and random numbers follow from the arguments.
+   *
+   * @param hasAllowance true to abort the step only far beyond its budget; see {@link #isExceeded}
    */
-  public static void armStep(long wcetUs, long seed, Timing timing, Step step) {
+  public static void armStep(
+      long wcetUs, boolean hasAllowance, long seed, Timing timing, Step step) {
     Meter meter = Meter.prepareCurrent();
-    arm(meter, wcetUs);
+    arm(meter, wcetUs, hasAllowance ? ALLOWANCE_BUDGET_COUNT : 1);
     meter.getEnvironment().reset(seed + step.getTick(), timing, step);
   }
 
-  private static void arm(Meter meter, long wcetUs) {
+  /** Returns true if the running step has needed its allowance. */
+  public static boolean isExceeded() {
+    return Meter.getCurrent().hasExceededLimits();
+  }
+
+  private static void arm(Meter meter, long wcetUs, int budgetCount) {
     long boundedUs = Math.min(wcetUs, Integer.MAX_VALUE);
+    long iterationCount = BASE_ITERATIONS + ITERATIONS_PER_US * boundedUs;
+    long sizeBytes = BASE_ALLOCATION_BYTES + ALLOCATION_BYTES_PER_US * boundedUs;
     meter.reset(
-        BASE_ITERATIONS + ITERATIONS_PER_US * boundedUs,
-        Math.min(
-            BASE_ALLOCATION_BYTES + ALLOCATION_BYTES_PER_US * boundedUs, MAX_ALLOCATION_BYTES));
+        iterationCount,
+        Math.min(sizeBytes, MAX_ALLOCATION_BYTES),
+        budgetCount * iterationCount,
+        Math.min(budgetCount * sizeBytes, MAX_ALLOCATION_BYTES));
   }
 
   /** Ends the current thread's budget, and returns the bytes that were allocated under it. */

@@ -30,10 +30,10 @@ final class InitializationOrder {
   private final Map<String, Boolean> independenceByClass = new HashMap<>();
 
   /** {@code isReadOnly} accepts a final field whose mutable content no code modifies. */
-  InitializationOrder(Map<String, ClassModel> classes, Predicate<FieldModel> isReadOnly) {
+  InitializationOrder(ReachableCode code, Predicate<FieldModel> isReadOnly) {
     this.isReadOnly = isReadOnly;
-    this.classes = classes;
-    targets = new CallTargets(classes);
+    classes = code.getClasses();
+    targets = code.getTargets();
     mutability = new TypeMutability(classes);
   }
 

@@ -1,15 +1,7 @@
 package io.bumpless.engine.loader;
 
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
-import java.lang.classfile.ClassModel;
-import java.lang.constant.ConstantDescs;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,73 +9,58 @@ import org.jspecify.annotations.Nullable;
 /**
  * Defines the instrumented classes of one archive. They see only the JDK, the SDK and each other.
  */
-final class InstrumentingClassLoader extends ClassLoader {
+final class InstrumentingClassLoader extends ClassLoader implements ClassInitializers.Listener {
   static {
     registerAsParallelCapable();
   }
 
-  private final CodeArchive archive;
+  private final InstrumentedCode code;
+  private final FailedInitializers failures;
+  private final boolean isCopy;
   private final @Nullable InstrumentingClassLoader libraryLoader;
   private final Predicate<String> isLibraryClass;
-  private final ClassFile classFile;
-  private final boolean isCopy;
-
-  private final Map<String, byte[]> instrumentedClasses;
   private final Queue<Class<?>> initializedClasses = new ConcurrentLinkedQueue<>();
   private final Queue<Class<?>> unhashedClasses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable PooledClasses pooledClasses;
 
-  InstrumentingClassLoader(CodeArchive archive) {
-    this(archive, new ConcurrentHashMap<>(), null, _ -> false, false);
-    DeterministicCalls.setProcessDefaults();
-    IdentityHashes.assignCalendarHashes();
+  InstrumentingClassLoader(InstrumentedCode code) {
+    this(code, new FailedInitializers(), false, null, _ -> false);
   }
 
   private InstrumentingClassLoader(
-      CodeArchive archive,
-      Map<String, byte[]> instrumentedClasses,
+      InstrumentedCode code,
+      FailedInitializers failures,
+      boolean isCopy,
       @Nullable InstrumentingClassLoader libraryLoader,
-      Predicate<String> isLibraryClass,
-      boolean isCopy) {
+      Predicate<String> isLibraryClass) {
     super(Meter.class.getClassLoader());
+    this.code = code;
+    this.failures = failures;
     this.isCopy = isCopy;
     this.libraryLoader = libraryLoader;
     this.isLibraryClass = isLibraryClass;
-    this.archive = archive;
-    this.instrumentedClasses = instrumentedClasses;
-    ClassHierarchyResolver resolver =
-        ClassHierarchyResolver.ofResourceParsing(
-                type -> {
-                  String name = MethodReference.getInternalName(type);
-                  return CallPolicy.isSharedClass(name)
-                      ? null
-                      : openEntry(archive, name + ".class");
-                })
-            .orElse(ClassHierarchyResolver.ofClassLoading(getParent()))
-            // A library may name classes of optional dependencies that the archive omits.
-            .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object))
-            .cached(ConcurrentHashMap::new);
-    classFile =
-        ClassFile.of(
-            ClassFile.ClassHierarchyResolverOption.of(resolver),
-            ClassFile.DebugElementsOption.DROP_DEBUG);
   }
 
   /** Returns a loader of the same classes, whose static fields start anew. */
   InstrumentingClassLoader createCopy() {
-    return new InstrumentingClassLoader(archive, instrumentedClasses, null, _ -> false, true);
+    return new InstrumentingClassLoader(code, failures, true, null, _ -> false);
   }
 
   /**
    * Like the other overload, but this loader supplies the classes that {@code isShared} accepts.
    */
   InstrumentingClassLoader createCopy(Predicate<String> isShared) {
-    return new InstrumentingClassLoader(archive, instrumentedClasses, this, isShared, true);
+    return new InstrumentingClassLoader(code, failures, true, this, isShared);
   }
 
   /** Returns true if the classes that this loader defines belong to one component object. */
-  boolean isCopy() {
+  boolean isPrivate() {
     return isCopy && pooledClasses == null;
+  }
+
+  /** Returns true if this loader or a copy of it has a class that can never be initialized. */
+  boolean isCorrupt() {
+    return failures.hasCorruptClass();
   }
 
   @Nullable PooledClasses getPooledClasses() {
@@ -110,6 +87,22 @@ final class InstrumentingClassLoader extends ClassLoader {
   }
 
   @Override
+  public void handleCompletion(Class<?> type) {
+    initializedClasses.add(type);
+    unhashedClasses.add(type);
+  }
+
+  @Override
+  public void handleFailure(Class<?> type) {
+    failures.addClass(type);
+  }
+
+  @Override
+  public void checkNotCorrupt(Throwable thrown) {
+    failures.checkNotCorrupt(thrown, this);
+  }
+
+  @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     String internalName = name.replace('.', '/');
     if (CallPolicy.isSharedClass(internalName)) {
@@ -122,53 +115,15 @@ final class InstrumentingClassLoader extends ClassLoader {
     if (loaded != null) {
       return loaded;
     }
-    byte[] instrumented = instrumentedClasses.get(name);
-    if (instrumented == null) {
-      byte[] original = archive.readEntry(internalName + ".class");
-      if (original == null) {
-        throw new ClassNotFoundException(name + " is not in the component's JAR");
-      }
-      // Outside the lock, so that a live step never waits for a low-priority thread to instrument.
-      instrumented = instrumentClass(name, original);
-      instrumentedClasses.put(name, instrumented);
-    }
+    byte[] classFile = code.getClassFile(name);
     synchronized (getClassLoadingLock(name)) {
       loaded = findLoadedClass(name);
-      return loaded != null ? loaded : defineClass(name, instrumented, 0, instrumented.length);
+      return loaded != null ? loaded : defineClass(name, classFile, 0, classFile.length);
     }
   }
 
   @Override
   public @Nullable InputStream getResourceAsStream(String path) {
-    return openEntry(archive, path);
-  }
-
-  private static @Nullable InputStream openEntry(CodeArchive archive, String path) {
-    byte[] content = archive.readEntry(path);
-    return content == null ? null : new ByteArrayInputStream(content);
-  }
-
-  private byte[] instrumentClass(String name, byte[] original) {
-    try {
-      ClassModel model = classFile.parse(original);
-      try {
-        return transformClass(model, false);
-      } catch (IllegalArgumentException _) {
-        // A method, such as the initializer of a table of literals, outgrew the limit of 65,535
-        // bytes.
-        return transformClass(model, true);
-      }
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      // Further lines of the message are a disassembly.
-      String cause = e.toString().lines().findFirst().orElseThrow();
-      throw new LinkageError("cannot instrument class " + name + ": " + cause, e);
-    }
-  }
-
-  private byte[] transformClass(ClassModel model, boolean compactsLargeMethods) {
-    return classFile.transformClass(
-        model,
-        new ClassInstrumenter(model, archive, compactsLargeMethods)
-            .andThen(IdentityHashTransform.createTransform(model)));
+    return code.openEntry(path);
   }
 }

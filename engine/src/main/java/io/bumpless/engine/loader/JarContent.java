@@ -1,9 +1,17 @@
 package io.bumpless.engine.loader;
 
 import io.bumpless.model.Sha256;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
 
 /** Identifies a JAR by its classes and resources. */
 public final class JarContent {
@@ -13,24 +21,35 @@ public final class JarContent {
 
   private JarContent() {}
 
+  /** Like the other overload, for a JAR on the heap. */
+  public static String computeDigest(byte[] jar) {
+    try {
+      return computeDigest(new ByteArrayInputStream(jar));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /**
-   * Returns a SHA-256 that the order, times and compression of the entries do not affect.
+   * Returns a SHA-256 that the order, times and compression of the entries do not affect, and
+   * closes {@code jar}.
    *
    * @throws CodeRefusedException if {@code jar} is not a JAR or is too large
    */
-  public static String computeDigest(byte[] jar) {
-    StringBuilder listing = new StringBuilder();
-    new TreeMap<>(CodeArchive.readEntries(jar))
-        .forEach(
-            (path, content) -> {
-              if (!IGNORED_PATHS.matcher(path).matches()) {
-                listing
-                    .append(Sha256.computeHex(content))
-                    .append(path.length())
-                    .append(':')
-                    .append(path);
-              }
-            });
-    return Sha256.computeHex(listing.toString().getBytes(StandardCharsets.UTF_8));
+  public static String computeDigest(InputStream jar) throws IOException {
+    SortedMap<String, String> sha256sByPath = new TreeMap<>();
+    MessageDigest digest = Sha256.createDigest();
+    try (JarScanner scanner = new JarScanner(jar)) {
+      for (ZipEntry entry = scanner.scanEntry(digest::update);
+          entry != null;
+          entry = scanner.scanEntry(digest::update)) {
+        sha256sByPath.put(entry.getName(), HexFormat.of().formatHex(digest.digest()));
+      }
+    }
+    sha256sByPath.keySet().removeIf(IGNORED_PATHS.asMatchPredicate());
+    sha256sByPath.forEach(
+        (path, sha256) ->
+            digest.update((sha256 + path.length() + ":" + path).getBytes(StandardCharsets.UTF_8)));
+    return HexFormat.of().formatHex(digest.digest());
   }
 }

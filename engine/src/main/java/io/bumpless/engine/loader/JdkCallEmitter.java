@@ -52,11 +52,9 @@ final class JdkCallEmitter {
     firstIndex = call.opcode() == Opcode.INVOKESTATIC || callee.isConstructor() ? 1 : 0;
   }
 
-  /** Returns false if a call of {@code callee} is emitted unchanged. */
-  static boolean isRewritten(MethodReference callee) {
-    return !CallCosts.getCharges(callee).isEmpty()
-        || returnsStream(callee)
-        || JdkSubstitutions.findSubstitution(callee).isPresent();
+  /** Returns true if a call of {@code callee} has a charge, or a result that is charged later. */
+  static boolean isCharged(MethodReference callee) {
+    return !CallCosts.getCharges(callee).isEmpty() || returnsStream(callee);
   }
 
   /** Charges the allocation of the string or array on top of the operand stack. */
@@ -64,14 +62,14 @@ final class JdkCallEmitter {
     code.dup().invokestatic(CALL_METER, "chargeDuplicate", OBJECT_TO_VOID);
   }
 
-  void emitCall() {
+  void emitCall(JdkSubstitutions.Substitution substitution) {
     List<CallCosts.Charge> charges = CallCosts.getCharges(callee);
     if (!charges.isEmpty()) {
       storeOperands();
       emitCharges(charges, false);
       loadOperands();
     }
-    JdkSubstitutions.findSubstitution(callee).orElse(CodeBuilder::with).emit(code, call);
+    substitution.emit(code, call);
     emitCharges(charges, true);
     ClassDesc result = call.typeSymbol().returnType();
     if (returnsStream(callee)) {

@@ -9,6 +9,10 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,10 +34,15 @@ final class JdkSubstitutions {
     Rule(String methods, Substitution substitution) {
       this(Pattern.compile("(?:java|org).(?:" + methods + ")"), substitution);
     }
+
+    boolean matches(MethodReference method) {
+      return methods.matcher(method + method.descriptor()).lookingAt();
+    }
   }
 
   private static final Class<?> CALLS = DeterministicCalls.class;
   private static final Class<?> COLLECTIONS = OrderedCollections.class;
+  private static final Class<?> MACHINE = SingleCoreMachine.class;
 
   /** The lists of what the JDK supports, up to their result type. */
   private static final String CATALOGS =
@@ -44,9 +53,7 @@ final class JdkSubstitutions {
           // Results that differ between processors and compiler tiers
           new Rule(
               "lang.Math.(a?(sin|cos|tan)[h2]?|cbrt|copySign|exp(m1)?|hypot|log(10|1p)?|pow)\\(",
-              (code, call) ->
-                  code.invokestatic(
-                      describe(StrictMath.class), call.name().stringValue(), call.typeSymbol())),
+              replaceWithOverload(StrictMath.class)),
           new Rule(
               "lang.(Double.doubleToRawLong|Float.floatToRawInt)Bits",
               (code, call) ->
@@ -100,10 +107,7 @@ final class JdkSubstitutions {
           new Rule("text.SimpleDateFormat.<init>", passNewObject("fixCentury")),
           new Rule("text.MessageFormat.(<init>|applyPattern)", passNewObject("fixNestedCenturies")),
           new Rule("text.(Simple)?DateFormat.get\\w*Instance", convertResult(CALLS, "fixCentury")),
-          new Rule(
-              "time.Clock.tick(Millis|Seconds|Minutes)",
-              (code, call) ->
-                  MethodReference.emitStaticCall(code, CALLS, call.name().stringValue())),
+          new Rule("time.Clock.tick(Millis|Seconds|Minutes)", replaceWithOverload(CALLS)),
           // Errors that would otherwise count as failures of the machine
           new Rule(
               "lang.(Internal|OutOfMemory|StackOverflow|Unknown|VirtualMachine)Error.<init>",
@@ -162,42 +166,146 @@ final class JdkSubstitutions {
                       call.name().stringValue(),
                       call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()))));
 
-  private static final Map<MethodReference, Optional<Substitution>> MATCHES =
-      new ConcurrentHashMap<>();
+  /** The rules of {@link SemanticsChange#ORDERED_HASH_COLLECTIONS}. */
+  private static final List<Rule> ORDER_RULES =
+      List.of(
+          new Rule("util.HashMap.newHashMap", replaceWith(LinkedHashMap.class, "newLinkedHashMap")),
+          new Rule("util.HashSet.newHashSet", replaceWith(LinkedHashSet.class, "newLinkedHashSet")),
+          new Rule(
+              "util.stream.Collectors.(toSet|toMap|groupingBy)\\((?!.*Supplier)",
+              convertResult(COLLECTIONS, "replaceSupplier")),
+          new Rule(
+              "util.stream.Collectors.toUnmodifiable(Set|Map)",
+              (code, call) -> {
+                MethodReference.emitStaticCall(code.with(call), COLLECTIONS, "replaceSupplier");
+                MethodReference.emitStaticCall(code, COLLECTIONS, "replaceFinisher");
+              }));
 
-  private JdkSubstitutions() {}
+  /**
+   * The rules of {@link SemanticsChange#SINGLE_CORE_MACHINE}. {@link CallPolicy} forbids these
+   * calls, so only libraries make them. None can block or observe the real machine.
+   */
+  private static final List<Rule> MACHINE_RULES =
+      List.of(
+          new Rule("lang.Runtime.availableProcessors", (code, _) -> code.pop().iconst_1()),
+          new Rule("lang.Runtime.(max|total|free)Memory", dropOperands(MACHINE, "getMemoryBytes")),
+          new Rule(
+              "lang.management.ManagementFactory.get\\w+\\(\\)",
+              (code, _) -> {
+                MethodReference.emitStaticCall(code, MACHINE, "refuseManagement");
+                code.aconst_null();
+              }),
+          new Rule(
+              "lang.reflect.Constructor.newInstance", replaceWith(MACHINE, "invokeConstructor")),
+          new Rule("lang.System.getProperty", replaceWithOverload(MACHINE)),
+          new Rule("lang.Thread.(isI|i)nterrupted", dropOperands(MACHINE, "isInterrupted")),
+          new Rule(
+              "lang.ThreadLocal.withInitial", replaceWith(CallLocal.class, "createWithInitial")),
+          new Rule(
+              "util.concurrent.Executors.new(CachedThreadPool|FixedThreadPool|SingleThreadExecutor)",
+              dropOperands(MACHINE, "createExecutor")),
+          new Rule(
+              "lang.(Runtime.getRuntime|Thread.currentThread|ThreadGroup.<init>|ThreadLocal.(get|set|remove|initialValue))"
+                  + "|lang.Class.(getSuperclass|getDeclaredFields|get(Declared)?Constructor\\(|isPrimitive|isInterface|isEnum)"
+                  + "|lang.reflect.(Field.get(Modifiers|Name|Type)|Modifier.is|Constructor.setAccessible)"
+                  + "|io.Print(Stream|Writer).(<init>\\(Ljava/io/(OutputStream|Writer);Z?\\)|print(ln)?\\(|write|append|flush|close)"
+                  + "|util.concurrent.(Executors.callable|Future.(get|isDone)"
+                  + "|(Executor|ExecutorService|ThreadPoolExecutor).(execute|submit|invokeAll|shutdown|awaitTermination)"
+                  + "|(\\w*(Queue|Deque)|CopyOnWriteArray\\w+|ConcurrentSkipList\\w+)\\.(?!put|take|transfer|.*TimeUnit))",
+              CodeBuilder::with));
 
-  static Optional<Substitution> findSubstitution(MethodReference method) {
+  private static final Map<Integer, JdkSubstitutions> BY_VERSION = new ConcurrentHashMap<>();
+
+  private final boolean hasSingleCoreMachine;
+  private final List<Rule> rules = new ArrayList<>();
+
+  /** The subclass, with the same constructors, that component code instantiates and extends. */
+  private final Map<ClassDesc, ClassDesc> replacementsByClass = new HashMap<>();
+
+  private final Map<MethodReference, Optional<Substitution>> matches = new ConcurrentHashMap<>();
+
+  private JdkSubstitutions(int semanticsVersion) {
+    hasSingleCoreMachine = SemanticsChange.SINGLE_CORE_MACHINE.isIn(semanticsVersion);
+    if (SemanticsChange.ORDERED_HASH_COLLECTIONS.isIn(semanticsVersion)) {
+      rules.addAll(ORDER_RULES);
+      addReplacements(LinkedHashMap.class, LinkedHashSet.class);
+    }
+    if (hasSingleCoreMachine) {
+      rules.addAll(MACHINE_RULES);
+      addReplacements(CallLocal.class, CallerRunsExecutor.class);
+    }
+    rules.addAll(RULES);
+  }
+
+  static JdkSubstitutions getInstance(int semanticsVersion) {
+    return BY_VERSION.computeIfAbsent(semanticsVersion, JdkSubstitutions::new);
+  }
+
+  /** Returns false if reaching a call of {@code method} must abort the step. */
+  boolean isAvailable(MethodReference method) {
+    return !method.isForbidden()
+        || isReplacedConstructor(method)
+        || (hasSingleCoreMachine && MACHINE_RULES.stream().anyMatch(rule -> rule.matches(method)));
+  }
+
+  /** Returns the class to instantiate or extend in place of {@code type}, which may be itself. */
+  ClassDesc replaceClass(ClassDesc type) {
+    return replacementsByClass.getOrDefault(type, type);
+  }
+
+  Optional<Substitution> findSubstitution(MethodReference method) {
     return CallPolicy.isJdkClass(method.owner())
             || method.owner().startsWith("org/ejml/concurrency/")
-        ? MATCHES.computeIfAbsent(method, JdkSubstitutions::matchRules)
+        ? matches.computeIfAbsent(method, this::matchRules)
         : Optional.empty();
   }
 
   /** Emits what follows a read of {@code field}, whose value is on the stack. */
-  static void emitFieldConversion(CodeBuilder code, FieldInstruction field) {
-    if (field.name().equalsString("SHORT_IDS")
-        && field.owner().asInternalName().startsWith("java/time/")) {
+  void emitFieldConversion(CodeBuilder code, FieldInstruction field) {
+    String name = field.owner().asInternalName() + "." + field.name();
+    if (name.matches("java/time/.*\\.SHORT_IDS")) {
       MethodReference.emitStaticCall(code, COLLECTIONS, "sortMap");
+    } else if (hasSingleCoreMachine && name.matches("java/lang/System\\.(out|err)")) {
+      MethodReference.emitStaticCall(code.pop(), MACHINE, "createNullStream");
     }
   }
 
-  private static Optional<Substitution> matchRules(MethodReference method) {
-    String text = method + method.descriptor();
-    return RULES.stream()
-        .filter(rule -> rule.methods().matcher(text).lookingAt())
-        .map(Rule::substitution)
-        .findFirst();
+  private void addReplacements(Class<?>... subclasses) {
+    for (Class<?> subclass : subclasses) {
+      replacementsByClass.put(describe(subclass.getSuperclass()), describe(subclass));
+    }
+  }
+
+  private boolean isReplacedConstructor(MethodReference method) {
+    return method.isConstructor() && replacementsByClass.containsKey(method.getOwnerType());
+  }
+
+  private Optional<Substitution> matchRules(MethodReference method) {
+    if (isReplacedConstructor(method)) {
+      ClassDesc replacement = replaceClass(method.getOwnerType());
+      return Optional.of(
+          (code, call) -> code.invokespecial(replacement, method.name(), call.typeSymbol()));
+    }
+    return rules.stream().filter(rule -> rule.matches(method)).map(Rule::substitution).findFirst();
+  }
+
+  /** Calls the static method of {@code owner} that has the name and type of the replaced one. */
+  private static Substitution replaceWithOverload(Class<?> owner) {
+    return (code, call) ->
+        code.invokestatic(describe(owner), call.name().stringValue(), call.typeSymbol());
   }
 
   private static Substitution replaceWith(Class<?> owner, String name) {
     return (code, _) -> MethodReference.emitStaticCall(code, owner, name);
   }
 
-  /** Like {@link #replaceWith}, for a method that takes none of the call's reference arguments. */
+  /** Like {@link #replaceWith}, for a method that takes none of the call's operands. */
   private static Substitution dropOperands(Class<?> owner, String name) {
     return (code, call) -> {
-      call.typeSymbol().parameterList().forEach(_ -> code.pop());
+      storeArguments(code, call);
+      if (call.opcode() != Opcode.INVOKESTATIC) {
+        code.pop();
+      }
       MethodReference.emitStaticCall(code, owner, name);
     };
   }

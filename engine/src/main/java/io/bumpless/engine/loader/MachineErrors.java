@@ -1,6 +1,7 @@
 package io.bumpless.engine.loader;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Distinguishes the errors of one machine from those that every replica throws. */
 public final class MachineErrors {
@@ -20,11 +21,31 @@ public final class MachineErrors {
 
   private MachineErrors() {}
 
-  /** Returns true if {@code thrown} says that the JVM, and not component code, has failed. */
-  public static boolean isMachineError(Throwable thrown) {
+  /**
+   * Throws a {@link VirtualMachineError} unless every replica shares {@code thrown}, which code of
+   * {@code loader} has thrown.
+   */
+  public static void rethrowIfFatal(Throwable thrown, @Nullable ClassLoader loader) {
+    if (isMachineError(thrown)) {
+      throw (VirtualMachineError) thrown;
+    }
+    if (loader instanceof ClassInitializers.Listener listener) {
+      listener.checkNotCorrupt(thrown);
+    }
+  }
+
+  /**
+   * Returns true if {@code thrown} says that the JVM or an ordinary stack has failed, and not
+   * component code. Other replicas do not share such a failure.
+   */
+  static boolean isMachineError(Throwable thrown) {
+    if (thrown instanceof RegexOverflowError
+        || (thrown instanceof StackOverflowError && LargeStack.isCurrent())) {
+      return false;
+    }
     // The constructor of a subclass can throw its object before that is marked.
     if (!(thrown instanceof VirtualMachineError)
-        || thrown.getClass().getClassLoader() instanceof InstrumentingClassLoader) {
+        || thrown.getClass().getClassLoader() instanceof ClassInitializers.Listener) {
       return false;
     }
     if (thrown.getClass() == OutOfMemoryError.class

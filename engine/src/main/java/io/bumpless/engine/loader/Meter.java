@@ -38,8 +38,10 @@ public final class Meter {
 
   private final CallEnvironment environment = new CallEnvironment();
   private long iterationLimit = Long.MAX_VALUE;
+  private long initialIterations = Long.MAX_VALUE;
   private long remainingIterations = Long.MAX_VALUE;
   private long allocationLimitBytes = Long.MAX_VALUE;
+  private long initialBytes = Long.MAX_VALUE;
   private long remainingBytes = Long.MAX_VALUE;
   private int callDepth;
   private @Nullable CacheScope cacheScope;
@@ -85,16 +87,24 @@ public final class Meter {
   }
 
   void reset(long iterationLimit, long allocationLimitBytes) {
+    reset(iterationLimit, allocationLimitBytes, iterationLimit, allocationLimitBytes);
+  }
+
+  /** Starts a call that is aborted only once it has used up the initial amounts. */
+  void reset(
+      long iterationLimit, long allocationLimitBytes, long initialIterations, long initialBytes) {
     this.iterationLimit = iterationLimit;
     this.allocationLimitBytes = allocationLimitBytes;
+    this.initialIterations = initialIterations;
+    this.initialBytes = initialBytes;
     nestedBytes = 0;
     grownBytes = 0;
     refill();
   }
 
   void refill() {
-    remainingIterations = iterationLimit;
-    remainingBytes = allocationLimitBytes;
+    remainingIterations = initialIterations;
+    remainingBytes = initialBytes;
     checkThresholdBytes = Math.max(remainingBytes - HeapGuard.CHECK_INTERVAL_BYTES, 0);
     callDepth = 0;
     cacheScope = null;
@@ -116,7 +126,12 @@ public final class Meter {
   }
 
   long getUsedIterations() {
-    return iterationLimit - remainingIterations;
+    return initialIterations - remainingIterations;
+  }
+
+  boolean hasExceededLimits() {
+    return getUsedIterations() > iterationLimit
+        || initialBytes - remainingBytes > allocationLimitBytes;
   }
 
   void chargeNestedCall(Meter nested) {
@@ -132,7 +147,7 @@ public final class Meter {
    * Estimates the bytes allocated since {@link #reset}, also by calls with a budget of their own.
    */
   long getAllocatedBytes() {
-    return allocationLimitBytes - Math.max(remainingBytes, 0) + nestedBytes + grownBytes;
+    return initialBytes - Math.max(remainingBytes, 0) + nestedBytes + grownBytes;
   }
 
   public static Meter enterMethod() {
@@ -171,32 +186,23 @@ public final class Meter {
     setCurrent(suspended);
   }
 
-  /**
-   * Returns what a class initializer throws instead of {@code thrown}. Each later use of the class
-   * throws a {@link LinkageError}, and workers differ in which use is the first. The JVM converts
-   * only exceptions.
-   */
-  public static Throwable convertInitializerError(Throwable thrown) {
-    return thrown instanceof Error
-            && !(thrown instanceof LinkageError)
-            && !MachineErrors.isMachineError(thrown)
-        ? new ExceptionInInitializerError(thrown)
-        : thrown;
-  }
-
   public int getCallDepth() {
     return callDepth;
   }
 
   /** Runs before each catch or finally block, and rethrows what a component must not handle. */
   public void enterHandler(Throwable caught, int handlerCallDepth) {
+    rethrowIfUncatchable(caught);
+    callDepth = handlerCallDepth;
+    chargeIterations(EXCEPTION_ITERATIONS);
+  }
+
+  static void rethrowIfUncatchable(Throwable caught) {
     if (caught instanceof ComponentAbortedError
         || caught instanceof VirtualMachineError
         || caught instanceof LinkageError) {
       throw (Error) caught;
     }
-    callDepth = handlerCallDepth;
-    chargeIterations(EXCEPTION_ITERATIONS);
   }
 
   /** Returns the initial value of a method's local loop counter. */

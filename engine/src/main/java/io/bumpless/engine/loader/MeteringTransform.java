@@ -112,7 +112,7 @@ final class MeteringTransform implements CodeTransform {
       emitIteration(code);
     } else if (element instanceof ReturnInstruction) {
       if (isInitializer) {
-        MethodReference.emitStaticCall(code, RetainedMemory.class, "registerStaticFields");
+        MethodReference.emitStaticCall(code, ClassInitializers.class, "reportCompletion");
       }
       emitExit(code, "exitMethod");
     }
@@ -140,8 +140,7 @@ final class MeteringTransform implements CodeTransform {
       code.exceptionCatchAll(requireNonNull(bodyStart), bodyEnd, bodyEnd);
       emitExit(code, "unwindMethod");
       if (isInitializer) {
-        code.invokestatic(
-            METER, "convertInitializerError", MethodTypeDesc.of(CD_Throwable, CD_Throwable));
+        MethodReference.emitStaticCall(code, ClassInitializers.class, "reportFailure");
       }
       code.athrow();
     }

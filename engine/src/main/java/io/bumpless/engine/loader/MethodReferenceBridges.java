@@ -27,12 +27,10 @@ final class MethodReferenceBridges {
       String name, MethodTypeDesc type, DirectMethodHandleDesc target, CallTransform transform) {}
 
   private final ClassModel owner;
-  private final ClassHierarchy hierarchy;
   private final List<Bridge> bridges = new ArrayList<>();
 
-  MethodReferenceBridges(ClassModel owner, ClassHierarchy hierarchy) {
+  MethodReferenceBridges(ClassModel owner) {
     this.owner = owner;
-    this.hierarchy = hierarchy;
   }
 
   /**
@@ -41,10 +39,7 @@ final class MethodReferenceBridges {
   DynamicCallSiteDesc redirectLambda(InvokeDynamicInstruction lambda, CallTransform transform) {
     ConstantDesc[] arguments = lambda.bootstrapArgs().toArray(new ConstantDesc[0]);
     if (arguments[IMPLEMENTATION_INDEX] instanceof DirectMethodHandleDesc target
-        && hierarchy
-            .findJdkMethod(MethodReference.of(target))
-            .filter(JdkCallEmitter::isRewritten)
-            .isPresent()) {
+        && transform.isRewritten(MethodReference.of(target))) {
       // The types of captured arguments must match exactly.
       MethodTypeDesc type = target.invocationType();
       for (int index = 0; index < lambda.typeSymbol().parameterCount(); index++) {

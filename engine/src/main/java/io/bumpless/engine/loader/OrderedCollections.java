@@ -87,6 +87,15 @@ public final class OrderedCollections {
     return entries.sorted(CATALOG_ORDER);
   }
 
+  /** Makes a collector that fills a new {@code HashMap} or {@code HashSet} keep the order. */
+  public static <T, R> Collector<T, Object, R> replaceSupplier(Collector<T, Object, R> collector) {
+    return Collector.of(
+        collector.supplier().get() instanceof Map ? LinkedHashMap::new : LinkedHashSet::new,
+        collector.accumulator(),
+        collector.combiner(),
+        collector.finisher());
+  }
+
   /** Replaces the finisher of {@code toUnmodifiableSet} or {@code toUnmodifiableMap}. */
   public static <T> Collector<T, Object, Object> replaceFinisher(
       Collector<T, Object, ?> collector) {

@@ -55,7 +55,7 @@ public final class PooledClasses {
 
   /** Returns a new object of the class of {@code type} in this copy. */
   public ComponentType copyType(ComponentType type) {
-    return ComponentCode.copyType(type, loader);
+    return TypeCatalog.copyType(type, loader);
   }
 
   /** Gives this copy to no further component. */

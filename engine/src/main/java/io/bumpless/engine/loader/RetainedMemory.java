@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class RetainedMemory {
   private static final int HEADER_BYTES = 16;
   private static final int MAX_HASHED_OBJECT_COUNT = 1 << 16;
-  private static final StackWalker STACK_WALKER =
-      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   /** The size of a class's objects, and a reader of each of their reference fields. */
   private record Shape(int sizeBytes, List<UnaryOperator<Object>> readers) {}
@@ -54,15 +52,6 @@ public final class RetainedMemory {
     this.loader = loader;
     libraryLoader =
         loader instanceof InstrumentingClassLoader copy ? copy.getLibraryLoader() : null;
-  }
-
-  /** Instrumented code calls this at the end of each class initializer. */
-  public static void registerStaticFields() {
-    Class<?> caller = STACK_WALKER.getCallerClass();
-    if (caller.getClassLoader() instanceof InstrumentingClassLoader owner) {
-      owner.getInitializedClasses().add(caller);
-      owner.getUnhashedClasses().add(caller);
-    }
   }
 
   /**
@@ -116,7 +105,7 @@ public final class RetainedMemory {
    */
   public static void releaseStaticFields(Object discardedType) {
     if (discardedType.getClass().getClassLoader() instanceof InstrumentingClassLoader owner
-        && owner.isCopy()) {
+        && owner.isPrivate()) {
       listStaticReferences(owner).stream()
           .filter(field -> !field.getDeclaringClass().isRecord())
           .forEach(JdkFields::clearStaticField);

@@ -57,6 +57,7 @@ final class StaticScratch implements TaintInterpreter.Effects {
    */
   private static final Set<String> ELEMENT_METHODS = Set.of("toString", "compareTo", "equals");
 
+  private final ReachableCode code;
   private final Map<String, ClassModel> classes;
   private final CallTargets targets;
   private final TypeMutability mutability;
@@ -79,22 +80,21 @@ final class StaticScratch implements TaintInterpreter.Effects {
   private @Nullable MethodModel currentMethod;
   private Use use = Use.READ;
   private boolean hasChanged;
+  private boolean hasReadStaticObject;
 
   // An entry is a writable view of its map, even if its key and value are immutable and untainted.
   private boolean readsTaintedEntries;
   private boolean writesEntries;
 
   /**
-   * Follows the static fields of those {@code classes} that {@code isTracked} accepts, through the
-   * methods that {@code isFollowed} accepts.
+   * Follows the static fields of those classes that {@code isTracked} accepts, through the methods
+   * that {@code isFollowed} accepts.
    */
   StaticScratch(
-      Map<String, ClassModel> classes,
-      CallTargets targets,
-      Predicate<ClassModel> isTracked,
-      Predicate<MethodModel> isFollowed) {
-    this.classes = classes;
-    this.targets = targets;
+      ReachableCode code, Predicate<ClassModel> isTracked, Predicate<MethodModel> isFollowed) {
+    this.code = code;
+    classes = code.getClasses();
+    targets = code.getTargets();
     this.isTracked = isTracked;
     this.isFollowed = isFollowed;
     mutability = new TypeMutability(classes);
@@ -115,6 +115,13 @@ final class StaticScratch implements TaintInterpreter.Effects {
     return use;
   }
 
+  /**
+   * Returns true if the code has obtained a mutable object, whose methods the JDK may then call.
+   */
+  boolean hasReadStaticObject() {
+    return hasReadStaticObject;
+  }
+
   /** Follows {@code field} too, even if its class is not tracked. */
   void trackField(FieldModel field) {
     trackedFields.add(field);
@@ -122,10 +129,10 @@ final class StaticScratch implements TaintInterpreter.Effects {
 
   /** Follows what the static initializer of {@code model} creates, since the JDK can call it. */
   void addInitializerObjects(ClassModel model) {
-    InitializerCode code = new InitializerCode(targets, model.thisClass().asInternalName());
-    code.instantiatedClasses.forEach(this::createObject);
+    InitializerCode initializer = new InitializerCode(targets, model.thisClass().asInternalName());
+    initializer.instantiatedClasses.forEach(this::createObject);
     Taint capturedTaint = isTracked.test(model) ? Taint.DEEP : Taint.NONE;
-    for (Lambda lambda : code.lambdas) {
+    for (Lambda lambda : initializer.lambdas) {
       callLambda(lambda, Collections.nCopies(lambda.capturedCount(), capturedTaint), List.of());
     }
   }
@@ -171,7 +178,9 @@ final class StaticScratch implements TaintInterpreter.Effects {
     boolean isShared =
         access.opcode() == Opcode.GETSTATIC ? isTracked(field) : receiver != Taint.NONE;
     if (isShared) {
-      return field == null ? Taint.DEEP : mutability.getFieldTaint(field);
+      Taint taint = field == null ? Taint.DEEP : mutability.getFieldTaint(field);
+      hasReadStaticObject |= taint == Taint.DEEP;
+      return taint;
     }
     return fieldTaints.getOrDefault(access.name() + ":" + access.type(), Taint.NONE);
   }
@@ -249,6 +258,12 @@ final class StaticScratch implements TaintInterpreter.Effects {
     writesEntries |= callee.name().equals("setValue") && callee.owner().endsWith("Entry");
     reportUse(readsTaintedEntries && writesEntries ? Taint.DEEP : Taint.NONE, Use.WRITE);
     followWrappedFunctions(callee, isTainted, operands);
+    if (callee.toString().equals("java.lang.reflect.Constructor.newInstance")) {
+      for (MethodReference constructor : code.listReflectiveConstructors()) {
+        createObject(constructor.owner());
+        targets.findMethod(constructor).ifPresent(this::addCallback);
+      }
+    }
     for (MethodReference target : targets.findTargets(callee, isVirtual)) {
       MethodModel method = targets.findMethod(target).orElse(null);
       if (method != null && method.code().isPresent()) {

@@ -14,6 +14,8 @@ import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ComponentCodeTest {
@@ -137,8 +139,13 @@ class ComponentCodeTest {
     assertRefused(
         createZip(Map.of(SERVICE_PATH, service, "example/Type.class", service)),
         "cannot instrument class example.Type");
+    byte[] zeros = new byte[16 << 20];
     assertRefused(
-        createZip(Map.of("zeros", new byte[CodeArchive.MAX_UNPACKED_BYTES + 1])), "unpacked bytes");
+        createZip(
+            LongStream.rangeClosed(0, JarScanner.MAX_UNPACKED_BYTES / zeros.length)
+                .boxed()
+                .collect(Collectors.toMap(index -> "zeros-" + index, _ -> zeros))),
+        "unpacked bytes");
   }
 
   private static void assertRefused(byte[] jar, String expectedMessage) {

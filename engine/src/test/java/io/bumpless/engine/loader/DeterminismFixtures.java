@@ -248,6 +248,11 @@ final class DeterminismFixtures {
     };
   }
 
+  /** Returns the indexes of {@code buses} in the order in which a {@code HashSet} has them. */
+  private static List<Integer> listHashOrder(List<Bus> buses) {
+    return new HashSet<>(buses).stream().map(buses::indexOf).toList();
+  }
+
   private static int recurseThroughStreams(int depth) {
     return depth == 0
         ? 0
@@ -320,7 +325,7 @@ final class DeterminismFixtures {
     }
   }
 
-  /** Allocates a scratch object in its first step, and outputs the hash of another object. */
+  /** Allocates a scratch object in its first step, and outputs the order of a set of objects. */
   public static final class LazyScratchType implements ComponentType {
     private Bus scratch;
     private Bus[] scratchBuses;
@@ -345,13 +350,10 @@ final class DeterminismFixtures {
                 default -> scratchBuses[1];
               };
         }
-        byte[] text =
-            Stream.of(scratch, new Bus(), createBus(), template.copyAs(2), createBuses()[1])
-                .map(Bus::hashCode)
-                .toList()
-                .toString()
-                .getBytes(StandardCharsets.UTF_8);
-        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+        TextOutputs.writeText(
+            step,
+            listHashOrder(
+                List.of(scratch, new Bus(), createBus(), template.copyAs(2), createBuses()[1])));
       };
     }
 
@@ -405,7 +407,7 @@ final class DeterminismFixtures {
     }
   }
 
-  /** Uses as many scratch objects as the number of the tick, and outputs the last one's hash. */
+  /** Uses as many scratch objects as the number of the tick, and outputs their order or a hash. */
   public static final class PoolType implements ComponentType {
     @Override
     public String getName() {
@@ -415,12 +417,12 @@ final class DeterminismFixtures {
     @Override
     public Component create(Setup setup) {
       List<Bus> pool = new ArrayList<>();
+      boolean outputsHash = setup.getVersion().equals("hash");
       return step -> {
         while (pool.size() < step.getTick()) {
           pool.add(new Bus());
         }
-        byte[] text = Integer.toString(pool.getLast().hashCode()).getBytes(StandardCharsets.UTF_8);
-        step.getOutput().allocate(text.length).setBytes(0, text, 0, text.length);
+        TextOutputs.writeText(step, outputsHash ? pool.getLast().hashCode() : listHashOrder(pool));
       };
     }
   }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Value;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import java.util.Locale;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeterminismTest {
   private static final long SMALL_STACK_BYTES = 256 << 10;
@@ -29,7 +28,7 @@ class DeterminismTest {
         "ofEntries | {3=0, 1=0, 4=0, 2=0}",
         "setOf | [[3, 1, 4, 2], [3, 1, 4, 2]]",
         "setReference | [3, 1, 4, 2]",
-        "collector | [1, 2, 3, 4, 5]",
+        "collector | [3, 1, 4, 2, 5]",
         "namedGroups | {bus=2, gain=5, limit=4, phase=1, unit=3}",
         "aliases | [ISO-10646-UCS-2, UTF_16BE, UnicodeBigUnmarked, X-UTF-16BE]",
         "enumHash | [-2147483583, true]",
@@ -81,36 +80,38 @@ class DeterminismTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("Bug 141: an object's hash counts the earlier allocations of its class")
-  void lazyScratchObjectChangesNoOtherHash() {
-    for (String origin : List.of("constructor", "factory", "clone", "array")) {
-      Instance instance =
-          TestJars.loadInstance(DeterminismFixtures.LazyScratchType.class, "lazy-scratch", origin);
+  @ParameterizedTest
+  @ValueSource(strings = {"constructor", "factory", "clone", "array"})
+  void lazyScratchObjectChangesNoOrder(String origin) {
+    Instance instance =
+        TestJars.loadInstance(DeterminismFixtures.LazyScratchType.class, "lazy-scratch", origin);
 
-      assertThat(TestJars.runTextStep(instance, 1))
-          .startsWith("[")
-          .isEqualTo(TestJars.runTextStep(instance, 1));
-    }
+    assertThat(TestJars.runTextStep(instance, 1))
+        .startsWith("[")
+        .isEqualTo(TestJars.runTextStep(instance, 1));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"step", "create", "constant"})
-  void keysWithEqualHashCodesHaveOneOrderAfterARestart(String origin) {
+  @CsvSource({
+    "step, 0",
+    "create, 0",
+    "constant, 0",
+    "step, 1",
+    "create, 1",
+    "constant, 1",
+    "cache, 1"
+  })
+  void keysWithEqualHashCodesHaveOneOrderAfterARestart(String origin, int semanticsVersion) {
     Class<?> type = DeterminismFixtures.CollidingKeyType.class;
-    Instance running = TestJars.loadInstance(type, "colliding-keys", origin);
-    Instance restarted = TestJars.loadInstance(type, "colliding-keys", origin);
+    ComponentDefinition definition =
+        TestJars.defineComponent("colliding-keys", origin).withSemanticsVersion(semanticsVersion);
+    Instance running = new Instance(TestJars.loadCode(type), definition);
+    Instance restarted = new Instance(TestJars.loadCode(type), definition);
     TestJars.runTextStep(running, 1);
 
     assertThat(TestJars.runTextStep(running, 2))
         .startsWith("[")
         .isEqualTo(TestJars.runTextStep(restarted, 2));
-  }
-
-  @Test
-  @ExpectedToFail("Bug 225: the JVM numbers a cached key at its first collision")
-  void cachedKeysWithEqualHashCodesHaveOneOrderAfterARestart() {
-    keysWithEqualHashCodesHaveOneOrderAfterARestart("cache");
   }
 
   @Test
@@ -120,20 +121,22 @@ class DeterminismTest {
 
   @Test
   void identityHashesEqualThoseOfTheLastRelease() {
-    Instance instance = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "1");
+    Instance instance =
+        TestJars.loadInitialInstance(DeterminismFixtures.PoolType.class, "pool", "hash");
 
     // An upgrade replays delivered ticks, so another formula would change their results.
     assertThat(TestJars.runTextStep(instance, 2)).isEqualTo("-1948514453");
   }
 
   @Test
-  @ExpectedToFail("Bug 141: an object's hash counts the earlier allocations of its class")
-  void growthOfAScratchPoolChangesNoHash() {
-    Instance running = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "1");
+  void growthOfAScratchPoolChangesNoOrder() {
+    Instance running = TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "order");
     Instance restarted = running.createSibling();
-    TestJars.runTextStep(running, 1);
+    TestJars.runTextStep(running, 10);
 
-    assertThat(TestJars.runTextStep(running, 2)).isEqualTo(TestJars.runTextStep(restarted, 2));
+    assertThat(TestJars.runTextStep(running, 20))
+        .startsWith("[")
+        .isEqualTo(TestJars.runTextStep(restarted, 20));
   }
 
   @Test

@@ -18,7 +18,6 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class initializer runs once on each worker, so its first use must end like every later one. */
 class FailedInitializerTest {
@@ -98,7 +97,6 @@ class FailedInitializerTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 276: the JVM does not repeat an initializer that has overflowed the stack")
   void repeatsAnInitializerOnTheLargeStack() throws Exception {
     checkRecursiveInitializer(256 << 10);
   }

@@ -2,6 +2,7 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.SemanticsVersion;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.function.LongUnaryOperator;
@@ -15,7 +16,7 @@ class HeapGuardTest {
     public static void main(String[] arguments) throws Exception {
       var operator =
           (LongUnaryOperator)
-              new InstrumentingClassLoader(CodeArchive.openClassPath())
+              TestJars.createLoader(SemanticsVersion.CURRENT, Fixtures.ArrayAllocation.class)
                   .loadClass(Fixtures.ArrayAllocation.class.getName())
                   .getConstructor()
                   .newInstance();

@@ -142,11 +142,10 @@ class InitializationOrderTest {
 
   @Test
   void initializesAnIndependentClassBeforeItsFirstUse() {
-    ReachableCode code =
-        ReachableCode.analyzeClass(
-            CodeArchive.openClassPath(), getInternalName(ConstantsType.class));
+    ReachableCode code = TestJars.analyzeClass(ConstantsType.class);
 
-    assertThat(code.findIndependentClasses(List.copyOf(code.getClassNames())))
+    assertThat(
+            new ClassSharing(code).findIndependentClasses(List.copyOf(code.getClasses().keySet())))
         .contains(
             getInternalName(Squares.class),
             getInternalName(Registry.class),

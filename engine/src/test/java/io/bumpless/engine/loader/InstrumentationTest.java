@@ -3,17 +3,27 @@ package io.bumpless.engine.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Set;
+import io.bumpless.model.SemanticsVersion;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {SemanticsVersion.INITIAL, SemanticsVersion.CURRENT})
 class InstrumentationTest {
-  private final ClassLoader loader = new InstrumentingClassLoader(CodeArchive.openClassPath());
+  private final int semanticsVersion;
+  private final ClassLoader loader;
+
+  InstrumentationTest(int semanticsVersion) {
+    this.semanticsVersion = semanticsVersion;
+    loader = TestJars.createLoader(semanticsVersion, Fixtures.class.getDeclaredClasses());
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -49,7 +59,7 @@ class InstrumentationTest {
   @Test
   void abortsAtTheSameIterationBeforeAndAfterInitializationAndCompilation() throws Exception {
     LongUnaryOperator operator = loadOperator("ExpensiveInitializer");
-    long largestCount = 1_010_000 - 2;
+    long largestCount = 1_010_000L - (semanticsVersion == SemanticsVersion.INITIAL ? 2 : 1);
 
     for (int round = 0; round < 50; round++) {
       assertThat(callWithBudget(operator, largestCount)).isPositive();
@@ -103,15 +113,17 @@ class InstrumentationTest {
     "StartsThread, Thread.<init>",
     "ReadsFile, Files.readString"
   })
-  void refusesReachableForbiddenCall(String fixture, String expectedCall) {
-    assertThatThrownBy(() -> findClasses(fixture))
-        .isInstanceOf(CodeRefusedException.class)
-        .hasMessageContainingAll(fixture, expectedCall);
+  void refusesReachableForbiddenCall(String fixture, String expectedCall) throws Exception {
+    assertThat(analyzeFixture(fixture).describeViolations().orElseThrow())
+        .contains(fixture, expectedCall);
   }
 
   @Test
-  void acceptsUnreachableForbiddenCall() {
-    assertThat(findClasses("UnreachablePrint")).hasSize(1);
+  void acceptsUnreachableForbiddenCall() throws Exception {
+    ReachableCode code = analyzeFixture("UnreachablePrint");
+
+    assertThat(code.describeViolations()).isEmpty();
+    assertThat(code.getClasses()).hasSize(1);
   }
 
   @Test
@@ -133,10 +145,8 @@ class InstrumentationTest {
     }
   }
 
-  private static Set<String> findClasses(String fixture) {
-    return ReachableCode.analyzeClass(
-            CodeArchive.openClassPath(), getClassName(fixture).replace('.', '/'))
-        .getClassNames();
+  private static ReachableCode analyzeFixture(String fixture) throws ClassNotFoundException {
+    return TestJars.analyzeClass(Class.forName(getClassName(fixture)));
   }
 
   private LongUnaryOperator loadOperator(String fixture) throws Exception {

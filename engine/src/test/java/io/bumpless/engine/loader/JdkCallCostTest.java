@@ -3,6 +3,7 @@ package io.bumpless.engine.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.model.SemanticsVersion;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -31,7 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JdkCallCostTest {
   private static final ClassLoader LOADER =
-      new InstrumentingClassLoader(CodeArchive.openClassPath());
+      TestJars.createLoader(
+          SemanticsVersion.CURRENT, JdkCallFixtures.class, RangeCallFixtures.class);
   private static final int SMALL_SIZE = 6;
   private static final int LARGE_SIZE = 999_999_999;
 
@@ -113,7 +115,13 @@ class JdkCallCostTest {
         byte[] instrumented =
             ClassFile.of()
                 .transformClass(
-                    caller, new ClassInstrumenter(caller, CodeArchive.openClassPath(), false));
+                    caller,
+                    new ClassInstrumenter(
+                        caller,
+                        CodeArchive.openClassPath(),
+                        JdkSubstitutions.getInstance(SemanticsVersion.CURRENT),
+                        _ -> false,
+                        false));
         assertThat(ClassFile.of().verify(instrumented)).as(owner).isEmpty();
       }
     }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -209,7 +208,7 @@ class LibraryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"gauss", "adams", "lazyConstant"})
+  @ValueSource(strings = {"gauss", "adams", "lazyConstant", "map"})
   void coldCacheFailsNoStepThatPassesWithAWarmOne(String cache) {
     Instance running = TestJars.loadInstance(ColdCacheType.class, "cold-cache", cache);
     Instance restarted = TestJars.loadInstance(ColdCacheType.class, "cold-cache", cache);
@@ -218,12 +217,6 @@ class LibraryTest {
     assertThat(TestJars.runTextStep(running, 1))
         .containsOnlyDigits()
         .isEqualTo(TestJars.runTextStep(restarted, 1));
-  }
-
-  @Test
-  @ExpectedToFail("Bug 260: only the replicas that fill a cache in a field are charged for it")
-  void coldMapFailsNoStepThatPassesWithAWarmOne() {
-    coldCacheFailsNoStepThatPassesWithAWarmOne("map");
   }
 
   @ParameterizedTest
@@ -236,7 +229,6 @@ class LibraryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "org/ojalgo/machine/Hardware, java/lang/Runtime, availableProcessors, use EJML or Commons Math",
     "com/example/Relay, java/io/PrintStream, println, use Step.log",
     "com/example/Relay, java/util/concurrent/ThreadLocalRandom, current, use new Random()"
   })

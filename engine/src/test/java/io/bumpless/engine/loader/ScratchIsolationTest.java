@@ -7,6 +7,7 @@ import io.bumpless.engine.Instance;
 import io.bumpless.engine.Migration;
 import io.bumpless.engine.Rehearsal;
 import io.bumpless.engine.State;
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.sdk.Component;
@@ -31,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rehearsal or shadow run creates and steps components while the live one is in a step. */
 class ScratchIsolationTest {
+  private static final ComponentDefinition DEFINITION = TestJars.defineComponent("scratch", "1");
   private static final int CREATED_BYTES = 4 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -121,7 +123,7 @@ class ScratchIsolationTest {
   void replacedClassesKeepNoLeakedMemoryReachable() throws IOException {
     ComponentType type =
         ComponentCode.loadJar(TestJars.createJar(StaticLeak.class, ScratchType.class))
-            .createType("scratch", ClassScope.PRIVATE);
+            .createType(DEFINITION, ClassScope.PRIVATE);
     Instance instance =
         Instance.createUninstrumented(type, TestJars.defineComponent("scratch", "1"));
     Value output = new Value();
@@ -152,8 +154,8 @@ class ScratchIsolationTest {
     ComponentCode code =
         ComponentCode.loadJar(TestJars.createJar(Constants.class, ScratchType.class));
 
-    assertThat(code.createType("scratch", ClassScope.PRIVATE))
-        .hasSameClassAs(code.createType("scratch", ClassScope.PRIVATE));
+    assertThat(code.createType(DEFINITION, ClassScope.PRIVATE))
+        .hasSameClassAs(code.createType(DEFINITION, ClassScope.PRIVATE));
   }
 
   /** Outputs its version, which it keeps in a static array during a long step. */
@@ -182,16 +184,16 @@ class ScratchIsolationTest {
   @Test
   void liveComponentsShareOneCopyThatNoRehearsalUses() throws IOException {
     ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepScratch.class));
-    ComponentType live = code.createType("scratch", ClassScope.LIVE);
-    assertThat(code.createType("scratch", ClassScope.REHEARSAL)).hasSameClassAs(live);
+    ComponentType live = code.createType(DEFINITION, ClassScope.LIVE);
+    assertThat(code.createType(DEFINITION, ClassScope.REHEARSAL)).hasSameClassAs(live);
 
     TestJars.runTextStep(createLiveInstance(code, "1"), 0);
 
-    assertThat(code.createType("scratch", ClassScope.LIVE)).hasSameClassAs(live);
+    assertThat(code.createType(DEFINITION, ClassScope.LIVE)).hasSameClassAs(live);
     for (ClassScope scope : List.of(ClassScope.REHEARSAL, ClassScope.THREAD)) {
-      assertThat(code.createType("scratch", scope))
+      assertThat(code.createType(DEFINITION, scope))
           .doesNotHaveSameClassAs(live)
-          .hasSameClassAs(code.createType("scratch", scope));
+          .hasSameClassAs(code.createType(DEFINITION, scope));
     }
   }
 
@@ -227,9 +229,9 @@ class ScratchIsolationTest {
   @Test
   void builtInTypesShareTheirCompiledClasses() {
     for (ComponentType type : ServiceLoader.load(ComponentType.class)) {
-      assertThat(ComponentCode.getBuiltIn().createType(type.getName(), ClassScope.PRIVATE))
-          .hasSameClassAs(
-              ComponentCode.getBuiltIn().createType(type.getName(), ClassScope.PRIVATE));
+      ComponentDefinition definition = TestJars.defineComponent(type.getName(), "1");
+      assertThat(ComponentCode.getBuiltIn().createType(definition, ClassScope.PRIVATE))
+          .hasSameClassAs(ComponentCode.getBuiltIn().createType(definition, ClassScope.PRIVATE));
     }
   }
 
@@ -400,17 +402,17 @@ class ScratchIsolationTest {
   @Test
   void noComponentInheritsTheClassesOfAnAbortedRehearsal() throws IOException {
     ComponentCode code = ComponentCode.loadJar(TestJars.createJar(EndlessStep.class));
-    ComponentType rehearsed = code.createType("scratch", ClassScope.REHEARSAL);
+    ComponentType rehearsed = code.createType(DEFINITION, ClassScope.REHEARSAL);
 
     Rehearsal.Result result =
         new Rehearsal(() -> createLiveInstance(code, "1"), null, null).run(List.of(), () -> 0);
 
     assertThat(result.failure()).contains("execution budget exhausted");
-    assertThat(code.createType("scratch", ClassScope.LIVE)).doesNotHaveSameClassAs(rehearsed);
+    assertThat(code.createType(DEFINITION, ClassScope.LIVE)).doesNotHaveSameClassAs(rehearsed);
   }
 
   private static List<PooledClasses> listCopies(ComponentCode code, ClassScope scope) {
-    return Objects.requireNonNull(PooledClasses.findClasses(code.createType("scratch", scope)))
+    return Objects.requireNonNull(PooledClasses.findClasses(code.createType(DEFINITION, scope)))
         .listPreparedCopies(scope);
   }
 }

@@ -41,30 +41,24 @@ import org.example.library.LockedBuffers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class named Writes* modifies the content of a static field. One named Reads* does not. */
 class StaticScratchTest {
   @ParameterizedTest
   @MethodSource("listTypes")
   void findsExactlyTheTypesThatWriteStaticContent(Class<?> type) {
-    ReachableCode code =
-        ReachableCode.analyzeClass(CodeArchive.openClassPath(), type.getName().replace('.', '/'));
-
-    assertThat(code.hasStaticScratch())
+    assertThat(new ClassSharing(TestJars.analyzeClass(type)).hasStaticScratch())
         .as(type.getSimpleName())
         .isEqualTo(type.getSimpleName().startsWith("Writes"));
   }
 
   @Test
-  @ExpectedToFail("Bug 264: a toString that the JDK calls for create is not followed")
   void findsSetupScratchInAToStringThatTheJdkCalls() {
     assertThat(hasSetupScratch(PrintingSetupType.class)).isTrue();
   }
 
   private static boolean hasSetupScratch(Class<?> type) {
-    return ReachableCode.analyzeClass(CodeArchive.openClassPath(), type.getName().replace('.', '/'))
-        .hasStaticScratchInSetup();
+    return new ClassSharing(TestJars.analyzeClass(type)).hasStaticScratchInSetup();
   }
 
   public static final class PrintingSetupType implements ComponentType {

@@ -3,6 +3,7 @@ package io.bumpless.engine.loader;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.SemanticsVersion;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.ComponentType;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
@@ -27,14 +29,38 @@ final class TestJars {
 
   /** Loads {@code type} with every class of the test class path, in a new class loader. */
   static Instance loadInstance(Class<?> type, String typeName, String version) {
+    return new Instance(loadCode(type), defineComponent(typeName, version));
+  }
+
+  /** Like {@link #loadInstance}, under the semantics of release 0.1.0. */
+  static Instance loadInitialInstance(Class<?> type, String typeName, String version) {
+    return new Instance(
+        loadCode(type),
+        defineComponent(typeName, version).withSemanticsVersion(SemanticsVersion.INITIAL));
+  }
+
+  static ComponentCode loadCode(Class<?> type) {
     Map<String, byte[]> entries = createEntries(type);
-    CodeArchive archive =
+    return new ComponentCode(
         path ->
             entries.containsKey(path)
                 ? entries.get(path)
-                : CodeArchive.openClassPath().readEntry(path);
-    return new Instance(
-        new ComponentCode(archive, "the test types"), defineComponent(typeName, version));
+                : CodeArchive.openClassPath().readEntry(path));
+  }
+
+  /** Returns a loader of the test class path, which meters by the call graph of {@code roots}. */
+  static ClassLoader createLoader(int semanticsVersion, Class<?>... roots) {
+    return new InstrumentingClassLoader(
+        new InstrumentedCode(
+            CodeArchive.openClassPath(), listInternalNames(roots), semanticsVersion));
+  }
+
+  static ReachableCode analyzeClass(Class<?> root) {
+    return new ReachableCode(CodeArchive.openClassPath(), listInternalNames(root));
+  }
+
+  private static List<String> listInternalNames(Class<?>... types) {
+    return Stream.of(types).map(type -> type.getName().replace('.', '/')).toList();
   }
 
   static ComponentDefinition defineComponent(String typeName, String version) {

@@ -2,6 +2,7 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.model.SemanticsVersion;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -24,7 +25,7 @@ class UnchargedWorkTest {
   void abortsBacktrackingThatReadsNoCharacter() throws ReflectiveOperationException {
     var matcher =
         (Predicate<String>)
-            new InstrumentingClassLoader(CodeArchive.openClassPath())
+            TestJars.createLoader(SemanticsVersion.CURRENT, EmptyTextMatcher.class)
                 .loadClass(EmptyTextMatcher.class.getName())
                 .getConstructor()
                 .newInstance();

@@ -105,7 +105,7 @@ final class RolloutRequests {
 
   private static Rollout planRollout(
       LeaderContext context, String user, RolloutRequest request, String contentSha256) {
-    ChangeRequest change = request.change();
+    ChangeRequest change = request.change().withCurrentSemantics();
     List<String> conflicts = EditConflicts.findRefusals(context.getState(), change);
     if (!conflicts.isEmpty()) {
       throw new ApiException(ApiException.Code.CONFLICT, conflicts.getFirst());

@@ -1,7 +1,6 @@
 package io.bumpless.engine.loader;
 
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -11,46 +10,25 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
- * Finds the short methods that can neither loop nor recurse. They need no metering, so accessors
- * and arithmetic helpers stay small enough for the JIT compiler to inline.
+ * Finds the methods that need no meter in semantics version 0: the short ones that call only other
+ * such methods, through no virtual call. A replay depends on it, so it must not change.
  */
-final class BoundedMethods {
+final class LeafMetering {
   /** Limits the work, with that of its callees, that a method does without being charged. */
   private static final int MAX_INSTRUCTION_COUNT = 128;
 
   private static final int UNBOUNDED = MAX_INSTRUCTION_COUNT + 1;
 
-  /** A hash table calls this once per colliding key, in a loop that nothing else charges. */
-  private static final String EQUALS_SIGNATURE = "equals(Ljava/lang/Object;)Z";
-
-  /** Types whose methods call back into component code only through an argument. */
-  private static final Set<String> VALUE_CLASSES =
-      Set.of(
-          "io/bumpless/sdk/Input",
-          "io/bumpless/sdk/ReadableBytes",
-          "io/bumpless/sdk/Table",
-          "io/bumpless/sdk/WritableBytes",
-          "java/lang/Double",
-          "java/lang/Float",
-          "java/lang/Integer",
-          "java/lang/Long",
-          "java/lang/Math",
-          "java/lang/StrictMath",
-          "java/lang/String",
-          "java/lang/StringBuilder",
-          "java/util/BitSet");
-
   private final ClassHierarchy hierarchy;
   private final Map<MethodReference, Integer> instructionCounts = new HashMap<>();
 
-  BoundedMethods(ClassHierarchy hierarchy) {
+  LeafMetering(ClassHierarchy hierarchy) {
     this.hierarchy = hierarchy;
   }
 
-  boolean isBounded(MethodModel method) {
+  boolean isUnmetered(MethodModel method) {
     return countInstructions(method) < UNBOUNDED;
   }
 
@@ -61,15 +39,11 @@ final class BoundedMethods {
     if (knownCount != null) {
       return knownCount;
     }
-    CodeModel code = method.code().orElse(null);
-    if (code == null
-        || reference.getSignature().equals(EQUALS_SIGNATURE)
-        || !code.exceptionHandlers().isEmpty()
-        || ControlFlow.hasLoop(code)) {
+    if (ControlFlow.needsMeter(method)) {
       return UNBOUNDED;
     }
     int count = 0;
-    for (CodeElement element : code) {
+    for (CodeElement element : method.code().orElseThrow()) {
       count +=
           switch (element) {
             case InvokeInstruction call -> 1 + countCalleeInstructions(call);
@@ -88,8 +62,7 @@ final class BoundedMethods {
 
   private int countCalleeInstructions(InvokeInstruction call) {
     MethodReference callee = MethodReference.of(call);
-    boolean isJdkConstructor = callee.isConstructor() && callee.owner().startsWith("java/lang/");
-    if (isJdkConstructor || VALUE_CLASSES.contains(callee.owner())) {
+    if (CallPolicy.isValueOperation(callee)) {
       return hasOnlyValueParameters(call.typeSymbol()) ? 0 : UNBOUNDED;
     }
     return hierarchy

@@ -1,4 +1,4 @@
-package io.bumpless.engine.binding;
+package io.bumpless.engine.loader;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * holds any recursion that the execution budget admits; what overflows it is infinite on every
  * replica.
  */
-final class LargeStack extends Thread {
+public final class LargeStack extends Thread {
   private static final long STACK_BYTES = 32 << 20;
 
   private LargeStack(Runnable task) {
@@ -22,17 +22,28 @@ final class LargeStack extends Thread {
     return currentThread() instanceof LargeStack;
   }
 
-  /** Runs {@code call} on this thread, and repeats it after an overflow. */
-  static <T> T callOrRepeat(Supplier<T> call) {
+  /** Runs {@code call} on this thread, and {@linkplain #repeatCall repeats} it if necessary. */
+  public static <T> T callOrRepeat(Supplier<T> call) {
     try {
       return call.get();
-    } catch (StackOverflowError _) {
+    } catch (StackOverflowError | CorruptClassesError _) {
       return repeatCall(call);
     }
   }
 
-  /** Runs {@code call} on a new thread, and waits for what it returns or throws. */
-  static <T extends @Nullable Object> T repeatCall(Supplier<T> call) {
+  /**
+   * Runs {@code call} on a new thread, and waits for what it returns or throws. If it finds that
+   * the overflow has corrupted its classes, it runs once more, and can then get new ones.
+   */
+  public static <T extends @Nullable Object> T repeatCall(Supplier<T> call) {
+    try {
+      return callOnNewThread(call);
+    } catch (CorruptClassesError _) {
+      return callOnNewThread(call);
+    }
+  }
+
+  private static <T extends @Nullable Object> T callOnNewThread(Supplier<T> call) {
     try {
       return CompletableFuture.supplyAsync(call, task -> new LargeStack(task).start()).join();
     } catch (CompletionException e) {
