@@ -104,15 +104,20 @@ public final class Node implements Closeable {
   }
 
   private void startGuarded(Role role, Member self, Path dataDirectory) throws IOException {
+    host.start(
+        LineageGuard.guardRole(
+            addTracing(role), self.role(), host.getEnvironment(), dataDirectory));
+  }
+
+  private Role addTracing(Role role) {
     Environment environment = host.getEnvironment();
     var archive =
         new TraceArchive(
             environment.storage(),
-            self.name(),
+            environment.nodeName(),
             TRACE_LIMIT_BYTES,
             () -> UsageReader.readUsage(environment.clock()));
-    Role traced = new TracedRole(role, environment, archive);
-    host.start(LineageGuard.guardRole(traced, self.role(), environment, dataDirectory));
+    return new TracedRole(role, environment, archive);
   }
 
   private void startManager(Cluster cluster, Credential credential, Path dataDirectory)
@@ -120,7 +125,7 @@ public final class Node implements Closeable {
     Environment environment = host.getEnvironment();
     log = new RatisLog(environment, host, cluster, credential, dataDirectory);
     manager = new Manager(environment, cluster.getTopology(), log, ManagerSettings.DEFAULT);
-    host.start(new RaftRole(manager, log));
+    host.start(addTracing(new RaftRole(manager, log)));
     Member self = cluster.getMember(environment.nodeName());
     InetSocketAddress address =
         new InetSocketAddress(ListenAddress.resolveHost(self.host()), self.httpPort());

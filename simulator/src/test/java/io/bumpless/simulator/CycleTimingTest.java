@@ -108,13 +108,14 @@ class CycleTimingTest {
   @Test
   void tracesOfADeadNodeAreReportedAsMissing() {
     startChain(1);
-    long tick = stallAtNextTick("worker-3");
+    long tick = stallAtNextTick("worker-0");
     getNode("worker-0").crash();
     fixture.runSeconds(4);
 
     CyclePath path = fetchTiming(tick).measured();
 
     assertThat(path.missingNode()).isEqualTo("worker-0");
+    assertThat(path.waitedFor()).isEmpty();
   }
 
   @Test

@@ -36,7 +36,8 @@ final class RigConsole {
   Verdict.Outcome printVerdict(Rig rig) throws IOException {
     Verdict verdict = rig.verifyHistory();
     printProgress("report: " + rig.output().getReportFile());
-    output.printResult(verdict, () -> "\n" + Summary.fromVerdict(verdict).formatText());
+    String timing = rig.describeTiming();
+    output.printResult(verdict, () -> "\n" + timing + Summary.fromVerdict(verdict).formatText());
     return verdict.outcome();
   }
 

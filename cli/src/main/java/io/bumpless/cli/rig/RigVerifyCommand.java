@@ -53,6 +53,14 @@ final class RigVerifyCommand implements Callable<Integer> {
           "Add faults that the rig did not cause, in the format of faults.jsonl, to the history.")
   private List<Path> faultFiles = new ArrayList<>();
 
+  @Option(
+      names = "--traces",
+      arity = "1..*",
+      paramLabel = "DIRECTORY",
+      description =
+          "Add the nodes' trace-* files from these directories and their subdirectories, to show where the time went.")
+  private List<Path> traceDirectories = new ArrayList<>();
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -63,6 +71,11 @@ final class RigVerifyCommand implements Callable<Integer> {
     for (Path file : hostFiles) {
       if (!Files.isRegularFile(file)) {
         throw new CommandException(ExitCode.INVALID_INPUT, file + " is not a file");
+      }
+    }
+    for (Path directory : traceDirectories) {
+      if (!Files.isDirectory(directory)) {
+        throw new CommandException(ExitCode.INVALID_INPUT, directory + " is not a directory");
       }
     }
     try {
@@ -79,6 +92,11 @@ final class RigVerifyCommand implements Callable<Integer> {
       if (!hostFiles.isEmpty()) {
         History history = rig.output().readHistory();
         rig.output().writeHistory(records.addToHistory(history, rig.scenario().getTiming()));
+      }
+      for (Path directory : traceDirectories) {
+        if (rig.getTraces().importFiles(directory) == 0) {
+          output.printProgress("warning: " + directory + " has no trace file of this release");
+        }
       }
       return console.printVerdict(rig) == Verdict.Outcome.PASS
           ? ExitCode.SUCCESS

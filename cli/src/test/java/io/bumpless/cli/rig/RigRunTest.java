@@ -63,12 +63,16 @@ class RigRunTest {
               - {at_s: 7, fault: stale_disk, nodes: [gateway-2], for_s: 1}
               - {at_s: 9, fault: kill, nodes: [manager-leader], for_s: 1}
               - {at_s: 12, fault: pause, nodes: [worker-2]}
+              - {at_s: 10, fault: stall, nodes: [gateway-*, worker-2], scale: 2}
             """);
     Path output = directory.resolve("history");
 
     assertSafe(runCommand("rig", "run", scenario, "--output", output, "--json"));
 
-    assertThat(new HistoryDirectory(output).readHistory().faults()).hasSize(7);
+    assertThat(new HistoryDirectory(output).readHistory().faults()).hasSize(8);
+    assertThat(output.resolve("timing.md"))
+        .content()
+        .contains("| Sealed ", "| Steps of stage 1 ", "median cycles", " gateways ");
     assertThat(output.toFile().list())
         .contains("report.html", "logs")
         .noneMatch(name -> name.startsWith("cluster-"));
@@ -131,7 +135,12 @@ class RigRunTest {
                 "--json",
                 "--merge",
                 directory.resolve("shard-0"),
-                directory.resolve("shard-1")));
+                directory.resolve("shard-1"),
+                "--traces",
+                cluster));
+    assertThat(directory.resolve("merged/timing.md"))
+        .content()
+        .contains("median cycles", "2 workers", "| swap ");
     assertThat(verdict.at("/measured_run/cycles").asInt()).isEqualTo(120);
   }
 

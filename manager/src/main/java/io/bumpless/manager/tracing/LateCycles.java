@@ -130,19 +130,12 @@ final class LateCycles {
                 path -> {
                   pendingPathCount--;
                   if (path.map(CyclePath::isLate).orElse(true)) {
-                    String name = path.map(LateCycles::getCulprit).orElse("");
+                    String name = path.map(CyclePath::waitedFor).orElse("");
                     findings.addLast(
                         new Finding(
                             nowNs,
                             new LateCause(name, cycleCount, late.substation(), late.tick())));
                   }
                 });
-  }
-
-  /** An incomplete path names nobody unless its known part explains the lateness. */
-  private static String getCulprit(CyclePath path) {
-    return path.missingNode().isEmpty() || path.waitedUs() >= path.commandUs() - path.deadlineUs()
-        ? path.waitedFor()
-        : "";
   }
 }

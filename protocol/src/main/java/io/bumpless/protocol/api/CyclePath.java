@@ -6,7 +6,8 @@ import java.util.List;
  * The chain of events that determined when the first gateway sent a substation's command.
  *
  * @param segments in the order of time; the last one ends with the command
- * @param waitedFor the node or substation that added the most time; empty if none is known
+ * @param waitedFor the node or substation that added the most time; empty if the missing part of
+ *     the chain may be longer
  * @param waitedUs the time of its segments, without declared link delays
  * @param clockErrorUs bounds the error of each time
  * @param missingNode the node at whose events the chain ends early, because they are not available;

@@ -1,6 +1,8 @@
 package io.bumpless.rig.cluster;
 
+import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.rig.relay.Relay;
+import io.bumpless.rig.scenario.Action;
 import io.bumpless.rig.scenario.FaultEffect;
 import io.bumpless.rig.scenario.Scenario;
 import io.bumpless.rig.scenario.Zones;
@@ -12,7 +14,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -25,20 +30,37 @@ final class RelayRouting {
   /** The rig's clients, which are outside every partition. */
   private static final String RIG_NAME = "rig";
 
+  /**
+   * Clients whose traffic the relay treats alike. They share its listeners, which would otherwise
+   * grow with the square of the node count.
+   *
+   * @param partitions the partitions that contain them
+   * @param name that of a client that a fault can hit by itself; otherwise empty
+   */
+  private record ClientClass(String zone, List<Action.Fault> partitions, String name) {}
+
   private final Relay relay;
   private final LoopbackAddresses addresses;
   private final Cluster cluster;
   private final Zones zones;
   private final Set<String> relayedNodes;
+  private final List<Action.Fault> linkFaults;
+  private final ClusterSize size;
+  private final Map<ClientClass, String> relayHostsByClass = new HashMap<>();
+  private final Set<InetSocketAddress> listenAddresses = new HashSet<>();
 
   RelayRouting(Scenario scenario, Cluster cluster, LoopbackAddresses addresses, Relay relay) {
     this.relay = relay;
     this.addresses = addresses;
     this.cluster = cluster;
     this.zones = scenario.zones();
-    this.relayedNodes =
+    this.size = scenario.cluster();
+    this.linkFaults =
         scenario.getFaults().stream()
             .filter(fault -> fault.effect() instanceof FaultEffect.LinkEffect)
+            .toList();
+    this.relayedNodes =
+        linkFaults.stream()
             .flatMap(fault -> fault.getCandidateNodes(scenario.cluster()).stream())
             .collect(Collectors.toSet());
   }
@@ -69,7 +91,9 @@ final class RelayRouting {
   }
 
   private List<Member> openRoutes(String client, int clientIndex) throws IOException {
-    String relayHost = addresses.getProxyHost(clientIndex);
+    String relayHost =
+        relayHostsByClass.computeIfAbsent(
+            classifyClient(client, clientIndex), _ -> addresses.getProxyHost(clientIndex));
     List<Member> servers = new ArrayList<>();
     for (Member server : cluster.members()) {
       long delayUs =
@@ -83,11 +107,12 @@ final class RelayRouting {
                   || relayedNodes.contains(server.name()));
       servers.add(isRelayed ? replaceHost(server, relayHost) : server);
       for (int port : server.getPorts()) {
-        if (isRelayed) {
+        InetSocketAddress listenAddress = new InetSocketAddress(relayHost, port);
+        if (isRelayed && listenAddresses.add(listenAddress)) {
           relay.addRoute(
               new Relay.Route(
                   client,
-                  new InetSocketAddress(relayHost, port),
+                  listenAddress,
                   server.name(),
                   new InetSocketAddress(server.host(), port),
                   delayUs));
@@ -95,6 +120,29 @@ final class RelayRouting {
       }
     }
     return servers;
+  }
+
+  private ClientClass classifyClient(String client, int clientIndex) {
+    List<Action.Fault> faults =
+        linkFaults.stream()
+            .filter(fault -> fault.getCandidateNodes(size).contains(client))
+            .toList();
+    boolean isHitAlone =
+        client.equals(RIG_NAME)
+            || faults.stream()
+                .anyMatch(
+                    fault ->
+                        fault.effect() instanceof FaultEffect.SlowLink
+                            || fault.nodes().contains(Action.Fault.MANAGER_LEADER));
+    return isHitAlone
+        ? new ClientClass("", List.of(), client)
+        : new ClientClass(
+            zones.names().isEmpty() ? "" : cluster.members().get(clientIndex).zone(), faults, "");
+  }
+
+  /** Returns the count of the relay's listening sockets. */
+  int countListeners() {
+    return listenAddresses.size();
   }
 
   private static Member replaceHost(Member node, String host) {

@@ -9,6 +9,7 @@ import io.bumpless.rig.history.FaultRecord;
 import io.bumpless.rig.scenario.Action;
 import io.bumpless.rig.scenario.FaultEffect;
 import io.bumpless.rig.scenario.Scenario;
+import io.bumpless.runtime.simulation.StallSchedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -51,13 +53,15 @@ public final class FaultInjector {
   }
 
   private final TargetCluster cluster;
+  private final long seed;
   private final Consumer<String> progress;
   private final Map<String, Queue<Path>> staleCopies = new ConcurrentHashMap<>();
   private final List<Injection> injections = new ArrayList<>();
   private final List<FaultRecord> records = new ArrayList<>();
 
-  public FaultInjector(TargetCluster cluster, Consumer<String> progress) {
+  public FaultInjector(TargetCluster cluster, long seed, Consumer<String> progress) {
     this.cluster = cluster;
+    this.seed = seed;
     this.progress = progress;
   }
 
@@ -92,6 +96,14 @@ public final class FaultInjector {
         for (LocalNode node : nodes) {
           node.process().pause();
           injection.undoSteps.add(node.process()::resume);
+        }
+      }
+      case FaultEffect.Stall(double scale) -> {
+        for (String name : new LinkedHashSet<>(names)) {
+          var schedule =
+              new StallSchedule(new SplittableRandom(seed + ((long) name.hashCode() << 32)), scale);
+          injection.undoSteps.add(
+              new Staller(cluster.getNode(name).process(), schedule)::stopStalls);
         }
       }
       case FaultEffect.ClockSkew(long offsetUs) -> {

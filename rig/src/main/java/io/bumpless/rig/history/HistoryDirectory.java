@@ -32,6 +32,7 @@ public record HistoryDirectory(Path path) {
   private static final String RUN = "run.json";
   private static final String VERDICT = "verdict.json";
   private static final String REPORT = "report.html";
+  private static final String TIMING = "timing.md";
   private static final JsonMapper JSON =
       buildMapper(
           JsonMapper.builder()
@@ -46,7 +47,8 @@ public record HistoryDirectory(Path path) {
   /** Creates the directory, and deletes an earlier history so that two runs never mix. */
   public void prepare() throws IOException {
     Files.createDirectories(path);
-    for (String name : List.of(RUN, CYCLES, ABSENT_LINKS, CHANGES, FAULTS, VERDICT, REPORT)) {
+    for (String name :
+        List.of(RUN, CYCLES, ABSENT_LINKS, CHANGES, FAULTS, VERDICT, REPORT, TIMING)) {
       Files.deleteIfExists(path.resolve(name));
     }
   }
@@ -58,6 +60,14 @@ public record HistoryDirectory(Path path) {
 
   public Path getReportFile() {
     return path.resolve(REPORT);
+  }
+
+  public Path getTimingFile() {
+    return path.resolve(TIMING);
+  }
+
+  public Path getTraceDirectory() {
+    return path.resolve("traces");
   }
 
   /** Opens cycles.csv for {@link CycleRow}s in tick order. */

@@ -2,11 +2,13 @@ package io.bumpless.rig.report;
 
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.rig.verify.Verdict;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +37,14 @@ public record Summary(String outcome, List<String> problems, List<Figure> figure
     if (!verdict.overMissLimit().isEmpty()) {
       Verdict.Window run = verdict.measuredRun();
       problems.add(
-          "over the miss limit: %s (in the measured run, %d of %d delayed inputs were late, and the rig sent %d inputs after input_wait_ms)"
+          "over the miss limit of %s%%: %s (in the measured run, the rig sent %d inputs after input_wait_ms)"
               .formatted(
-                  String.join(", ", verdict.overMissLimit()),
-                  run.droppedLinks(),
-                  run.delayedLinks(),
+                  BigDecimal.valueOf(verdict.maxMissedPercent())
+                      .stripTrailingZeros()
+                      .toPlainString(),
+                  verdict.overMissLimit().stream()
+                      .map(check -> describeFailure(verdict, check))
+                      .collect(Collectors.joining("; ")),
                   run.sentAfterInputWait()));
     }
     List<Row> rows = new ArrayList<>();
@@ -76,6 +81,31 @@ public record Summary(String outcome, List<String> problems, List<Figure> figure
     text.append('\n');
     problems.forEach(problem -> text.append(problem).append('\n'));
     return text.append("Verdict: ").append(outcome).toString();
+  }
+
+  /** Adds the counts and limits of its window to the name of a failed {@code check}. */
+  private static String describeFailure(Verdict verdict, String check) {
+    Verdict.Window window =
+        check.equals("measured_run")
+            ? verdict.measuredRun()
+            : verdict.changes().stream()
+                .filter(change -> check.equals("change:" + change.id()))
+                .map(Verdict.ChangeWindow::window)
+                .findFirst()
+                .orElse(null);
+    if (window == null) {
+      return check;
+    }
+    double ratio = verdict.maxMissedPercent() / 100;
+    return "%s missed %s of %s cycles (limit %s) and %s of %s delayed inputs (limit %s)"
+        .formatted(
+            check,
+            formatCount(window.missed()),
+            formatCount(window.cycles()),
+            formatCount(window.getMaxMissed(ratio)),
+            formatCount(window.droppedLinks()),
+            formatCount(window.delayedLinks()),
+            formatCount(window.getMaxDroppedLinks(ratio)));
   }
 
   private static void appendRow(StringBuilder text, Row row, int nameWidth) {

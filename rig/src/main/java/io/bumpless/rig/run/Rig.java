@@ -3,15 +3,19 @@ package io.bumpless.rig.run;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.rig.cluster.AttachedCluster;
 import io.bumpless.rig.cluster.ClusterAccess;
+import io.bumpless.rig.cluster.LocalNode;
 import io.bumpless.rig.cluster.TargetCluster;
 import io.bumpless.rig.cluster.TestCluster;
 import io.bumpless.rig.history.CycleRecorder;
 import io.bumpless.rig.history.HistoryDirectory;
 import io.bumpless.rig.report.HtmlReport;
 import io.bumpless.rig.scenario.Scenario;
+import io.bumpless.rig.timing.TimingReport;
+import io.bumpless.rig.timing.TraceDirectory;
 import io.bumpless.rig.verify.Verdict;
 import io.bumpless.rig.verify.Verifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,18 +24,21 @@ import java.util.function.Consumer;
 public record Rig(Scenario scenario, HistoryDirectory output, Consumer<String> progress) {
   /** Records a history on a new local cluster, of which only the logs remain. */
   public void runOnLocalCluster(RunOptions options) throws IOException, InterruptedException {
-    output.prepare();
+    prepareOutput();
     progress.accept("starting " + scenario.cluster().getNames().size() + " nodes");
     try (TestCluster cluster = new TestCluster(output.path())) {
       cluster.startNodes(scenario);
       recordHistory(cluster, options);
+      for (LocalNode node : cluster.getLocalNodes().values()) {
+        getTraces().importFiles(node.dataDirectory());
+      }
     }
   }
 
   /** Records a history on a running cluster. The scenario must have no fault. */
   public void runOnAttachedCluster(ClusterAccess access, RunOptions options)
       throws IOException, InterruptedException {
-    output.prepare();
+    prepareOutput();
     recordHistory(new AttachedCluster(access), options);
   }
 
@@ -42,6 +49,24 @@ public record Rig(Scenario scenario, HistoryDirectory output, Consumer<String> p
     output.writeVerdict(result.verdict());
     HtmlReport.writeReport(scenario.getTiming(), result, output.getReportFile());
     return result.verdict();
+  }
+
+  /** Writes where the time of the recorded run went, and returns it; empty without traces. */
+  public String describeTiming() throws IOException {
+    String text = TimingReport.describeRun(scenario, output, output.readHistory());
+    if (!text.isEmpty()) {
+      Files.writeString(output.getTimingFile(), text);
+    }
+    return text;
+  }
+
+  public TraceDirectory getTraces() {
+    return new TraceDirectory(output.getTraceDirectory());
+  }
+
+  private void prepareOutput() throws IOException {
+    output.prepare();
+    getTraces().deleteFiles();
   }
 
   private void recordHistory(TargetCluster cluster, RunOptions options)

@@ -72,7 +72,10 @@ final class ScenarioRun {
     this.changes = new ChangeDriver(resources.operator, roster, tasks, this::handleTransition);
     this.faults =
         new FaultDriver(
-            scenario, new FaultInjector(resources.cluster, progress), resources.operator, tasks);
+            scenario,
+            new FaultInjector(resources.cluster, scenario.seed(), progress),
+            resources.operator,
+            tasks);
     this.events = new EventScheduler(scenario.events(), tasks, this::executeAction);
   }
 

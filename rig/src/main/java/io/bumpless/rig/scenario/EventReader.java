@@ -1,5 +1,6 @@
 package io.bumpless.rig.scenario;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.file.Entry;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.protocol.api.ChangeState;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -22,6 +24,7 @@ final class EventReader {
     WIPE,
     STALE_DISK,
     PAUSE,
+    STALL,
     PARTITION,
     SLOW_LINK,
     CLOCK_SKEW
@@ -100,7 +103,8 @@ final class EventReader {
 
   private Action readFault(Entry event) {
     FaultEffect effect = readEffect(event);
-    List<String> nodes = event.get("nodes").getStrings();
+    List<String> nodes =
+        event.get("nodes").getStrings().stream().flatMap(this::expandNodeName).toList();
     if (nodes.isEmpty()) {
       event.get("nodes").addError("expected at least one node");
     }
@@ -119,10 +123,20 @@ final class EventReader {
             : OptionalLong.empty());
   }
 
+  /** A name such as {@code worker-*} stands for every node of that role. */
+  private Stream<String> expandNodeName(String name) {
+    return Stream.of(NodeRole.values())
+        .filter(role -> name.equals(role.name().toLowerCase(Locale.ROOT) + "-*"))
+        .findFirst()
+        .map(role -> cluster.getNames(role).stream())
+        .orElse(Stream.of(name));
+  }
+
   private static FaultEffect readEffect(Entry event) {
     FaultName name = event.get("fault").getEnum(FaultName.class);
     switch (name) {
       case KILL, WIPE, STALE_DISK, PAUSE -> checkEventKeys(event, "fault", "nodes", "for_s");
+      case STALL -> checkEventKeys(event, "fault", "nodes", "for_s", "scale");
       case PARTITION -> checkEventKeys(event, "fault", "nodes", "for_s", "one_way");
       case SLOW_LINK -> checkEventKeys(event, "fault", "nodes", "for_s", "delay_ms", "mbit_s");
       case CLOCK_SKEW -> checkEventKeys(event, "fault", "nodes", "for_s", "offset_ms");
@@ -132,6 +146,7 @@ final class EventReader {
       case WIPE -> new FaultEffect.Kill(FaultEffect.Disk.EMPTY);
       case STALE_DISK -> new FaultEffect.Kill(FaultEffect.Disk.STALE);
       case PAUSE -> new FaultEffect.Pause();
+      case STALL -> new FaultEffect.Stall(event.get("scale").getDouble(0.01, 100, 1));
       case PARTITION -> new FaultEffect.Partition(event.get("one_way").getBoolean(false));
       case SLOW_LINK ->
           new FaultEffect.SlowLink(

@@ -15,6 +15,12 @@ public sealed interface FaultEffect {
   /** SIGSTOP, and then SIGCONT. */
   record Pause() implements FaultEffect {}
 
+  /**
+   * Short pauses at random times, as on a contended virtual machine. {@code scale} multiplies their
+   * share.
+   */
+  record Stall(double scale) implements FaultEffect {}
+
   /** A jump of the wall clock. */
   record ClockSkew(long offsetUs) implements FaultEffect {}
 
@@ -41,6 +47,7 @@ public sealed interface FaultEffect {
             case STALE -> "stale_disk";
           };
       case Pause _ -> "pause";
+      case Stall _ -> "stall";
       case ClockSkew _ -> "clock_skew";
       case Partition _ -> "partition";
       case SlowLink _ -> "slow_link";

@@ -1,6 +1,8 @@
 package io.bumpless.rig.scenario;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
 import java.util.ArrayList;
@@ -24,7 +26,7 @@ public record Zones(List<String> names, List<Topology.Link> links) {
     }
     List<Member> members = new ArrayList<>();
     for (Member node : cluster.members()) {
-      String zone = names.get(cluster.getMembers(node.role()).indexOf(node) % names.size());
+      String zone = getZone(node.name(), cluster.getMembers(node.role()).indexOf(node));
       members.add(
           new Member(
               node.name(),
@@ -37,6 +39,23 @@ public record Zones(List<String> names, List<Topology.Link> links) {
               node.httpPort()));
     }
     return new Cluster(members, links);
+  }
+
+  /** Returns the nodes of {@code size} in the zones that {@link #applyTo} gives them. */
+  public Topology createTopology(ClusterSize size) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (NodeRole role : NodeRole.values()) {
+      List<String> nodeNames = size.getNames(role);
+      for (int index = 0; index < nodeNames.size(); index++) {
+        nodes.add(
+            new Topology.Node(nodeNames.get(index), role, getZone(nodeNames.get(index), index), 0));
+      }
+    }
+    return new Topology(nodes, links);
+  }
+
+  private String getZone(String node, int indexInRole) {
+    return names.isEmpty() ? node : names.get(indexInRole % names.size());
   }
 
   /** Returns the one-way delay between two nodes of a cluster from {@link #applyTo}. */

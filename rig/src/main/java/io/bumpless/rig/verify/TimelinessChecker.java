@@ -102,6 +102,7 @@ final class TimelinessChecker {
         violations.isEmpty() ? timeliness : Verdict.Outcome.VIOLATION,
         violations,
         failures,
+        scenario.maxMissedPercent(),
         measured,
         insideChanges.summarize(),
         outsideChanges.summarize(),
@@ -146,8 +147,8 @@ final class TimelinessChecker {
 
   private boolean isOverLimit(Verdict.Window window) {
     double ratio = scenario.maxMissedPercent() / 100;
-    return window.missed() > ratio * window.cycles()
-        || window.droppedLinks() > Math.ceil(ratio * window.delayedLinks());
+    return window.missed() > window.getMaxMissed(ratio)
+        || window.droppedLinks() > window.getMaxDroppedLinks(ratio);
   }
 
   private boolean hasRecovered() {

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param violations safety violations by kind
  * @param overMissLimit the timeliness checks that failed
+ * @param maxMissedPercent the scenario's limit for each window
  * @param cyclesPerCpuSecond measured cycles over the CPU time of all nodes; null if that is unknown
  */
 public record Verdict(
     Outcome outcome,
     Map<String, Violation> violations,
     List<String> overMissLimit,
+    double maxMissedPercent,
     Window measuredRun,
     Window insideChanges,
     Window outsideChanges,
@@ -58,7 +60,15 @@ public record Verdict(
       long droppedLinks,
       @Nullable Double p50Ms,
       @Nullable Double p999Ms,
-      @Nullable Double maxMs) {}
+      @Nullable Double maxMs) {
+    public long getMaxMissed(double ratio) {
+      return (long) (ratio * cycles);
+    }
+
+    public long getMaxDroppedLinks(double ratio) {
+      return (long) Math.ceil(ratio * delayedLinks);
+    }
+  }
 
   /** A change, and the cycles from one deadline before its submission to one after its end. */
   public record ChangeWindow(

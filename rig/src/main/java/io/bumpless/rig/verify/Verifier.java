@@ -88,6 +88,7 @@ public final class Verifier {
         Verdict.Outcome.NETWORK_REFUSED,
         Map.of(),
         List.of(),
+        0,
         empty,
         empty,
         empty,

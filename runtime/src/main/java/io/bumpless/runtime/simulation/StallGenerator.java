@@ -1,36 +1,16 @@
 package io.bumpless.runtime.simulation;
 
-import java.util.random.RandomGenerator;
-
-/**
- * Stalls one node as a contended virtual machine is stalled, independently of all other nodes.
- *
- * <p>The node is stopped for its own share of the time, which is redrawn every 100 s on average.
- * Shares and durations are log-normal, and were fitted to 432 busy virtual machines.
- */
+/** Stalls one node on a {@link StallSchedule} of its own, independently of all other nodes. */
 public final class StallGenerator {
-  private static final double MEDIAN_SHARE = 0.12;
-  private static final double SHARE_SIGMA = 0.9;
-  private static final double MAX_SHARE = 0.65;
-  private static final double MEAN_SHARE_LIFETIME_NS = 100e9;
-  private static final double MEDIAN_STALL_NS = 3.4e6;
-  private static final double STALL_SIGMA = 1;
-  private static final double MEAN_STALL_NS =
-      MEDIAN_STALL_NS * Math.exp(STALL_SIGMA * STALL_SIGMA / 2);
-
   private final Simulation simulation;
   private final SimulatedNode node;
-  private final RandomGenerator random;
-  private final double scale;
-  private double share;
-  private long shareExpiryNs;
+  private final StallSchedule schedule;
   private boolean isStopped;
 
   private StallGenerator(Simulation simulation, SimulatedNode node, double scale) {
     this.simulation = simulation;
     this.node = node;
-    this.scale = scale;
-    random = simulation.splitRandom();
+    schedule = new StallSchedule(simulation.splitRandom(), scale);
   }
 
   /**
@@ -45,26 +25,14 @@ public final class StallGenerator {
   }
 
   private void scheduleStall() {
-    if (simulation.getNowNs() >= shareExpiryNs) {
-      share = Math.min(MAX_SHARE, scale * drawLogNormal(MEDIAN_SHARE, SHARE_SIGMA));
-      shareExpiryNs = simulation.getNowNs() + drawExponential(MEAN_SHARE_LIFETIME_NS);
-    }
-    simulation.schedule(drawExponential(MEAN_STALL_NS * (1 - share) / share), this::startStall);
+    simulation.schedule(schedule.drawGapNs(simulation.getNowNs()), this::startStall);
   }
 
   private void startStall() {
     if (!isStopped) {
-      long durationNs = (long) drawLogNormal(MEDIAN_STALL_NS, STALL_SIGMA);
+      long durationNs = schedule.drawStallNs();
       node.stallProcess(durationNs);
       simulation.schedule(durationNs, this::scheduleStall);
     }
-  }
-
-  private double drawLogNormal(double median, double sigma) {
-    return median * Math.exp(sigma * random.nextGaussian());
-  }
-
-  private long drawExponential(double mean) {
-    return (long) (mean * random.nextExponential());
   }
 }

@@ -57,7 +57,7 @@ public final class ChecksummedFrame {
   }
 
   /** Returns null unless an intact frame of at most {@code maxLength} starts at {@code offset}. */
-  static @Nullable ByteBuffer copyPayload(ByteBuffer bytes, int offset, int maxLength) {
+  public static @Nullable ByteBuffer copyPayload(ByteBuffer bytes, int offset, int maxLength) {
     int length = readLength(bytes, offset);
     return length == 0 || length > maxLength || computeSyndrome(bytes, offset, length) != 0
         ? null

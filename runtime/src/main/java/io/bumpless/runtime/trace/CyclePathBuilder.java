@@ -92,7 +92,9 @@ public final class CyclePathBuilder {
     }
     String missingNode = addFirstSegments(event) ? "" : CauseFinder.getCauseNode(event);
     Map<String, Long> timesUs = new HashMap<>();
-    String waitedFor = findLongestWait(timesUs);
+    String longest = findLongestWait(timesUs);
+    long unexplainedUs = missingNode.isEmpty() ? 0 : event.unixUs() - timing.getStartUs(tick);
+    String waitedFor = timesUs.getOrDefault(longest, 0L) >= unexplainedUs ? longest : "";
     long commandUs = command.unixUs() - timing.getStartUs(tick);
     return new CyclePath(
         command.peer(),
@@ -102,7 +104,7 @@ public final class CyclePathBuilder {
         commandUs > timing.deadlineUs(),
         List.copyOf(segments),
         waitedFor,
-        timesUs.getOrDefault(waitedFor, 0L),
+        waitedFor.isEmpty() ? 0 : timesUs.getOrDefault(waitedFor, 0L),
         clockErrorUs,
         missingNode);
   }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,9 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TraceArchive {
   private static final Logger LOGGER = LoggerFactory.getLogger(TraceArchive.class);
-
-  /** A name has a sequence number, and the time of the segment's first event. */
-  private static final Pattern NAME = Pattern.compile(TraceFile.NAME_PREFIX + "\\d{10}-\\d{1,18}");
 
   private static final int MAX_SEGMENT_COUNT = 64;
 
@@ -78,7 +74,9 @@ public final class TraceArchive {
         if (period.overlaps(
             new TraceFile.Period(startUs, nextUs < startUs ? Long.MAX_VALUE : nextUs))) {
           try (StorageFile file = storage.open(names.get(index), Storage.AccessPattern.RANDOM)) {
-            TraceFile.readEntries(file, period, consumer);
+            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+            file.read(0, content);
+            TraceFile.readEntries(content.flip(), period, consumer);
           }
         }
       }
@@ -109,7 +107,7 @@ public final class TraceArchive {
   }
 
   private List<String> listSegments() throws IOException {
-    return storage.list(TraceFile.NAME_PREFIX).stream().filter(NAME.asMatchPredicate()).toList();
+    return storage.list(TraceFile.NAME_PREFIX).stream().filter(TraceFile::isSegmentName).toList();
   }
 
   private static long parseField(String name, int fieldIndex) {

@@ -7,7 +7,7 @@ import io.bumpless.runtime.Role;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a gateway or worker beside the {@link TraceService} that consumes its events. */
+/** Runs a node's role beside the {@link TraceService} that consumes its events. */
 public final class TracedRole implements Role {
   private final Role role;
   private final WakeupProbe probe;
