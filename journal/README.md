@@ -387,5 +387,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 285: an activation joined a live replica to a lagging one](bug-285-activation-waits-for-a-lagging-replica.md)
 - [Bug 296: retired workers stayed problems, and delayed every repair](bug-296-retired-workers.md)
 - [Bug 299: a request that changed nothing succeeded without a majority](bug-299-request-without-majority.md)
+- [Bug 289: the estimator ignored switching, and an unprotected breaker was no problem](bug-289-estimator-ignores-switching.md)
 - [Bug 290: two of three PMU frames were dropped](bug-290-frames-between-ticks.md)
 - [Bug 291: one absent unit dropped a concentrator's data](bug-291-absent-unit-drops-stream.md)

@@ -14,7 +14,9 @@ Keeping the timer running for any missing phasor would trip too early instead.
 
 **Cost.** `Setup.declareOptionalTable`, and up to 32 KiB for each `under-voltage` stage. A change of such a stage to another type drops that table, which needs a confirmation.
 
-**Still open:** until that change, a stage of an earlier release can forget a missing phasor if over 50 are low at once, which restarts the timer. It then has priority.
+**Stages of earlier releases.** Without the table, a stage can forget a missing phasor if over 50 are low at once. 104 bits cannot hold more, and a replay must not alter delivered ticks, so no edit of that code could help.
+Semantics versions end it: the `apply` that completes an upgrade moves each stage to version 1 at an activation tick. That version requires the table, so it also migrates an imported state that lacks it.
+Between the restart and that `apply`, a stage behaves as it did before the upgrade.
 
 **Test.** In `ProtectionTest`, `missingPhasorIsUnknownAndOnlyANormalValueEndsAPickup`, `missingPhasorKeepsTheTimerRunningBesideMarginalOnes` and `remembersEachOfHundredsOfLowPhasors`.
-In `EarlierStageStateTest`, the last of these is expected to fail.
+`EarlierStageStateTest` covers the state without the table.

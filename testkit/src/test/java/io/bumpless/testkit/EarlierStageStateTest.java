@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Migration;
 import io.bumpless.engine.State;
+import io.bumpless.model.SemanticsVersion;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Component;
@@ -38,12 +39,6 @@ class EarlierStageStateTest {
     assertThat(runGapWithoutMigration(50)).isEqualTo(TRIPPED);
   }
 
-  @Test
-  @ExpectedToFail("Bug 177: until its next change, such a stage holds only about 50 pickups")
-  void remembersEachOfHundredsOfLowPhasors() {
-    assertThat(runGapWithoutMigration(200)).isEqualTo(TRIPPED);
-  }
-
   /** That release reset the timer at the missing sample. */
   @Test
   @ExpectedToFail("Bug 267: a replay does not know which release delivered its ticks")
@@ -52,10 +47,11 @@ class EarlierStageStateTest {
   }
 
   @Test
-  void keepsItsTimerThroughTheChangeThatAddsTheTable() {
-    Instance stage = loadStage(200);
+  void remembersEachOfHundredsOfLowPhasorsUnderTheCurrentSemantics() {
+    Instance stage = loadStage(200, SemanticsVersion.CURRENT);
     try (State state = createEarlierState()) {
-      runStep(stage, state, 0, 200, 0.5, 0.5);
+      runStep(loadStage(200, 0), state, 0, 200, 0.5, 0.5);
+      assertThat(stage.canRunOn(state)).isFalse();
       assertThat(stage.needsMigration(state)).isTrue();
       try (Migration migration = stage.startMigration(state);
           State migrated = migration.runToCompletion()) {
@@ -67,7 +63,7 @@ class EarlierStageStateTest {
   }
 
   private static long runGapWithoutMigration(int phasorCount) {
-    Instance stage = loadStage(phasorCount);
+    Instance stage = loadStage(phasorCount, 0);
     try (State state = createEarlierState()) {
       assertThat(stage.canRunOn(state)).isTrue();
       runStep(stage, state, 0, phasorCount, 0.5, 0.5);
@@ -80,10 +76,11 @@ class EarlierStageStateTest {
     return TestDefinition.of(new EarlierStageType()).loadInstance().createState().runToCompletion();
   }
 
-  private static Instance loadStage(int phasorCount) {
+  private static Instance loadStage(int phasorCount, int semanticsVersion) {
     return TestDefinition.ofBuiltIn("under-voltage")
         .setParameter("phasors", IntStream.range(0, phasorCount).boxed().toList())
         .setParameter("delay_ticks", 3)
+        .setSemanticsVersion(semanticsVersion)
         .loadInstance();
   }
 

@@ -15,6 +15,7 @@ final class Estimator implements Component {
 
   private final MeasurementModel model;
   private final Readings readings;
+  private final Switching switching;
   private final EarlierEstimates earlierEstimates;
   private final DerivedCache<LeastSquares> equations;
   private final BusVoltages buses;
@@ -22,6 +23,7 @@ final class Estimator implements Component {
   Estimator(Setup setup) {
     model = MeasurementModel.readSetup(setup);
     readings = new Readings(model);
+    switching = new Switching(model);
     earlierEstimates = new EarlierEstimates(model, readings);
     Jacobian jacobian = Jacobian.fromModel(model);
     equations = setup.declareCache(goodBits -> new LeastSquares(jacobian, goodBits));
@@ -33,6 +35,7 @@ final class Estimator implements Component {
   public void step(Step step) {
     buses.alignRecords();
     readings.readInputs(step);
+    switching.excludeOpenBranches(step, readings);
     LeastSquares solution = equations.get(readings.getGoodBits());
     solution.solveVoltages(readings.getWeightedValues());
     WritableBytes frame = earlierEstimates.allocateOutput(step);

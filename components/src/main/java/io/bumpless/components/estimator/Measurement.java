@@ -8,9 +8,12 @@ import org.ejml.data.Complex_F64;
 /**
  * A measured phasor as a linear function of bus voltages: the sum of its terms.
  *
+ * @param branchIndex the row of a current's branch, from 0, or {@link #NO_BRANCH}
  * @param weight the reciprocal of the standard deviation of the real and the imaginary part
  */
-record Measurement(String name, double weight, List<Term> terms) {
+record Measurement(String name, int branchIndex, double weight, List<Term> terms) {
+  static final int NO_BRANCH = -1;
+
   private static final Pattern NAME = Pattern.compile("(?i)[VFT][0-9]{1,9}");
 
   /**
@@ -39,6 +42,7 @@ record Measurement(String name, double weight, List<Term> terms) {
     if (kind == 'V') {
       return new Measurement(
           name,
+          NO_BRANCH,
           1 / voltageSigmaPu,
           List.of(new Term(grid.getBusIndex(number), new Complex_F64(1, 0))));
     }
@@ -52,13 +56,13 @@ record Measurement(String name, double weight, List<Term> terms) {
     }
     Branch branch = grid.branches().get(number - 1);
     if (!branch.isInService()) {
-      return new Measurement(name, 1 / currentSigmaPu, List.of());
+      return new Measurement(name, number - 1, 1 / currentSigmaPu, List.of());
     }
     List<Term> terms = computeCurrentTerms(branch, kind == 'F');
     double minSigmaPu =
         terms.getLast().coefficient().getMagnitude()
             * Math.max(voltageSigmaPu / MAX_PRECISION_RATIO, MIN_VOLTAGE_DROP_SIGMA_PU);
-    return new Measurement(name, 1 / Math.max(currentSigmaPu, minSigmaPu), terms);
+    return new Measurement(name, number - 1, 1 / Math.max(currentSigmaPu, minSigmaPu), terms);
   }
 
   /** Applies the pi model of a line, in series with an ideal phase-shifting transformer. */

@@ -34,7 +34,7 @@ final class Readings {
   void readInputs(Step step) {
     clear();
     int firstIndex = 0;
-    for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
+    for (int inputIndex = 0; inputIndex < model.phasorCounts().size(); inputIndex++) {
       Input frame = step.getInput(inputIndex);
       int phasorCount = model.phasorCounts().get(inputIndex);
       if (frame.isPresent()) {

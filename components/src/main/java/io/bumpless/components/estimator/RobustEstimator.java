@@ -26,6 +26,7 @@ final class RobustEstimator implements Component {
 
   private final MeasurementModel model;
   private final Readings readings;
+  private final Switching switching;
   private final EarlierEstimates earlierEstimates;
   private final long holdTicks;
   private final DerivedCache<LeastSquares> equations;
@@ -37,6 +38,7 @@ final class RobustEstimator implements Component {
   RobustEstimator(Setup setup) {
     model = MeasurementModel.readSetup(setup);
     readings = new Readings(model);
+    switching = new Switching(model);
     earlierEstimates = new EarlierEstimates(model, readings);
     holdTicks = setup.getParameters().getLong("hold_ticks", 0, Integer.MAX_VALUE, 20);
     Jacobian jacobian = Jacobian.fromModel(model);
@@ -51,6 +53,7 @@ final class RobustEstimator implements Component {
   public void step(Step step) {
     buses.alignRecords();
     readings.readInputs(step);
+    switching.excludeOpenBranches(step, readings);
     LeastSquares solution = equations.get(readings.getGoodBits());
     solution.solveVoltages(readings.getWeightedValues());
     if (solution.isAccurate() && hasBadData(solution)) {

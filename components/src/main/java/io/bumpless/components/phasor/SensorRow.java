@@ -30,7 +30,7 @@ public record SensorRow(ReadableBytes payload, int firstColumn, int columnCount)
   }
 
   /** Returns the earlier frames by their age in microseconds, or none if the row was edited. */
-  static SortedMap<Integer, SensorRow> readEarlierFrames(ReadableBytes payload) {
+  public static SortedMap<Integer, SensorRow> readEarlierFrames(ReadableBytes payload) {
     long marker = findFrameMarker(payload);
     int columnCount = getStartColumn(marker);
     int endOffset = getEndColumn(marker) * Double.BYTES;

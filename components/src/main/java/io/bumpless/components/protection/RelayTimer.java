@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a {@link Relay}. The stages of earlier releases have only the table "timer", so the
  * pickups take its first word, and the bits of the other two that no tick needs. A longer list is
- * in the table "pickups" instead.
+ * in the table "pickups" instead, which only a stage of semantics version 0 may lack.
  */
 final class RelayTimer {
   private static final int PICKUPS_OFFSET = 0;
@@ -37,10 +37,13 @@ final class RelayTimer {
 
   RelayTimer(Setup setup, boolean hasSeveralMeasurements) {
     table = setup.declareTable("timer", RECORD_BYTES, 1);
-    overflow =
-        hasSeveralMeasurements
-            ? setup.declareOptionalTable("pickups", Long.BYTES, MAX_OVERFLOW_WORDS)
-            : null;
+    if (!hasSeveralMeasurements) {
+      overflow = null;
+    } else if (setup.getSemanticsVersion() == 0) {
+      overflow = setup.declareOptionalTable("pickups", Long.BYTES, MAX_OVERFLOW_WORDS);
+    } else {
+      overflow = setup.declareGrowableTable("pickups", Long.BYTES, MAX_OVERFLOW_WORDS);
+    }
   }
 
   long getPickupTick() {

@@ -29,7 +29,11 @@ class LeastSquaresTest {
         new LeastSquares(
             Jacobian.fromModel(
                 new MeasurementModel(
-                    IntStream.range(0, BUS_COUNT).boxed().toList(), measurements, List.of())),
+                    IntStream.range(0, BUS_COUNT).boxed().toList(),
+                    measurements,
+                    List.of(),
+                    List.of(),
+                    List.of())),
             random.longs(2).toArray());
 
     double[] sensitivities = equations.computeSensitivities().fractions();
@@ -48,6 +52,7 @@ class LeastSquaresTest {
   private static Measurement createMeasurement(Random random) {
     return new Measurement(
         "random",
+        Measurement.NO_BRANCH,
         random.nextDouble(1, 5),
         random
             .ints(0, BUS_COUNT)
