@@ -108,6 +108,7 @@ public final class Leader {
     if (isPollDue) {
       context.monitor().pollWorkers();
       planning.retryInspections();
+      context.artifacts().advance(context::propose);
       findCurrentLayout()
           .ifPresent(layout -> context.shadows().pollRuns(layout, context.getState().getChanges()));
       requestAdvance();

@@ -1,5 +1,6 @@
 package io.bumpless.manager;
 
+import io.bumpless.manager.artifact.ArtifactCoordinator;
 import io.bumpless.manager.cluster.HolderSelector;
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.health.UtilizationCheck;
@@ -23,6 +24,7 @@ public record LeaderContext(
     NodeMonitor monitor,
     TraceCollector traces,
     ShadowCoordinator shadows,
+    ArtifactCoordinator artifacts,
     RepairCache repairs,
     UtilizationCheck utilization,
     Map<String, String> waitReasonsByQueuedChange,

@@ -1,5 +1,7 @@
 package io.bumpless.manager;
 
+import io.bumpless.manager.artifact.ArtifactCoordinator;
+import io.bumpless.manager.artifact.ArtifactReplica;
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.health.UtilizationCheck;
 import io.bumpless.manager.maintenance.RepairCache;
@@ -14,18 +16,18 @@ import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.manager.tracing.TraceCollector;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.TraceReply;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
-import io.bumpless.runtime.Transport;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
@@ -48,6 +50,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   private final ManagerSettings settings;
   private final StateWatchers watchers;
   private final StateRelay stateRelay;
+  private final ArtifactReplica artifacts;
   private ClusterState state = new ClusterState(ClusterState.Snapshot.EMPTY);
   private @Nullable String leaderName;
   private @Nullable Leader leader;
@@ -59,6 +62,9 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     this.log = log;
     this.settings = settings;
     this.stateRelay = new StateRelay(environment);
+    artifacts =
+        new ArtifactReplica(
+            environment, topology.getNames(NodeRole.MANAGER), () -> state.getArtifacts());
     this.watchers = new StateWatchers(environment.scheduler());
   }
 
@@ -68,18 +74,15 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   }
 
   @Override
-  public void start() {
+  public void start() throws IOException {
+    artifacts.start();
     log.start(this);
   }
 
   @Override
   public void handleMessage(String sender, Message message) {
-    if (message instanceof WorkerReport.FetchArtifact(String sha256, int offset)) {
-      WorkerCommand.ArtifactChunk chunk = state.getArtifacts().getChunk(sha256, offset);
-      // A follower may lag, so only the leader can deny that a JAR exists.
-      if (chunk.totalBytes() >= 0 || leader != null) {
-        environment.transport().send(sender, Transport.TrafficClass.BULK, chunk);
-      }
+    if (message instanceof ArtifactMessage artifactMessage) {
+      handleArtifactMessage(sender, artifactMessage);
     } else if (message instanceof WorkerReport.StateReply reply) {
       stateRelay.handleReply(reply);
     } else if (leader != null && message instanceof TraceReply reply) {
@@ -94,6 +97,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
             leader.getContext().shadows().handleStatus(sender, status);
         case WorkerReport.Inspection inspection ->
             leader.getPlanning().handleInspection(inspection);
+        case WorkerReport.InspectionProgress progress ->
+            leader.getPlanning().handleProgress(sender, progress);
         case LineageMessage.QueryActivation(long tick) ->
             environment
                 .transport()
@@ -169,6 +174,20 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     restartLeader();
   }
 
+  private void handleArtifactMessage(String sender, ArtifactMessage message) {
+    switch (message) {
+      case ArtifactMessage.Request request ->
+          artifacts.handleRequest(sender, request, leader != null);
+      case ArtifactMessage.Reply reply -> artifacts.handleReply(sender, reply);
+      case ArtifactMessage.Poll poll -> artifacts.handlePoll(sender, poll);
+      case ArtifactMessage.Holdings holdings -> {
+        if (leader != null) {
+          leader.getContext().artifacts().handleHoldings(sender, holdings);
+        }
+      }
+    }
+  }
+
   private void restartLeader() {
     if (leader != null) {
       leader.stop();
@@ -186,6 +205,11 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
                   monitor,
                   new TraceCollector(environment, topology, () -> state.getDesired().deployment()),
                   new ShadowCoordinator(environment, topology, monitor),
+                  new ArtifactCoordinator(
+                      environment,
+                      topology.getNames(NodeRole.MANAGER),
+                      () -> state.getArtifacts(),
+                      artifacts.getServer()),
                   new RepairCache(),
                   new UtilizationCheck(),
                   new HashMap<>(),

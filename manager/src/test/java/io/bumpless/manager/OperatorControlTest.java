@@ -3,9 +3,9 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bumpless.manager.state.Artifacts;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.model.Sha256;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -136,8 +136,8 @@ class OperatorControlTest {
 
   @Test
   void keepsTheAuditRecordAndArtifactsInSnapshots() {
-    byte[] jar = new byte[2 * Artifacts.CHUNK_BYTES + 1];
-    filter.artifactSha256 = "a".repeat(64);
+    byte[] jar = new byte[300_000];
+    filter.artifactSha256 = Sha256.computeHex(jar);
     cluster.awaitResult(cluster.service.storeArtifact(filter.artifactSha256, jar));
     cluster.applyChange("swap");
     setSafeguard(Safeguard.FREEZE, true);
@@ -156,10 +156,10 @@ class OperatorControlTest {
 
   @Test
   void deletesOnlyUnusedArtifacts() {
-    String unusedSha256 = "b".repeat(64);
-    filter.artifactSha256 = "a".repeat(64);
+    String unusedSha256 = Sha256.computeHex(new byte[2]);
+    filter.artifactSha256 = Sha256.computeHex(new byte[1]);
     cluster.awaitResult(cluster.service.storeArtifact(filter.artifactSha256, new byte[1]));
-    cluster.awaitResult(cluster.service.storeArtifact(unusedSha256, new byte[1]));
+    cluster.awaitResult(cluster.service.storeArtifact(unusedSha256, new byte[2]));
 
     for (int count = 0; count < 20; count++) {
       cluster.applyChange("change-" + count);

@@ -14,5 +14,6 @@ public sealed interface Message
         LineageMessage,
         TraceRequest,
         TraceReply,
+        ArtifactMessage,
         SubstationRequest,
         SubstationReply {}

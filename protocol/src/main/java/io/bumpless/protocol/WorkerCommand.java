@@ -41,8 +41,4 @@ public sealed interface WorkerCommand extends Message {
 
   /** Ends a shadow run. */
   record StopShadow(ShadowPlan.Id id) implements WorkerCommand {}
-
-  /** Part of a JAR; {@code totalBytes} is -1 if the leader does not have it. */
-  record ArtifactChunk(String sha256, int totalBytes, int offset, byte[] bytes)
-      implements WorkerCommand {}
 }

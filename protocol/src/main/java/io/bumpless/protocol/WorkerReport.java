@@ -141,6 +141,6 @@ public sealed interface WorkerReport extends Message {
    */
   record ShadowStatus(ShadowPlan.Id id, @Nullable ShadowReport report) implements WorkerReport {}
 
-  /** Asks any manager for the {@link WorkerCommand.ArtifactChunk} at {@code offset}. */
-  record FetchArtifact(String sha256, int offset) implements WorkerReport {}
+  /** The JAR that a {@link WorkerCommand.Inspect} needs is still arriving. */
+  record InspectionProgress(long requestId) implements WorkerReport {}
 }

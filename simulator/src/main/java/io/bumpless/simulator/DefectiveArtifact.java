@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -68,6 +69,11 @@ final class DefectiveArtifact {
   }
 
   static byte[] createJar(Class<? extends ComponentType> type) {
+    return createJar(type, 0);
+  }
+
+  /** Adds an incompressible resource of {@code paddingBytes}, unless that is 0. */
+  static byte[] createJar(Class<? extends ComponentType> type, int paddingBytes) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream jar = new ZipOutputStream(bytes)) {
       addEntry(
@@ -79,6 +85,11 @@ final class DefectiveArtifact {
         try (InputStream classFile = requireNonNull(member.getResourceAsStream("/" + path))) {
           addEntry(jar, path, classFile.readAllBytes());
         }
+      }
+      if (paddingBytes > 0) {
+        byte[] padding = new byte[paddingBytes];
+        new SplittableRandom(1).nextBytes(padding);
+        addEntry(jar, "padding", padding);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

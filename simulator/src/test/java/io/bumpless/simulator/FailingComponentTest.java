@@ -11,7 +11,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
-import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -359,8 +359,7 @@ class FailingComponentTest {
         .getNetwork()
         .addFilter(
             (_, receiver, message) -> {
-              if (message instanceof WorkerCommand.ArtifactChunk chunk
-                  && chunk.sha256().equals(SHA256)) {
+              if (message instanceof ArtifactMessage.Reply reply && reply.sha256().equals(SHA256)) {
                 denyJar(fixture.simulation.getNode(receiver));
                 return false;
               }
@@ -369,7 +368,7 @@ class FailingComponentTest {
   }
 
   private void denyJar(SimulatedNode worker) {
-    var denial = new WorkerCommand.ArtifactChunk(SHA256, -1, 0, new byte[0]);
+    var denial = new ArtifactMessage.Missing(SHA256, true);
     worker.execute(
         () -> fixture.cluster.getWorker(worker.getName()).handleMessage("manager-0", denial));
   }

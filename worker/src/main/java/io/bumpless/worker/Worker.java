@@ -5,6 +5,7 @@ import io.bumpless.engine.WarmUp;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
@@ -62,7 +63,7 @@ public final class Worker implements Role {
   public Worker(Environment environment, Topology topology) {
     artifacts = new ArtifactStore(environment, topology.getNames(NodeRole.MANAGER));
     CodeCache codeCache = new CodeCache(environment.scheduler(), artifacts);
-    inspector = new Inspector(environment.transport(), codeCache);
+    inspector = new Inspector(environment, codeCache);
     replicas = new ReplicaSet(environment, codeCache, this::scheduleReport);
     services = replicas.getServices();
     imageServer = new ImageServer(environment, replicas, services.store(), services.pacer());
@@ -95,6 +96,7 @@ public final class Worker implements Role {
   @Override
   public void start() throws IOException {
     Scheduler scheduler = services.environment().scheduler();
+    artifacts.start();
     services.store().load();
     services.outputRecorder().loadRecordings();
     services.store().verifySnapshots(services.pacer());
@@ -119,6 +121,7 @@ public final class Worker implements Role {
   public void handleMessage(String sender, Message message) {
     switch (message) {
       case StreamMessage streamMessage -> services.hub().handleMessage(sender, streamMessage);
+      case ArtifactMessage.Reply reply -> artifacts.handleReply(sender, reply);
       case WorkerCommand command -> handleCommand(sender, command);
       case TransferMessage.Request request -> imageServer.handleRequest(sender, request);
       case TransferMessage.Reply reply -> services.imageClient().handleReply(sender, reply);
@@ -171,7 +174,6 @@ public final class Worker implements Role {
       case WorkerCommand.StartShadow start -> shadows.startRun(start.plan());
       case WorkerCommand.PollShadow poll -> shadows.handlePoll(manager, poll.id());
       case WorkerCommand.StopShadow stop -> shadows.stopRun(stop.id());
-      case WorkerCommand.ArtifactChunk chunk -> artifacts.handleChunk(chunk);
       case WorkerCommand.Poll poll -> {
         isPauseMasked = poll.isPauseMasked();
         reporter.handlePoll(manager, poll.sequence());

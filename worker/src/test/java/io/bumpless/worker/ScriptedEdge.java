@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.Message;
@@ -123,10 +124,15 @@ final class ScriptedEdge implements Role {
     switch (message) {
       case StreamMessage streamMessage -> hub.handleMessage(sender, streamMessage);
       case WorkerReport.Status status -> statuses.put(sender, status);
-      case WorkerReport.FetchArtifact(String sha256, _) -> {
-        byte[] jar = requireNonNull(jarsBySha256.get(sha256));
-        sendMessage(sender, new WorkerCommand.ArtifactChunk(sha256, jar.length, 0, jar));
-      }
+      case ArtifactMessage.Locate(String sha256) ->
+          sendMessage(
+              sender,
+              new ArtifactMessage.Location(
+                  sha256, requireNonNull(jarsBySha256.get(sha256)).length));
+      case ArtifactMessage.ReadBlocks(String sha256, _, _) ->
+          sendMessage(
+              sender,
+              new ArtifactMessage.Chunk(sha256, 0, requireNonNull(jarsBySha256.get(sha256))));
       default -> {}
     }
   }

@@ -13,7 +13,6 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,13 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import javax.net.ssl.SSLContext;
@@ -36,13 +32,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends an idempotent request to the manager leader, and repeats it until one answers. A paused or
- * partitioned manager gives no error, so an attempt starts with a short timeout, which doubles for
- * a leader that exceeds it twice.
+ * partitioned manager gives no error, so an attempt ends after a short time without progress, which
+ * doubles for a leader that exceeds it twice.
  */
 final class ManagerConnections implements AutoCloseable {
   private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_TIMEOUT_DOUBLINGS = 3;
-  private static final long UPLOAD_BYTES_PER_MS = 1000;
+
+  /** A large body may fill its link, and costs more to repeat, so it lengthens the timeout. */
+  private static final long BODY_BYTES_PER_MS = 100;
+
+  private static final long MAX_BODY_ALLOWANCE_MS = 10_000;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
   /** A follower reads a whole body before it names the leader, so a small request asks first. */
@@ -94,7 +94,8 @@ final class ManagerConnections implements AutoCloseable {
     if (knownLeader == null && call.body().length > MAX_BODY_BYTES_WITHOUT_LEADER) {
       sendCall(Call.createEmpty("GET", "/changes?limit=1", Duration.ZERO));
     }
-    long startNs = System.nanoTime();
+    // The retry timeout starts after the first round, which a large transfer can make long.
+    OptionalLong firstFailureNs = OptionalLong.empty();
     Map<String, Integer> timeoutCounts = new HashMap<>();
     Map<String, String> lastFailures = new TreeMap<>();
     Set<String> rejectingManagers = new TreeSet<>();
@@ -120,7 +121,11 @@ final class ManagerConnections implements AutoCloseable {
           }
         }
       }
-      if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
+      if (firstFailureNs.isEmpty()) {
+        firstFailureNs = OptionalLong.of(System.nanoTime());
+      }
+      if (Duration.ofNanos(System.nanoTime() - firstFailureNs.getAsLong()).compareTo(retryTimeout)
+          >= 0) {
         if (2 * rejectingManagers.size() > managerNames.size()) {
           throw new ApiException(
               Code.FORBIDDEN,
@@ -160,11 +165,11 @@ final class ManagerConnections implements AutoCloseable {
         manager.equals(knownLeader) ? Math.min(timeoutCount / 2, MAX_TIMEOUT_DOUBLINGS) : 0;
     Duration timeout =
         INITIAL_TIMEOUT
-            .plusMillis(call.body().length / UPLOAD_BYTES_PER_MS)
+            .plusMillis(Math.min(call.body().length / BODY_BYTES_PER_MS, MAX_BODY_ALLOWANCE_MS))
             .multipliedBy(1L << doublings)
             .plus(call.serverTime());
-    HttpResponse<byte[]> response = exchangeRequest(manager, call, timeout);
-    if (response.statusCode() == 200) {
+    MonitoredRequest.Response response = exchangeRequest(manager, call, timeout);
+    if (response.status() == 200) {
       knownLeader = manager;
       return response.body();
     }
@@ -178,30 +183,18 @@ final class ManagerConnections implements AutoCloseable {
     throw new ApiException(error.code(), error.message());
   }
 
-  private HttpResponse<byte[]> exchangeRequest(String manager, Call call, Duration timeout)
+  private MonitoredRequest.Response exchangeRequest(String manager, Call call, Duration timeout)
       throws IOException {
     URI uri =
         requireNonNull(managerUris.get(manager)).resolve(ApiLimits.VERSION_PATH + call.path());
-    HttpRequest request = createRequest(uri, call);
-    // The request's own timeout would not cover a manager that stops within the response body.
-    Future<HttpResponse<byte[]>> response =
-        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (TimeoutException e) {
-      throw new HttpTimeoutException("no response within " + timeout.toMillis() + " ms");
-    } catch (ExecutionException e) {
-      throw new IOException(uri.getAuthority() + ": " + e.getCause(), e);
+      return new MonitoredRequest(httpClient, createRequest(uri, call)).sendRequest(timeout);
     } catch (InterruptedException e) {
       throw convertInterruption();
-    } finally {
-      if (!response.isDone()) {
-        response.cancel(true);
-      }
     }
   }
 
-  private static HttpRequest createRequest(URI uri, Call call) throws IOException {
+  private static HttpRequest.Builder createRequest(URI uri, Call call) throws IOException {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(uri).header("Content-Type", call.contentType());
     byte[] body = call.body();
@@ -214,7 +207,7 @@ final class ManagerConnections implements AutoCloseable {
       body = compressed.toByteArray();
       builder.header("Content-Encoding", "deflate");
     }
-    return builder.method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body)).build();
+    return builder.method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body));
   }
 
   private String describeFailures(Map<String, String> lastFailures) {

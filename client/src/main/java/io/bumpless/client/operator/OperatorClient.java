@@ -3,8 +3,10 @@ package io.bumpless.client.operator;
 import io.bumpless.client.operator.ManagerConnections.Call;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.Sha256;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -75,15 +77,29 @@ public final class OperatorClient implements AutoCloseable {
     return connections.getKnownLeader();
   }
 
-  /** Stores a JAR, which a network can then pin by {@code sha256}. */
+  /**
+   * Stores a JAR, which a network can then pin by {@code sha256}. One that the leader has is not
+   * sent.
+   */
   public void uploadArtifact(String sha256, byte[] jar) throws IOException {
-    connections.sendCall(
-        new Call("PUT", "/artifacts/" + sha256, "application/java-archive", jar, Duration.ZERO));
+    String path = "/artifacts/" + sha256;
+    try {
+      connections.sendCall(Call.createEmpty("POST", path + "/retain", Duration.ZERO));
+    } catch (ApiException e) {
+      if (e.getCode() != ApiException.Code.NOT_FOUND) {
+        throw e;
+      }
+      connections.sendCall(new Call("PUT", path, "application/java-archive", jar, Duration.ZERO));
+    }
   }
 
   public byte[] downloadArtifact(String sha256) throws IOException {
-    return connections.sendCall(
-        Call.createEmpty("GET", "/artifacts/" + sha256, LARGE_RESPONSE_TIME));
+    byte[] jar =
+        connections.sendCall(Call.createEmpty("GET", "/artifacts/" + sha256, LARGE_RESPONSE_TIME));
+    if (!Sha256.computeHex(jar).equals(sha256)) {
+      throw new IOException("the leader's copy of the JAR " + sha256 + " has another SHA-256");
+    }
+    return jar;
   }
 
   /** Returns the versions that ran at some tick from {@code fromTick} to {@code toTick}. */

@@ -39,6 +39,7 @@ public record ClusterHealth(
     Observation observation,
     List<String> activeManagers,
     Map<String, List<String>> brokenLinks,
+    ArtifactHealth artifacts,
     Map<String, String> versionMismatches,
     List<String> repairRefusals,
     Optional<String> utilizationWarning) {
@@ -58,6 +59,7 @@ public record ClusterHealth(
                     context.monitor().observe(),
                     context.log().getActiveVoters(),
                     context.log().getBrokenLinks(),
+                    ArtifactHealth.capture(context.artifacts()),
                     findVersionMismatches(context),
                     context.repairs().getRefusals(),
                     context.utilization().getWarning()));
@@ -91,6 +93,13 @@ public record ClusterHealth(
     List<Problem> problems = new ArrayList<>();
     topology.nodes().forEach(node -> findProblem(node).ifPresent(problems::add));
     problems.addAll(listSavedStateProblems());
+    for (String manager : artifacts.copyingManagers()) {
+      problems.add(
+          createProblem(
+              Problem.Kind.JAR_MISSING,
+              manager,
+              manager + " has yet to copy a JAR from another manager"));
+    }
     assessEndedGroups()
         .listCopyingGateways()
         .forEach(
@@ -110,6 +119,7 @@ public record ClusterHealth(
     List<String> reasons = new ArrayList<>();
     new ManagerMajority(topology.getNames(NodeRole.MANAGER), activeManagers, brokenLinks)
         .findStopRefusal(node)
+        .or(() -> artifacts.findStopRefusal(topology.getNames(NodeRole.MANAGER), node))
         .ifPresent(reasons::add);
     for (RegionHealth region : listRegions()) {
       region.groups().forEach(group -> group.findStopRefusal(node).ifPresent(reasons::add));

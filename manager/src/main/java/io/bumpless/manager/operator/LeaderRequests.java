@@ -35,9 +35,13 @@ final class LeaderRequests {
     }
   }
 
+  /** The result fails if this manager does not lead, or its term ends first. */
   <T> CompletableFuture<T> runRequest(Function<LeaderContext, CompletableFuture<T>> request) {
-    return CompletableFuture.completedFuture(leaders)
-        .thenComposeAsync(leader -> request.apply(leader.get().getContext()), eventLoop);
+    return runOnEventLoop(() -> watchers.bindToTerm(request.apply(leaders.get().getContext())));
+  }
+
+  <T> CompletableFuture<T> runOnEventLoop(Supplier<CompletableFuture<T>> action) {
+    return CompletableFuture.completedFuture(action).thenComposeAsync(Supplier::get, eventLoop);
   }
 
   /** Like {@link #runRequest}, for a result that is available at once. */

@@ -7,9 +7,10 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.tracing.CycleTimings;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.FieldEdit;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ApiException;
+import io.bumpless.protocol.api.ArtifactContent;
+import io.bumpless.protocol.api.ArtifactUpload;
 import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
@@ -29,7 +30,6 @@ import io.bumpless.protocol.api.SearchResult;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.api.StopVerdict;
 import io.bumpless.protocol.api.SubstationStatus;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,41 +61,23 @@ public final class ManagerOperatorService implements OperatorService {
   }
 
   @Override
-  public CompletableFuture<?> storeArtifact(String sha256, byte[] jar) {
-    return requests.runRequest(
-        context -> {
-          if (!context.getState().getArtifacts().isComplete(sha256)
-              && context
-                          .getState()
-                          .getArtifacts()
-                          .countBytes(context.getState().collectUsedSha256s())
-                      + jar.length
-                  > Artifacts.MAX_TOTAL_BYTES) {
-            throw new ApiException(
-                ApiException.Code.TOO_LARGE,
-                "the JARs of running, unfinished and revertible changes would exceed "
-                    + Artifacts.MAX_TOTAL_BYTES
-                    + " bytes");
-          }
-          // Storing the first chunk again keeps a known JAR from being deleted before its change is
-          // submitted.
-          int length = context.getState().getArtifacts().isComplete(sha256) ? 1 : jar.length;
-          for (int offset = 0; offset < length; offset += Artifacts.CHUNK_BYTES) {
-            byte[] bytes =
-                Arrays.copyOfRange(
-                    jar, offset, Math.min(jar.length, offset + Artifacts.CHUNK_BYTES));
-            context.propose(
-                new LogEntry.StoreArtifact(
-                    new WorkerCommand.ArtifactChunk(sha256, jar.length, offset, bytes)));
-          }
-          return requests.waitForProposal(
-              () -> context.getState().getArtifacts().isComplete(sha256));
-        });
+  public CompletableFuture<ArtifactUpload> startUpload(String sha256) {
+    return new ArtifactRequests(requests).startUpload(sha256);
   }
 
   @Override
-  public CompletableFuture<byte[]> readArtifact(String sha256) {
-    return requests.runQuery(context -> context.getState().getArtifacts().readJar(sha256));
+  public CompletableFuture<?> retainArtifact(String sha256) {
+    return new ArtifactRequests(requests).retainArtifact(sha256);
+  }
+
+  @Override
+  public CompletableFuture<ArtifactContent> openArtifact(String sha256) {
+    return new ArtifactRequests(requests).openArtifact(sha256);
+  }
+
+  @Override
+  public CompletableFuture<?> checkLeadership() {
+    return requests.runQuery(context -> context.environment().nodeName());
   }
 
   @Override

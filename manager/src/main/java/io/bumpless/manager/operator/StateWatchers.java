@@ -4,7 +4,9 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ public final class StateWatchers {
 
   private final Scheduler scheduler;
   private final List<Watcher> watchers = new ArrayList<>();
+  private final Set<CompletableFuture<?>> pendingResults = new LinkedHashSet<>();
   private @Nullable LogEntry lastEntry;
 
   public StateWatchers(Scheduler scheduler) {
@@ -35,6 +38,18 @@ public final class StateWatchers {
     List<Watcher> failed = List.copyOf(watchers);
     watchers.clear();
     failed.forEach(watcher -> watcher.result().completeExceptionally(cause));
+    List.copyOf(pendingResults).forEach(result -> result.completeExceptionally(cause));
+  }
+
+  /**
+   * Returns a copy of {@code result}, which completes on the event loop, that {@link #failAll}
+   * fails.
+   */
+  <T> CompletableFuture<T> bindToTerm(CompletableFuture<T> result) {
+    CompletableFuture<T> bound = result.copy();
+    pendingResults.add(bound);
+    var _ = bound.whenComplete((_, _) -> pendingResults.remove(bound));
+    return bound;
   }
 
   boolean isLastApplied(LogEntry entry) {

@@ -18,9 +18,11 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +32,24 @@ final class InspectionJob {
   private static final long INSPECTION_RETRY_NS = 500_000_000;
   private static final long INSPECTION_TIMEOUT_NS = 60_000_000_000L;
 
+  /** No further worker is asked while this many fetch a JAR. One alone may have a slow link. */
+  private static final int MAX_DOWNLOAD_COUNT = 2;
+
+  private static final long DOWNLOAD_STALL_NS = 10_000_000_000L;
+
   private record Validation(List<String> errors, NetworkDiff diff, List<Candidate> candidates) {}
 
   private final LeaderContext context;
   private final DesiredState desired;
   private final Observation observation;
   private final long requestId;
-  private final long startNs;
+  private final Set<String> downloadingWorkers = new HashSet<>();
 
   private final Network network;
   private final Map<String, Long> replacedStateBytes;
   private final Consumer<Inspection> onInspection;
   private @Nullable Validation validation;
+  private long lastProgressNs;
   private long nextRequestNs;
   private int requestCount;
 
@@ -58,7 +66,7 @@ final class InspectionJob {
     this.onInspection = onInspection;
     desired = context.getState().getDesired();
     observation = context.monitor().observe();
-    startNs = context.environment().clock().getMonotonicNs();
+    lastProgressNs = context.environment().clock().getMonotonicNs();
   }
 
   void start() {
@@ -149,7 +157,7 @@ final class InspectionJob {
     }
     nextRequestNs = nowNs + INSPECTION_RETRY_NS * (requestCount + 1);
     List<String> workers = List.copyOf(context.monitor().observe().workers().keySet());
-    if (nowNs - startNs > INSPECTION_TIMEOUT_NS) {
+    if (nowNs - lastProgressNs > INSPECTION_TIMEOUT_NS) {
       requireNonNull(validation)
           .errors()
           .add(
@@ -165,6 +173,15 @@ final class InspectionJob {
               workers.get(requestCount++ % workers.size()),
               Transport.TrafficClass.BULK,
               new WorkerCommand.Inspect(requestId, requireNonNull(validation).candidates()));
+    }
+  }
+
+  /** Records that the JAR is still arriving at {@code worker}. */
+  void recordProgress(String worker) {
+    lastProgressNs = context.environment().clock().getMonotonicNs();
+    downloadingWorkers.add(worker);
+    if (downloadingWorkers.size() >= MAX_DOWNLOAD_COUNT) {
+      nextRequestNs = lastProgressNs + DOWNLOAD_STALL_NS;
     }
   }
 

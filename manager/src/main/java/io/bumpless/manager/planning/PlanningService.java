@@ -199,6 +199,13 @@ public final class PlanningService {
     }
   }
 
+  public void handleProgress(String worker, WorkerReport.InspectionProgress progress) {
+    InspectionJob job = inspections.get(progress.requestId());
+    if (job != null) {
+      job.recordProgress(worker);
+    }
+  }
+
   /** Asks another worker for each inspection that is overdue. */
   public void retryInspections() {
     List.copyOf(inspections.values()).forEach(InspectionJob::requestInspection);

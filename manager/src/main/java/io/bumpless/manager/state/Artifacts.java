@@ -6,12 +6,8 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Since;
 import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
-import io.bumpless.protocol.api.ApiException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +16,14 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The uploaded JARs, in the chunks in which they cross the log and reach workers. */
+/**
+ * The list of uploaded JARs. Their content is in files beside the log. Releases before format 4
+ * kept it here, in chunks, and such a JAR stays inline until a majority of managers has its file.
+ */
 public final class Artifacts {
-  public static final int CHUNK_BYTES = 128 * 1024;
-  public static final long MAX_TOTAL_BYTES = 256L << 20;
+  public static final long MAX_TOTAL_BYTES = 4L << 30;
+  private static final long MAX_INLINE_TOTAL_BYTES = 256L << 20;
+  private static final int INLINE_CHUNK_BYTES = 128 * 1024;
 
   /**
    * A JAR that nothing names is kept for this many submissions, as it is uploaded before its
@@ -31,8 +31,24 @@ public final class Artifacts {
    */
   private static final int GRACE_SUBMISSIONS = 16;
 
-  /** A chunk, the count of changes submitted before it, and the index of its log entry. */
-  record Stored(ArtifactChunk chunk, long sequence, @Since(3) long logIndex) {}
+  /** Part of an inline JAR. */
+  public record ArtifactChunk(String sha256, int totalBytes, int offset, byte[] bytes) {}
+
+  /**
+   * A chunk, the count of changes submitted before it, and the index of its log entry.
+   *
+   * @param isFile true if the chunk is empty, and stands for the whole file
+   */
+  record Stored(
+      ArtifactChunk chunk, long sequence, @Since(3) long logIndex, @Since(4) boolean isFile) {
+    static Stored ofFile(LogEntry.AddArtifact file, long sequence, long logIndex) {
+      return new Stored(
+          new ArtifactChunk(file.sha256(), file.sizeBytes(), 0, new byte[0]),
+          sequence,
+          logIndex,
+          true);
+    }
+  }
 
   private final Map<String, NavigableMap<Integer, Stored>> chunksBySha256 = new TreeMap<>();
 
@@ -88,27 +104,35 @@ public final class Artifacts {
   public boolean isComplete(String sha256) {
     NavigableMap<Integer, Stored> chunks = chunksBySha256.get(sha256);
     return chunks != null
-        && chunks.size()
-            == Math.ceilDiv(chunks.firstEntry().getValue().chunk().totalBytes(), CHUNK_BYTES);
+        && (isFile(sha256)
+            || chunks.size()
+                == Math.ceilDiv(
+                    chunks.firstEntry().getValue().chunk().totalBytes(), INLINE_CHUNK_BYTES));
   }
 
-  public ArtifactChunk getChunk(String sha256, int offset) {
-    Stored stored =
-        chunksBySha256.getOrDefault(sha256, Collections.emptyNavigableMap()).get(offset);
-    return stored == null ? new ArtifactChunk(sha256, -1, offset, new byte[0]) : stored.chunk();
+  public boolean isFile(String sha256) {
+    NavigableMap<Integer, Stored> chunks = chunksBySha256.get(sha256);
+    return chunks != null && chunks.firstEntry().getValue().isFile();
   }
 
-  /** Returns a whole JAR, or throws an {@link ApiException}. */
-  public byte[] readJar(String sha256) {
-    if (!isComplete(sha256)) {
-      throw new ApiException(
-          ApiException.Code.NOT_FOUND, "the managers do not store the JAR with SHA-256 " + sha256);
-    }
-    ByteBuffer jar = ByteBuffer.allocate(getChunk(sha256, 0).totalBytes());
-    while (jar.hasRemaining()) {
-      jar.put(getChunk(sha256, jar.position()).bytes());
-    }
-    return jar.array();
+  /** Returns the hashes of the complete JARs, sorted. */
+  public List<String> listSha256s() {
+    return chunksBySha256.keySet().stream().filter(this::isComplete).toList();
+  }
+
+  /** Returns the content of a complete JAR that is inline, in order. */
+  public List<byte[]> listInlineChunks(String sha256) {
+    return requireNonNull(chunksBySha256.get(sha256)).values().stream()
+        .map(stored -> stored.chunk().bytes())
+        .toList();
+  }
+
+  /** Returns the index of the entry that has added the newest JAR, or 0. */
+  public long getLastLogIndex() {
+    return chunksBySha256.values().stream()
+        .mapToLong(chunks -> chunks.lastEntry().getValue().logIndex())
+        .max()
+        .orElse(0);
   }
 
   /** Returns the size of the JARs {@code sha256s} once they are complete. */
@@ -120,9 +144,15 @@ public final class Artifacts {
         .sum();
   }
 
-  /** Deletes unused JARs, the least recently uploaded first, until {@code addedSha256} fits. */
-  void evictUnused(Supplier<List<String>> usedSha256s, String addedSha256) {
-    if (countBytes(chunksBySha256.keySet()) <= MAX_TOTAL_BYTES) {
+  /**
+   * Adds a JAR or a chunk, and deletes unused JARs, the least recently uploaded first, until it
+   * fits.
+   */
+  void addStored(Stored added, Supplier<List<String>> usedSha256s) {
+    add(added);
+    String addedSha256 = added.chunk().sha256();
+    long maxTotalBytes = added.isFile() ? MAX_TOTAL_BYTES : MAX_INLINE_TOTAL_BYTES;
+    if (countBytes(chunksBySha256.keySet()) <= maxTotalBytes) {
       return;
     }
     List<String> used = usedSha256s.get();
@@ -134,7 +164,7 @@ public final class Artifacts {
             .filter(sha256 -> !sha256.equals(addedSha256) && !used.contains(sha256))
             .toList();
     for (String sha256 : candidates) {
-      if (countBytes(chunksBySha256.keySet()) > MAX_TOTAL_BYTES) {
+      if (countBytes(chunksBySha256.keySet()) > maxTotalBytes) {
         chunksBySha256.remove(sha256);
       }
     }
@@ -144,7 +174,10 @@ public final class Artifacts {
     return chunksBySha256.values().stream().flatMap(chunks -> chunks.values().stream()).toList();
   }
 
-  void add(Stored stored) {
+  private void add(Stored stored) {
+    if (stored.isFile()) {
+      chunksBySha256.remove(stored.chunk().sha256());
+    }
     chunksBySha256
         .computeIfAbsent(stored.chunk().sha256(), _ -> new TreeMap<>())
         .put(stored.chunk().offset(), stored);

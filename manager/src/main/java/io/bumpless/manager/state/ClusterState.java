@@ -252,10 +252,14 @@ public final class ClusterState {
       case LogEntry.RestoreAudit(AuditRecord restored, Origin origin) ->
           restoreAudit(restored, origin);
       case LogEntry.StartRestore(RestoreRequest request) -> startRestore(index, request);
-      case LogEntry.StoreArtifact(var chunk) -> {
-        artifacts.add(new Artifacts.Stored(chunk, changes.getLastSequence(), index));
-        artifacts.evictUnused(this::collectUsedSha256s, chunk.sha256());
-      }
+      case LogEntry.StoreArtifact(var chunk) ->
+          artifacts.addStored(
+              new Artifacts.Stored(chunk, changes.getLastSequence(), index, false),
+              this::collectUsedSha256s);
+      case LogEntry.AddArtifact file ->
+          artifacts.addStored(
+              Artifacts.Stored.ofFile(file, changes.getLastSequence(), index),
+              this::collectUsedSha256s);
     }
     order = null;
   }

@@ -3,7 +3,6 @@ package io.bumpless.manager.state;
 import io.bumpless.model.Since;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.FormatVersions;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RestoreRequest;
@@ -178,8 +177,12 @@ public sealed interface LogEntry {
   @Since(3)
   record StartRestore(RestoreRequest request) implements LogEntry {}
 
-  /** Stores part of a JAR. */
-  record StoreArtifact(WorkerCommand.ArtifactChunk chunk) implements LogEntry {}
+  /** Stores part of a JAR in the log, as releases before format 4 did. */
+  record StoreArtifact(Artifacts.ArtifactChunk chunk) implements LogEntry {}
+
+  /** Lists a JAR whose file a majority of managers has fsynced. */
+  @Since(4)
+  record AddArtifact(String sha256, int sizeBytes) implements LogEntry {}
 
   /** Queues the change of {@code epoch} again, if its transition can no longer activate. */
   @Since(3)

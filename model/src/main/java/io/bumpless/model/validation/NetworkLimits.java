@@ -9,7 +9,7 @@ public final class NetworkLimits {
   public static final int MAX_COMPONENTS = 100_000;
   public static final int MAX_INPUTS = 10_000;
   public static final int MAX_NAME_LENGTH = 200;
-  public static final int MAX_ARTIFACT_BYTES = 16 << 20;
+  public static final int MAX_ARTIFACT_BYTES = 256 << 20;
 
   private NetworkLimits() {}
 }

@@ -8,10 +8,9 @@ import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
@@ -21,7 +20,7 @@ import javax.net.ssl.SSLParameters;
  */
 public final class ApiServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1024;
-  private static final int MAX_TRANSFER_SECONDS = 120;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
   /** Without the optimizing compiler, the JDK's ChaCha20 is 3.5 times as fast as its AES-GCM. */
   private static final List<String> CIPHER_SUITES =
@@ -30,14 +29,12 @@ public final class ApiServer implements AutoCloseable {
   static {
     // The JDK's server takes these settings only as system properties.
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
-    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(MAX_TRANSFER_SECONDS));
-    System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(MAX_TRANSFER_SECONDS));
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
   private final HttpsServer server;
   private final ManagerOrigins origins;
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExchangeTracker exchanges = new ExchangeTracker(STALL_TIMEOUT);
 
   /** Starts to listen at {@code address}. */
   public ApiServer(
@@ -45,15 +42,16 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     origins = new ManagerOrigins(cluster);
     List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(service));
+    routes.addAll(TransferRoutes.createRoutes(service, exchanges));
     routes.addAll(StateRoutes.createRoutes(service));
     routes.addAll(StatusPage.createRoutes(origins));
     routes.add(Metrics.createRoute(service, credential));
     // Every certificate of the cluster may connect, so that a refusal can state its cause.
     SSLContext sslContext = credential.createSslContext(_ -> true);
     Dispatcher dispatcher =
-        new Dispatcher(routes, credential.createTrustManager(_ -> true), origins);
+        new Dispatcher(routes, credential.createTrustManager(_ -> true), origins, exchanges);
     server = HttpsServer.create(address, MAX_CONNECTIONS, "/", dispatcher);
-    server.setExecutor(executor);
+    server.setExecutor(exchanges);
     server.setHttpsConfigurator(
         new HttpsConfigurator(sslContext) {
           @Override
@@ -80,6 +78,6 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
-    executor.shutdownNow();
+    exchanges.close();
   }
 }

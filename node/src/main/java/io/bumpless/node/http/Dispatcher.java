@@ -7,9 +7,11 @@ import com.sun.net.httpserver.HttpsExchange;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.protocol.http.RequestProgress;
 import io.bumpless.runtime.security.Identity;
 import io.bumpless.runtime.transport.TokenBuckets;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -35,10 +37,16 @@ final class Dispatcher implements HttpHandler {
   private final List<Route> routes;
   private final X509TrustManager trustManager;
   private final ManagerOrigins origins;
+  private final ExchangeTracker exchanges;
   private final TokenBuckets<String> buckets = new TokenBuckets<>(BURST_REQUESTS * REQUEST_COST_NS);
   private final Map<String, Semaphore> permitsByClient = new ConcurrentHashMap<>();
 
-  Dispatcher(List<Route> routes, X509TrustManager trustManager, ManagerOrigins origins) {
+  Dispatcher(
+      List<Route> routes,
+      X509TrustManager trustManager,
+      ManagerOrigins origins,
+      ExchangeTracker exchanges) {
+    this.exchanges = exchanges;
     this.origins = origins;
     this.routes = routes;
     this.trustManager = trustManager;
@@ -106,7 +114,14 @@ final class Dispatcher implements HttpHandler {
                       caller.name(), caller.kind().name().toLowerCase(Locale.ROOT), method, path));
         }
         checkContentType(exchange);
-        return route.handler().handleRequest(new Request(caller.name(), exchange, match));
+        ExchangeTracker.Progress progress = exchanges.getCurrentProgress();
+        progress.startWork(
+            caller.name(), exchange.getRequestHeaders().getFirst(RequestProgress.ID_HEADER));
+        return route
+            .handler()
+            .handleRequest(
+                new Request(
+                    caller.name(), exchange, progress.trackBody(exchange.getRequestBody()), match));
       }
     }
     throw new ApiException(
@@ -131,10 +146,13 @@ final class Dispatcher implements HttpHandler {
     headers.set("Cache-Control", "no-store");
     origins.addHeaders(exchange.getRequestHeaders().getFirst("Origin"), headers);
     headers.set("X-Content-Type-Options", "nosniff");
-    exchange.sendResponseHeaders(response.status(), response.body().length);
-    exchange.getResponseBody().write(response.body());
-    exchange.getResponseBody().flush();
+    ExchangeTracker.Progress progress = exchanges.getCurrentProgress();
+    progress.waitForClient();
+    try (InputStream body = response.body()) {
+      exchange.sendResponseHeaders(response.status(), response.sizeBytes());
+      progress.sendBody(body, exchange.getResponseBody());
+    }
     // Closing with unread bytes resets the connection, and the client would lose the response.
-    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    progress.trackBody(exchange.getRequestBody()).transferTo(OutputStream.nullOutputStream());
   }
 }

@@ -2,7 +2,6 @@ package io.bumpless.node.http;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
-import io.bumpless.model.Sha256;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ApiException.Code;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -27,7 +26,8 @@ import java.util.concurrent.TimeoutException;
 
 /** Maps the JSON operations of docs/http-api.md to an {@link OperatorService}. */
 final class OperatorRoutes {
-  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(30);
+  /** Only a last resort. Each operation fails by itself when it stalls or the term ends. */
+  private static final Duration SERVICE_TIMEOUT = Duration.ofMinutes(30);
 
   private final OperatorService service;
   private final RepackedArtifacts repackedArtifacts;
@@ -45,7 +45,7 @@ final class OperatorRoutes {
             () ->
                 awaitResult(service.getNetworkHistory(Long.MAX_VALUE - 1, Long.MAX_VALUE))
                     .toNetwork(),
-            sha256 -> awaitResult(service.readArtifact(sha256)));
+            sha256 -> awaitResult(service.openArtifact(sha256)).stream());
   }
 
   static List<Route> createRoutes(OperatorService service) {
@@ -103,17 +103,6 @@ final class OperatorRoutes {
   }
 
   private void addUpdates() {
-    addRoute("PUT", "/artifacts/{sha256}", Permission.SUBMIT, this::storeArtifact);
-    routes.add(
-        Route.of(
-            "GET",
-            ApiLimits.VERSION_PATH + "/artifacts/{sha256}",
-            Permission.SUBMIT,
-            request ->
-                new Response(
-                    200,
-                    "application/java-archive",
-                    awaitResult(service.readArtifact(request.getPathParameter())))));
     // Planning runs the proposed code on a worker, so it is not a query.
     addRoute(
         "POST",
@@ -245,17 +234,6 @@ final class OperatorRoutes {
     return service
         .setDrained(request.user(), request.getPathParameter(), isDrained)
         .thenApply(_ -> Map.of());
-  }
-
-  private CompletableFuture<?> storeArtifact(Request request) throws IOException {
-    byte[] jar = request.readBody();
-    String sha256 = Sha256.computeHex(jar);
-    if (!sha256.equals(request.getPathParameter())) {
-      throw new ApiException(
-          Code.INVALID,
-          "the body has SHA-256 %s; expected %s".formatted(sha256, request.getPathParameter()));
-    }
-    return service.storeArtifact(sha256, jar).thenApply(_ -> Map.of());
   }
 
   private static ChangeState parseState(String text) {

@@ -6,6 +6,9 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +28,10 @@ final class RepackedArtifacts {
   private static final int MAX_CACHED_COUNT = 1024;
 
   private final Supplier<Network> runningNetwork;
-  private final Function<String, byte[]> jarReader;
+  private final Function<String, InputStream> jarReader;
   private final Map<String, String> digestsBySha256 = new ConcurrentHashMap<>();
 
-  RepackedArtifacts(Supplier<Network> runningNetwork, Function<String, byte[]> jarReader) {
+  RepackedArtifacts(Supplier<Network> runningNetwork, Function<String, InputStream> jarReader) {
     this.runningNetwork = runningNetwork;
     this.jarReader = jarReader;
   }
@@ -98,13 +101,21 @@ final class RepackedArtifacts {
         .anyMatch(spec -> spec.definition().artifactSha256() != null);
   }
 
+  private String computeDigest(String sha256) {
+    try (InputStream jar = jarReader.apply(sha256)) {
+      return JarContent.computeDigest(jar);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns {@code sha256} for a missing or corrupt JAR, which planning then refuses. */
   private String getDigest(String sha256) {
     if (digestsBySha256.size() > MAX_CACHED_COUNT) {
       digestsBySha256.clear();
     }
     try {
-      return digestsBySha256.computeIfAbsent(sha256, jarReader.andThen(JarContent::computeDigest));
+      return digestsBySha256.computeIfAbsent(sha256, this::computeDigest);
     } catch (CodeRefusedException _) {
       return sha256;
     } catch (ApiException e) {

@@ -7,6 +7,7 @@ import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ import java.util.zip.InflaterInputStream;
  *
  * @param user the name in the client's certificate
  */
-record Request(String user, HttpExchange exchange, MatchResult path) {
+record Request(String user, HttpExchange exchange, InputStream body, MatchResult path) {
 
   String getPathParameter() {
     return decodeEscapes(path.group(1));
@@ -65,18 +66,32 @@ record Request(String user, HttpExchange exchange, MatchResult path) {
   }
 
   private byte[] readBody(int maxInflatedBytes) throws IOException {
+    checkDeclaredSize(ApiLimits.MAX_BODY_BYTES);
+    byte[] bytes = body.readNBytes(ApiLimits.MAX_BODY_BYTES + 1);
+    checkBodySize(bytes.length, ApiLimits.MAX_BODY_BYTES);
+    return isCompressed() ? inflateBody(bytes, maxInflatedBytes) : bytes;
+  }
+
+  /** Returns the decoded body as a stream, whose reader must enforce {@code maxBytes} too. */
+  InputStream openBody(int maxBytes) {
+    checkDeclaredSize(maxBytes);
+    return isCompressed() ? new InflaterInputStream(body) : body;
+  }
+
+  private void checkDeclaredSize(int maxBytes) {
     String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
     if (declaredLength != null) {
-      checkBodySize(Long.parseLong(declaredLength), ApiLimits.MAX_BODY_BYTES);
+      checkBodySize(Long.parseLong(declaredLength), maxBytes);
     }
-    byte[] body = exchange.getRequestBody().readNBytes(ApiLimits.MAX_BODY_BYTES + 1);
-    checkBodySize(body.length, ApiLimits.MAX_BODY_BYTES);
+  }
+
+  private boolean isCompressed() {
     String encoding = exchange.getRequestHeaders().getFirst("Content-Encoding");
     if (encoding != null && !encoding.equalsIgnoreCase("deflate")) {
       throw new ApiException(
           Code.INVALID, "Content-Encoding is " + encoding + "; expected deflate or none");
     }
-    return encoding == null ? body : inflateBody(body, maxInflatedBytes);
+    return encoding != null;
   }
 
   <T> T readJson(Class<T> type) throws IOException {

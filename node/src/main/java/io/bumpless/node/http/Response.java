@@ -3,11 +3,17 @@ package io.bumpless.node.http;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ErrorResponse;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 
-/** An HTTP response. */
-record Response(int status, String contentType, byte[] body) {
+/** An HTTP response. It can be sent only once. */
+record Response(int status, String contentType, InputStream body, int sizeBytes) {
   static final String JSON_TYPE = "application/json";
+
+  Response(int status, String contentType, byte[] body) {
+    this(status, contentType, new ByteArrayInputStream(body), body.length);
+  }
 
   static Response ofJson(Object value) throws IOException {
     return new Response(200, JSON_TYPE, ApiJson.writeValue(value));

@@ -17,6 +17,7 @@ import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
+import io.bumpless.protocol.http.RequestProgress;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
@@ -120,10 +121,12 @@ class ApiServerTest {
             "/v1/managers",
             "/v1/search",
             "/v1/regions/north/substations",
+            "/v1/substations/north/timing",
             "/v1/changes",
             "/v1/changes/id",
             "/v1/changes/id/edits",
             "/v1/network",
+            "/v1/requests/id",
             "/v1/rollouts",
             "/v1/rollouts/id",
             "/v1/administration",
@@ -134,6 +137,7 @@ class ApiServerTest {
     Stream.of(
             "PUT /v1/artifacts/" + EMPTY_SHA256,
             "GET /v1/artifacts/" + EMPTY_SHA256,
+            "POST /v1/artifacts/" + EMPTY_SHA256 + "/retain",
             "POST /v1/snapshot-queries",
             "GET /v1/snapshot-content",
             "POST /v1/state-exports",
@@ -190,7 +194,10 @@ class ApiServerTest {
         api.manager.calls.clear();
 
         HttpResponse<String> response =
-            sendRequest(context, api.createRequest(words[0], words[1] + "?worker=worker-0", body));
+            sendRequest(
+                context,
+                api.createRequest(words[0], words[1] + "?worker=worker-0&tick=1", body)
+                    .header(RequestProgress.ID_HEADER, "id"));
 
         assertThat(response.statusCode())
             .as("%s: %s: %s", kind, operation.getKey(), response.body())
@@ -235,7 +242,6 @@ class ApiServerTest {
           POST | /v1/plans                     | {"components": [null]}         | 400 | components[0]: a value is required
           POST | /v1/plans                     | {"timing": {}}                 | 400 | timing.rate_hz: a value is required
           POST | /v1/reverts | {"id": "a", "reverted_id": "b", "comment": "", "x": 1} | 400 | x: unknown key
-          PUT  | /v1/artifacts/00              | jar                            | 400 | expected 00
           GET  | /v1/changes?after=9223372036854775808 | ''                     | 400 | expected an integer
           GET  | /v1/changes?after=-1          | ''                             | 400 | expected an integer
           GET  | /v1/changes/a?known_state=odd | ''                             | 400 | unknown change state

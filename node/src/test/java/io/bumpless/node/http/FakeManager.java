@@ -3,6 +3,8 @@ package io.bumpless.node.http;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.api.ArtifactContent;
+import io.bumpless.protocol.api.ArtifactUpload;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
@@ -12,6 +14,7 @@ import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StateService;
+import java.io.ByteArrayInputStream;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +39,21 @@ final class FakeManager {
   /** Replaces the result of every call, unless it is null. */
   volatile Supplier<CompletableFuture<?>> forcedResult;
 
+  private static final class DiscardedUpload implements ArtifactUpload {
+    @Override
+    public CompletableFuture<?> appendBytes(byte[] bytes) {
+      return CompletableFuture.completedFuture(bytes.length);
+    }
+
+    @Override
+    public CompletableFuture<?> finishUpload() {
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void discardUpload() {}
+  }
+
   OperatorService createService() {
     return (OperatorService)
         Proxy.newProxyInstance(
@@ -59,7 +77,9 @@ final class FakeManager {
   private static Object createResult(String methodName) {
     return switch (methodName) {
       case "readAuditRecord" -> (Supplier<byte[]>) () -> new byte[1];
-      case "readArtifact", "readExport", "readSnapshot" -> new byte[1];
+      case "startUpload" -> new DiscardedUpload();
+      case "openArtifact" -> new ArtifactContent(new ByteArrayInputStream(new byte[1]), 1);
+      case "readExport", "readSnapshot" -> new byte[1];
       case "getNetwork" -> new Network(TIMING, List.of(), List.of());
       case "getStatus" -> createStatus();
       case "listComponents", "listMonitoredComponents" -> createComponents();

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +100,35 @@ class OperatorClientTest {
             Duration.ofSeconds(3))) {
       assertThatThrownBy(updated::getStatus).isInstanceOfAny(IOException.class, ApiException.class);
     }
+  }
+
+  @Test
+  void sendsARequestOnceWhileTheLeaderReportsThatItWorks() {
+    FakeManager leader = apis.getFirst().manager;
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    AtomicInteger callCount = new AtomicInteger();
+    // Five probes take longer than the timeout of a plan.
+    leader.forcedResult =
+        () -> {
+          if (callCount.incrementAndGet() == 6) {
+            answer.completeExceptionally(new ApiException(Code.CONFLICT, "the late answer"));
+          }
+          return callCount.get() == 1 ? answer : CompletableFuture.completedFuture(true);
+        };
+
+    assertThatThrownBy(() -> client.planChange(REQUEST.network())).hasMessage("the late answer");
+
+    assertThat(leader.calls).map(List::getFirst).containsOnlyOnce("planChange");
+  }
+
+  @Test
+  void uploadsNoJarThatTheLeaderHas() throws IOException {
+    client.uploadArtifact("sha", new byte[1]);
+
+    assertThat(apis)
+        .flatMap(api -> api.manager.calls)
+        .contains(List.of("retainArtifact", "sha"))
+        .doesNotContain(List.of("startUpload", "sha"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ChangeRequest;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
@@ -23,7 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RepackedArtifactsTest {
   private final Map<String, byte[]> jars = new HashMap<>();
   private final RepackedArtifacts artifacts =
-      new RepackedArtifacts(() -> createNetwork("running"), jars::get);
+      new RepackedArtifacts(
+          () -> createNetwork("running"), sha256 -> new ByteArrayInputStream(jars.get(sha256)));
 
   @BeforeEach
   void packJars() throws IOException {

@@ -14,10 +14,24 @@ import org.jspecify.annotations.Nullable;
  */
 public interface OperatorService {
 
-  /** Stores a JAR whose hash the caller has checked. */
-  CompletableFuture<?> storeArtifact(String sha256, byte[] jar);
+  CompletableFuture<ArtifactUpload> startUpload(String sha256);
 
-  CompletableFuture<byte[]> readArtifact(String sha256);
+  /** Uploads a JAR that is in memory. */
+  default CompletableFuture<?> storeArtifact(String sha256, byte[] jar) {
+    return startUpload(sha256)
+        .thenCompose(upload -> upload.appendBytes(jar).thenCompose(_ -> upload.finishUpload()));
+  }
+
+  /**
+   * Has the effect of uploading a JAR again, and fails with {@code NOT_FOUND} if the leader lacks
+   * it. It completes once a majority of managers has fsynced the JAR, and the log lists it.
+   */
+  CompletableFuture<?> retainArtifact(String sha256);
+
+  CompletableFuture<ArtifactContent> openArtifact(String sha256);
+
+  /** Completes if this manager leads. */
+  CompletableFuture<?> checkLeadership();
 
   /**
    * Returns, by component, the SHA-256 of each JAR that a revertible change replaced, newest first.

@@ -1,5 +1,6 @@
 package io.bumpless.runtime.transport;
 
+import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
@@ -30,11 +31,14 @@ final class MessagePolicy {
       case GatewayPeerMessage _, ResultPeerMessage _ ->
           sender == Kind.GATEWAY && receiver == Kind.GATEWAY;
       case WorkerPeerMessage _ -> sender == Kind.WORKER && receiver == Kind.WORKER;
-      case ManagerPeerMessage _ -> sender == Kind.MANAGER && receiver == Kind.MANAGER;
+      case ManagerPeerMessage _, ArtifactMessage.Poll _, ArtifactMessage.Holdings _ ->
+          sender == Kind.MANAGER && receiver == Kind.MANAGER;
       case LineageMessage.QueryActivation _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case LineageMessage.Activation _ -> sender == Kind.MANAGER && hasStreams(receiver);
       case TraceRequest _ -> sender == Kind.MANAGER && hasStreams(receiver);
       case TraceReply _ -> hasStreams(sender) && receiver == Kind.MANAGER;
+      case ArtifactMessage.Request _ -> storesJars(sender) && receiver == Kind.MANAGER;
+      case ArtifactMessage.Reply _ -> sender == Kind.MANAGER && storesJars(receiver);
       case WorkerCommand _ -> sender == Kind.MANAGER && receiver == Kind.WORKER;
       case WorkerReport _ -> sender == Kind.WORKER && receiver == Kind.MANAGER;
       case GatewayCommand _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;
@@ -49,6 +53,10 @@ final class MessagePolicy {
 
   static boolean mayReadResults(Identity identity) {
     return !identity.kind().isNode() && identity.kind() != Kind.SUBSTATION;
+  }
+
+  private static boolean storesJars(Kind kind) {
+    return kind == Kind.WORKER || kind == Kind.MANAGER;
   }
 
   private static boolean hasStreams(Kind kind) {

@@ -48,7 +48,7 @@ class SimulationTest {
                       .transport()
                       .send(
                           peer,
-                          new WorkerReport.FetchArtifact("", environment.random().nextInt())));
+                          new WorkerReport.InspectionProgress(environment.random().nextInt())));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.bumpless.runtime.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
@@ -36,6 +37,10 @@ class MessagePolicyTest {
           Map.entry(LineageMessage.Activation.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(TraceRequest.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(TraceReply.class, "(GATEWAY|WORKER)>MANAGER"),
+          Map.entry(ArtifactMessage.Request.class, "(MANAGER|WORKER)>MANAGER"),
+          Map.entry(ArtifactMessage.Reply.class, "MANAGER>(MANAGER|WORKER)"),
+          Map.entry(ArtifactMessage.Poll.class, "MANAGER>MANAGER"),
+          Map.entry(ArtifactMessage.Holdings.class, "MANAGER>MANAGER"),
           Map.entry(WorkerCommand.class, "MANAGER>WORKER"),
           Map.entry(WorkerReport.class, "WORKER>MANAGER"),
           Map.entry(GatewayPeerMessage.class, "GATEWAY>GATEWAY"),
@@ -51,6 +56,8 @@ class MessagePolicyTest {
     List<Class<?>> families = new ArrayList<>(List.of(Message.class.getPermittedSubclasses()));
     families.remove(LineageMessage.class);
     families.addAll(List.of(LineageMessage.class.getPermittedSubclasses()));
+    families.remove(ArtifactMessage.class);
+    families.addAll(List.of(ArtifactMessage.class.getPermittedSubclasses()));
     for (Class<?> family : families) {
       Message message = createMessage(family);
       for (Kind sender : Kind.values()) {

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.api.ArtifactContent;
 import io.bumpless.runtime.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +55,11 @@ public final class CodeCache {
         });
   }
 
+  /** Returns a count that grows while any JAR is arriving. */
+  long getReceivedBytes() {
+    return artifacts.getReceivedBytes();
+  }
+
   private void loadJar(String sha256, Consumer<Outcome<ComponentCode>> onLoaded) {
     WeakReference<ComponentCode> reference = codeBySha256.get(sha256);
     ComponentCode code = reference == null ? null : reference.get();
@@ -62,17 +70,15 @@ public final class CodeCache {
     var waiters = waitersBySha256.computeIfAbsent(sha256, _ -> new ArrayList<>());
     waiters.add(onLoaded);
     if (waiters.size() == 1) {
-      artifacts.read(
-          sha256,
-          outcome -> {
-            switch (outcome) {
-              case Outcome.Success<byte[]>(byte[] jar) ->
-                  submitCall(
-                      () -> ComponentCode.loadJar(jar), loaded -> finishLoad(sha256, loaded));
-              case Outcome.Failure<byte[]>(String reason) ->
-                  finishLoad(sha256, new Outcome.Failure<>(reason));
-            }
-          });
+      artifacts.readJar(sha256, CodeCache::readCode, loaded -> finishLoad(sha256, loaded));
+    }
+  }
+
+  private static ComponentCode readCode(ArtifactContent jar) {
+    try {
+      return ComponentCode.loadJar(jar.stream(), jar.sizeBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

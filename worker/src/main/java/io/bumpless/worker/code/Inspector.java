@@ -6,6 +6,8 @@ import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,19 +19,38 @@ import java.util.Set;
  * Tells a manager what proposed definitions declare, because managers never load component code.
  */
 public final class Inspector {
+  private static final long PROGRESS_INTERVAL_NS = 400_000_000;
+
   private final Transport transport;
+  private final Scheduler scheduler;
   private final CodeCache codeCache;
   private final Set<Long> runningRequestIds = new HashSet<>();
 
-  public Inspector(Transport transport, CodeCache codeCache) {
-    this.transport = transport;
+  public Inspector(Environment environment, CodeCache codeCache) {
+    transport = environment.transport();
+    scheduler = environment.scheduler();
     this.codeCache = codeCache;
   }
 
   public void handleInspect(String manager, WorkerCommand.Inspect request) {
     if (runningRequestIds.add(request.requestId())) {
       inspectRemaining(manager, request, new ArrayList<>());
+      scheduleProgressReport(manager, request.requestId());
     }
+  }
+
+  private void scheduleProgressReport(String manager, long requestId) {
+    long previousBytes = codeCache.getReceivedBytes();
+    scheduler.schedule(
+        PROGRESS_INTERVAL_NS,
+        () -> {
+          if (runningRequestIds.contains(requestId)) {
+            if (codeCache.getReceivedBytes() != previousBytes) {
+              transport.send(manager, new WorkerReport.InspectionProgress(requestId));
+            }
+            scheduleProgressReport(manager, requestId);
+          }
+        });
   }
 
   /** Inspects the next run of candidates that share a JAR, in one background task. */

@@ -2,8 +2,10 @@ package io.bumpless.worker.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.protocol.ArtifactMessage;
+import io.bumpless.protocol.ArtifactMessage.Reply;
 import io.bumpless.protocol.Message;
-import io.bumpless.protocol.WorkerCommand.ArtifactChunk;
+import io.bumpless.protocol.api.ArtifactContent;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,8 +24,8 @@ class ArtifactStoreTest {
       "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
 
   private final Simulation simulation = new Simulation(1);
-  private final List<Outcome<byte[]>> outcomes = new ArrayList<>();
-  private @Nullable ArtifactChunk answer;
+  private final List<Outcome<Integer>> outcomes = new ArrayList<>();
+  private @Nullable Function<Message, Reply> responder;
   private int requestCount;
 
   @BeforeEach
@@ -32,10 +35,10 @@ class ArtifactStoreTest {
             "manager",
             environment ->
                 createRole(
-                    _ -> {
-                      requestCount++;
-                      if (answer != null) {
-                        environment.transport().send("worker", answer);
+                    request -> {
+                      requestCount += request instanceof ArtifactMessage.Locate ? 1 : 0;
+                      if (responder != null) {
+                        environment.transport().send("worker", responder.apply(request));
                       }
                     }))
         .start();
@@ -44,15 +47,15 @@ class ArtifactStoreTest {
             "worker",
             environment -> {
               ArtifactStore store = new ArtifactStore(environment, List.of("manager"));
-              store.read(SHA256, outcomes::add);
-              return createRole(message -> store.handleChunk((ArtifactChunk) message));
+              store.readJar(SHA256, ArtifactContent::sizeBytes, outcomes::add);
+              return createRole(message -> store.handleReply("manager", (Reply) message));
             })
         .start();
   }
 
   @Test
   void failsIfNoManagerHasTheJar() {
-    answer = new ArtifactChunk(SHA256, -1, 0, new byte[0]);
+    responder = _ -> new ArtifactMessage.Missing(SHA256, true);
 
     simulation.runFor(Duration.ofMinutes(10));
 
@@ -63,7 +66,7 @@ class ArtifactStoreTest {
 
   @Test
   void failsIfTheContentHasAnotherHash() {
-    answer = new ArtifactChunk(SHA256, 1, 0, new byte[1]);
+    serveContent(new byte[1]);
 
     simulation.runFor(Duration.ofMinutes(10));
 
@@ -77,10 +80,18 @@ class ArtifactStoreTest {
     assertThat(outcomes).isEmpty();
     assertThat(requestCount).isLessThan(400);
 
-    answer = new ArtifactChunk(SHA256, JAR.length, 0, JAR);
+    serveContent(JAR);
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Success.class);
+  }
+
+  private void serveContent(byte[] content) {
+    responder =
+        request ->
+            request instanceof ArtifactMessage.Locate
+                ? new ArtifactMessage.Location(SHA256, content.length)
+                : new ArtifactMessage.Chunk(SHA256, 0, content);
   }
 
   private static Role createRole(Consumer<Message> handler) {
