@@ -29,6 +29,8 @@ final class ClassSharing {
   private static final MethodReference ACCESS_ORDER_CONSTRUCTOR =
       new MethodReference("java/util/LinkedHashMap", ConstantDescs.INIT_NAME, "(IFZ)V");
 
+  private static final String OJALGO_PREFIX = "org/ojalgo/";
+
   /** The array literals of a class, or all its fields. Each group costs an analysis of all code. */
   private record FieldGroup(ClassModel owner, boolean isLiteral) {}
 
@@ -143,7 +145,7 @@ final class ClassSharing {
   private boolean isSupportedLibrary(ClassModel model) {
     String name = model.thisClass().asInternalName();
     return !isOwnClass(model)
-        && (name.startsWith("org/apache/commons/math3/") || name.startsWith("org/ejml/"));
+        && (name.startsWith("org/apache/commons/math3/") || name.startsWith("org/ejml/") || name.startsWith(OJALGO_PREFIX));
   }
 
   /** Each copy of the author's classes would repeat such a write. */
@@ -187,6 +189,11 @@ final class ClassSharing {
 
   /** Returns true if the class's author has evidently provided for several threads. */
   private static boolean isThreadSafe(ClassModel model) {
+    String name = model.thisClass().asInternalName();
+    if (name.startsWith(OJALGO_PREFIX)) {
+      // All of it is written for several threads, except the settings that a program can change.
+      return !name.endsWith("/OjAlgoUtils") && !name.endsWith("/ExpressionsBasedModel");
+    }
     return model.methods().stream().anyMatch(ClassSharing::isSynchronized)
         || model.fields().stream()
             .anyMatch(
