@@ -3,6 +3,7 @@ package io.bumpless.cli.operator;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -61,10 +62,17 @@ public final class ApplyCommand extends OperatorCommand {
       return ExitCode.FAILURE;
     }
     output.printProgress("submitting change " + request.id());
-    if (!preview.diff().isEmpty() || !importedStates.isEmpty() || !isApplied(client, request)) {
+    if (hasUserEdits(preview.diff()) || !importedStates.isEmpty() || !isApplied(client, request)) {
       client.submitChange(options.limitDeletions(pinToPreview(request, preview), preview));
     }
     return ChangeProgress.followChange(client, request.id(), request.hold(), output);
+  }
+
+  /** Returns false if {@code diff} at most upgrades the semantics of an earlier release. */
+  private static boolean hasUserEdits(NetworkDiff diff) {
+    return !NetworkDiff.compute(
+            diff.createOldEntries().withCurrentSemantics(), diff.createNewEntries())
+        .isEmpty();
   }
 
   /** Returns a request that makes only the reviewed edits, whatever is applied before it. */

@@ -108,6 +108,28 @@ class ReleasedClusterTest {
     }
   }
 
+  @Test
+  void applyingTheRunningNetworkUpgradesItsSemanticsAtOneTick() throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
+    var expected = extractArchive("format-3.zip");
+    clearOwners(directory);
+    setClock(expected.stopUs() + DOWNTIME_US);
+    try (InProcessCluster cluster = new InProcessCluster(directory, ReleaseFixture.SIZE)) {
+      Path network = ReleaseFixture.writeNetwork(root, 2);
+      assertThat(cluster.runForJson("plan", network, "--timeout=60").get("changed_components"))
+          .hasSize(3);
+
+      cluster.runForJson("apply", network);
+
+      assertThat(cluster.runForJson("plan", network).get("changed_components")).isEmpty();
+      assertCounterContinues(cluster, 0, expected.lastCommand());
+      long lastTick = cluster.runCycles(6, ReleaseFixture.SUBSTATIONS).getFirst().tick();
+      JsonNode replay =
+          cluster.runForJson("replay", "--from", expected.firstTick(), "--to", lastTick);
+      assertThat(replay.at("/recomputed/differing_count").asLong(-1)).isZero();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"format-1.zip, format-2.zip", "format-2.zip, format-1.zip"})
   void gatewayAndWorkerRefuseTheDataOfAnotherReleasedCluster(String own, String foreign)

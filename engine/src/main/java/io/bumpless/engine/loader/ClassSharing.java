@@ -145,7 +145,9 @@ final class ClassSharing {
   private boolean isSupportedLibrary(ClassModel model) {
     String name = model.thisClass().asInternalName();
     return !isOwnClass(model)
-        && (name.startsWith("org/apache/commons/math3/") || name.startsWith("org/ejml/") || name.startsWith(OJALGO_PREFIX));
+        && (name.startsWith("org/apache/commons/math3/")
+            || name.startsWith("org/ejml/")
+            || name.startsWith(OJALGO_PREFIX));
   }
 
   /** Each copy of the author's classes would repeat such a write. */

@@ -1,5 +1,6 @@
 package io.bumpless.protocol.api;
 
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.Since;
@@ -7,8 +8,11 @@ import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkMerge;
 import io.bumpless.protocol.Codec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -130,10 +134,28 @@ public record ChangeRequest(
         });
   }
 
-  /** Returns this request as the managers log it, whichever semantics the client has named. */
+  /**
+   * Returns this request as the managers log it, whichever semantics the client has named. An edit
+   * of the version itself, as in the difference that a preview returns, remains an edit.
+   */
   public ChangeRequest withCurrentSemantics() {
+    if (base == null) {
+      return withNetworks(null, network.withCurrentSemantics());
+    }
+    Map<String, Integer> versionsByName = new HashMap<>();
+    network
+        .components()
+        .forEach(spec -> versionsByName.put(spec.name(), spec.definition().semanticsVersion()));
+    List<ComponentSpec> baseComponents = new ArrayList<>(base.withCurrentSemantics().components());
+    for (int index = 0; index < baseComponents.size(); index++) {
+      ComponentSpec spec = base.components().get(index);
+      if (spec.definition().semanticsVersion() < versionsByName.getOrDefault(spec.name(), 0)) {
+        baseComponents.set(index, spec);
+      }
+    }
     return withNetworks(
-        base == null ? null : base.withCurrentSemantics(), network.withCurrentSemantics());
+        new Network(base.timing(), base.substations(), baseComponents),
+        network.withCurrentSemantics());
   }
 
   public ChangeRequest withBaseEpoch(@Nullable Long newBaseEpoch) {
