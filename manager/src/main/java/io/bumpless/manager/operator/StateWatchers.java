@@ -4,11 +4,10 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Operator requests that wait for the replicated state to meet a condition. */
@@ -17,7 +16,7 @@ public final class StateWatchers {
 
   private final Scheduler scheduler;
   private final List<Watcher> watchers = new ArrayList<>();
-  private final Set<CompletableFuture<?>> pendingResults = new LinkedHashSet<>();
+  private final List<Consumer<ApiException>> failureHandlers = new ArrayList<>();
   private @Nullable LogEntry lastEntry;
 
   public StateWatchers(Scheduler scheduler) {
@@ -38,7 +37,7 @@ public final class StateWatchers {
     List<Watcher> failed = List.copyOf(watchers);
     watchers.clear();
     failed.forEach(watcher -> watcher.result().completeExceptionally(cause));
-    List.copyOf(pendingResults).forEach(result -> result.completeExceptionally(cause));
+    List.copyOf(failureHandlers).forEach(handler -> handler.accept(cause));
   }
 
   /**
@@ -47,8 +46,9 @@ public final class StateWatchers {
    */
   <T> CompletableFuture<T> bindToTerm(CompletableFuture<T> result) {
     CompletableFuture<T> bound = result.copy();
-    pendingResults.add(bound);
-    var _ = bound.whenComplete((_, _) -> pendingResults.remove(bound));
+    Consumer<ApiException> handler = bound::completeExceptionally;
+    failureHandlers.add(handler);
+    var _ = bound.whenComplete((_, _) -> failureHandlers.remove(handler));
     return bound;
   }
 

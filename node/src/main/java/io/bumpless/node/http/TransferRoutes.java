@@ -39,7 +39,9 @@ record TransferRoutes(OperatorService service, ExchangeTracker exchanges) {
     try {
       // The manager writes one part while this thread decrypts the next.
       CompletableFuture<?> write = CompletableFuture.completedFuture(0);
-      for (byte[] part; (part = body.readNBytes(PART_BYTES)).length > 0; ) {
+      for (byte[] part = body.readNBytes(PART_BYTES);
+          part.length > 0;
+          part = body.readNBytes(PART_BYTES)) {
         awaitResult(write);
         write = upload.appendBytes(part);
       }
