@@ -86,6 +86,7 @@ time; the [manual](../README.md#documentation) describes today's.
 
 ## Measurements
 
+- [Where the time went at full size, in release 0.1.0](full-size-starting-point.md)
 - [The first runs with fragments](first-runs-with-fragments.md)
 - [Fragments against `3faf640`](runs-against-the-release.md)
 - [What the bug fixes cost](cost-of-the-fixes.md)
@@ -390,3 +391,5 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 289: the estimator ignored switching, and an unprotected breaker was no problem](bug-289-estimator-ignores-switching.md)
 - [Bug 290: two of three PMU frames were dropped](bug-290-frames-between-ticks.md)
 - [Bug 291: one absent unit dropped a concentrator's data](bug-291-absent-unit-drops-stream.md)
+- [Bug 298: the rig opened a listener for every pair of nodes](bug-298-relay-listeners.md)
+- [Bug 300: three counts of the status page were misleading](bug-300-status-page-counts.md)

@@ -155,6 +155,23 @@ class HealthTest {
   }
 
   @Test
+  void mergedRegionHasTheMissesOfBothWhileItsCounterStays() {
+    fixture.gateways.forEach(gateway -> gateway.lateCount = 100);
+    assertThat(getStatus().regions())
+        .extracting(ClusterStatus.Region::missedCycleCount)
+        .containsExactly(100L, 100L);
+
+    fixture.network.getComponent("control-1").inputs = List.of("filter-0", "filter-1");
+    fixture.applyChange("merge");
+
+    assertThat(getStatus().regions()).hasSize(1);
+    assertThat(getRegion().missedCycleCount()).isEqualTo(200);
+    assertThat(getRegion().missedCycleCounter()).isEqualTo(100);
+    fixture.replaceLeader();
+    assertThat(getRegion().missedCycleCount()).isEqualTo(200);
+  }
+
+  @Test
   void failedStepCountSurvivesAWorkerRestart() {
     fixture.workers.getLast().steps = new StepStatistics(40, List.of(), List.of());
     fixture.runSeconds(1);

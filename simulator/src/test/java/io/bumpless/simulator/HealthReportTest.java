@@ -52,6 +52,31 @@ class HealthReportTest {
   }
 
   @Test
+  void recentMissesSurviveTheRestartOfTwoGatewaysAndEndAfterAMinute() {
+    List<String> workers = testbed.getNames(NodeRole.WORKER);
+    workers.forEach(worker -> fixture.simulation.getNode(worker).setPaused(true));
+    fixture.runSeconds(1);
+    workers.forEach(worker -> fixture.simulation.getNode(worker).setPaused(false));
+    for (String gateway : List.of("gateway-0", "gateway-1")) {
+      fixture.runSeconds(5);
+      fixture.restartProcesses(List.of(gateway));
+    }
+    fixture.runSeconds(5);
+    long missedCount =
+        testbed.feed.getResults().values().stream().filter(SubstationFeed::isMissed).count();
+
+    assertThat(fetchRegion().recentMissedCount()).isPositive().isEqualTo(missedCount);
+    assertThat(
+            testbed
+                .callLeader(service -> service.listSubstations("a-group"))
+                .getFirst()
+                .recentMissedCount())
+        .isEqualTo(missedCount);
+    fixture.runSeconds(50);
+    assertThat(fetchRegion().recentMissedCount()).isZero();
+  }
+
+  @Test
   void noCommandArrives() {
     fixture
         .simulation

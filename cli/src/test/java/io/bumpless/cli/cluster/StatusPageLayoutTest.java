@@ -103,6 +103,41 @@ class StatusPageLayoutTest {
   }
 
   @Test
+  void lateCausesAndPhasesAreListedAsText() {
+    Object text =
+        browser.runScript(
+            """
+            const {createLateCauseSection, createPhaseSection} = await import("./timing-views.js");
+            const status = {nodes: [{name: "worker-0"}], latency: {
+              late_causes: ["worker-0", "<b>", ""].map(name => ({name, cycle_count: 1200, substation: "sub-1", tick: 7})),
+              recent_phases: [{phase: "vote_sync", counts: [990, 8, 2]}], bounds_us: [1000, 5000]}};
+            return [createLateCauseSection(status), createPhaseSection(status)]
+              .flatMap(section => [...section.querySelectorAll("td")].map(cell => cell.textContent)).join("|");
+            """);
+
+    assertThat((String) text)
+        .startsWith("worker-0|1,200|bumpless explain --timing sub-1 7|substation <b>|")
+        .contains("|unknown|")
+        .endsWith("|vote sync|1.0 ms|1.0 ms|over 5.0 ms");
+  }
+
+  @Test
+  void bannerShowsTheMissesOfTheLastMinuteBetweenBursts() {
+    Object texts =
+        browser.runScript(
+            """
+            const {renderBanner} = await import("./banner.js");
+            return [221, 0].map(recent_missed_count => {
+              renderBanner({regions: [{health: "healthy", recent_missed_count}], nodes: [], problems: [], safeguards: []}, 0, "");
+              return document.getElementById("verdict").textContent;
+            }).join("|");
+            """);
+
+    assertThat((String) texts)
+        .startsWith("On time now, but 221 cycles missed in the last minute|All is well");
+  }
+
+  @Test
   void latencySpikeDoesNotRescaleTheChart() {
     List<?> heights =
         (List<?>)

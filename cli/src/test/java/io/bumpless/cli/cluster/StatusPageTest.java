@@ -104,7 +104,11 @@ class StatusPageTest {
           () -> {
             long tick = InProcessCluster.TIMING.getTickAt(System.currentTimeMillis() * 1000) + 1;
             client.sendInputs(List.of(new SensorInput("sub-1", tick, new byte[8])));
-            return browser.getText("#verdict").equals("All is well: 1 region on time, 5 nodes up");
+            // On a busy machine, an input can miss its input wait.
+            return browser
+                .getText("#verdict")
+                .matches(
+                    "All is well: 1 region on time, 5 nodes up|On time now, but \\d+ cycles? missed in the last minute");
           });
     }
   }

@@ -107,6 +107,30 @@ class ExplainAndReplayTest {
   }
 
   @Test
+  void explainTimingShowsTheCriticalPathBesideTheAdmittedOne() throws Exception {
+    long tick =
+        swappedCycles.stream()
+            .filter(cycle -> cycle.substation().equals("north") && cycle.command() != null)
+            .toList()
+            .getLast()
+            .tick();
+
+    assertThat(cluster.runCommand("explain", "--timing", "north", tick).assertExitCode(0).stdout())
+        .contains(
+            "north at tick " + tick + " was ",
+            "It waited longest for ",
+            "The clock error is at most")
+        .doesNotContain("incomplete")
+        .containsPattern("\ndecision +gateway-0( +-?[0-9.]+ m?s){3}\n")
+        .containsPattern("\nsteps +worker-[01]( +-?[0-9.]+ m?s){3}\n");
+    assertThat(cluster.runCommand("explain", "--timing", "north", 5).assertExitCode(1).stderr())
+        .contains("no gateway's trace");
+    assertThat(cluster.runCommand("explain", "--timing", "west", tick).assertExitCode(1).stderr())
+        .contains("no substation west");
+    waitUntil(() -> cluster.runCommand("status").stdout().contains("\nvote_sync "));
+  }
+
+  @Test
   void replayReproducesEveryCommandAcrossChanges() throws IOException {
     JsonNode result = cluster.runForJson("replay", "--from", firstTick, "--to", lastTick);
 

@@ -1,5 +1,6 @@
 package io.bumpless.manager.health;
 
+import io.bumpless.manager.cluster.Observation;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.WorkerReport;
@@ -35,6 +36,7 @@ public final class ReportTotals {
   private final Map<Integer, Long> missedByGroup = new HashMap<>();
   private final Map<Integer, Long> attributedMissedByGroup = new HashMap<>();
   private final Map<String, Long> missedByRegion = new HashMap<>();
+  private final RecentMisses recentMisses = new RecentMisses();
 
   public void addReport(String worker, WorkerReport.Status status) {
     advanceCounter(divergencesByNode, worker, status.divergenceCount());
@@ -59,6 +61,7 @@ public final class ReportTotals {
 
   public void addReport(String gateway, GatewayReport.Status status) {
     advanceCounter(divergencesByNode, gateway, status.divergenceCount());
+    recentMisses.addReport(gateway, status);
     for (GatewayReport.GroupStatus group : status.groups()) {
       missedByGroup.merge(
           group.groupId(), group.cycles().lateCount() + group.cycles().failedCount(), Math::max);
@@ -78,11 +81,23 @@ public final class ReportTotals {
     return failedStepsByNode.getOrDefault(node, ZERO).total();
   }
 
+  /** Returns the last minute's missed cycles of each substation of {@code group} that has any. */
+  public Map<String, Long> countRecentMisses(GroupHealth group, Observation observation) {
+    return recentMisses.countMisses(observation.getMembers(group.getGroup()));
+  }
+
+  /** Returns the missed cycles of the groups of {@code region}, which every leader counts alike. */
+  public long sumMissedCounts(RegionHealth region) {
+    return region.groups().stream()
+        .mapToLong(group -> missedByGroup.getOrDefault(group.getGroup().groupId(), 0L))
+        .sum();
+  }
+
   /**
-   * Returns the missed cycles of {@code region}, or nothing until each of its groups has been
-   * reported. A group that joins or leaves the region takes no earlier misses with it.
+   * Returns a counter of the missed cycles of {@code region}, or nothing until each of its groups
+   * has been reported. A group that joins or leaves the region takes no earlier misses with it.
    */
-  public OptionalLong updateMissedCount(RegionHealth region) {
+  public OptionalLong updateMissedCounter(RegionHealth region) {
     List<Integer> groupIds =
         region.groups().stream().map(group -> group.getGroup().groupId()).toList();
     boolean isFirstUpdate = !missedByRegion.containsKey(region.name());

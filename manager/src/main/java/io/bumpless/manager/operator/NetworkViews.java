@@ -74,6 +74,7 @@ final class NetworkViews {
     for (GroupHealth group : getRegion(regionName).groups()) {
       Map<String, GatewayReport.SubstationStatus> reports = new HashMap<>();
       group.getRecentCycles().substations().forEach(report -> reports.put(report.name(), report));
+      Map<String, Long> missedCounts = totals.countRecentMisses(group, health.observation());
       for (GatewayAssignment.SubstationPlan substation : group.getSubstations()) {
         GatewayReport.SubstationStatus report = reports.get(substation.name());
         statuses.add(
@@ -88,7 +89,7 @@ final class NetworkViews {
                 report == null
                     ? 0
                     : health.deployment().network().timing().getStartUs(report.silentTickCount()),
-                report == null ? 0 : report.missedCount(),
+                missedCounts.getOrDefault(substation.name(), 0L),
                 group.isReported()));
       }
     }

@@ -3,6 +3,7 @@ package io.bumpless.manager.operator;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.health.ClusterHealth;
 import io.bumpless.manager.health.GroupHealth;
+import io.bumpless.manager.health.RecentMisses;
 import io.bumpless.manager.health.RegionHealth;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.Deployment;
@@ -107,17 +108,23 @@ final class StatusViews {
   }
 
   private ClusterStatus.Region describeRegion(RegionHealth region, List<Problem> problems) {
-    OptionalLong missedCount = totals.updateMissedCount(region);
+    OptionalLong missedCount = totals.updateMissedCounter(region);
     return new ClusterStatus.Region(
         region.name(),
         region.groups().stream().mapToInt(group -> group.getSubstations().size()).sum(),
         region.components().size(),
         region.countDegraded(),
         region.countUnavailable(),
-        missedCount.orElse(0),
+        totals.sumMissedCounts(region),
         region.getLatencyUs(),
         region.cutTick(),
         ClusterStatus.Health.fromProblems(problems),
-        missedCount.isPresent());
+        missedCount.isPresent(),
+        missedCount.orElse(0),
+        region.groups().stream()
+            .mapToLong(
+                group ->
+                    RecentMisses.sumCounts(totals.countRecentMisses(group, health.observation())))
+            .sum());
   }
 }

@@ -182,7 +182,7 @@ final class Metrics {
             status.regions().stream().filter(Region::isMissedCountKnown).toList(),
             region -> Labels.of("region", region.name()))
         .addCounter(
-            "region_missed_cycles", "Late, refused and failed cycles", Region::missedCycleCount);
+            "region_missed_cycles", "Late, refused and failed cycles", Region::missedCycleCounter);
   }
 
   private void addProblemMetrics(List<Problem> problems) {

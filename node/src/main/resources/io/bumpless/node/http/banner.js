@@ -17,6 +17,8 @@ function summarizeStatus({regions, nodes, problems}) {
   if (problems.some(problem => problem.kind === "cycles_missed")) return ["critical", `Cycles are being missed: ${findings}`];
   if (findings) return ["warning", `Needs attention: ${findings}`];
   if (problems.some(problem => problem.severity !== "notice")) return ["warning", `Needs attention: ${formatEnum(problems[0].kind)}`];
+  const missedCount = regions.reduce((sum, region) => sum + region.recent_missed_count, 0);
+  if (missedCount > 0) return ["warning", `On time now, but ${formatCount(missedCount, "cycle")} missed in the last minute`];
   if (regions.length === 0) return ["notice", "All nodes are up, and no network is applied"];
   return ["healthy", `All is well: ${formatCount(regions.length, "region")} on time, ${formatCount(nodes.filter(node => node.is_up).length, "node")} up`];
 }

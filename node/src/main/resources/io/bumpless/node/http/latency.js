@@ -14,8 +14,8 @@ export function recordLatencies(status) {
   const previous = samples.at(-1)?.regions;
   const regions = new Map(status.regions.map(region => [region.name, {
     latencyUs: region.latency_us,
-    missedCount: region.is_missed_count_known ? region.missed_cycle_count : undefined,
-    hasMisses: region.health === "unavailable" || region.missed_cycle_count > previous?.get(region.name)?.missedCount,
+    missedCount: region.is_missed_count_known ? region.missed_cycle_counter : undefined,
+    hasMisses: region.health === "unavailable" || region.missed_cycle_counter > previous?.get(region.name)?.missedCount,
   }]));
   samples = [...listRecentSamples(), {timeMs: performance.now(), regions}];
 }

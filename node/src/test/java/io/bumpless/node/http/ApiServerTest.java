@@ -120,6 +120,7 @@ class ApiServerTest {
             "/v1/status",
             "/v1/managers",
             "/v1/search",
+            "/v1/substations/sub-1/timing",
             "/v1/regions/north/substations",
             "/v1/substations/north/timing",
             "/v1/changes",
@@ -283,6 +284,11 @@ class ApiServerTest {
     assertThat(sendRequest(administrator, request).body())
         .contains(
             "bumpless_manager_leader 1.0",
+            "bumpless_late_cycles{cause=\"worker-1\"} 40.0",
+            "bumpless_node_lateness_seconds{node=\"worker-1\"} 0.003",
+            "bumpless_node_slow{node=\"worker-1\"} 1.0",
+            "bumpless_phase_seconds_bucket{phase=\"sealing\",le=\"0.001\"} 8",
+            "bumpless_phase_seconds_sum{phase=\"sealing\"} 3.0",
             "bumpless_node_problem{kind=\"node_down\",node=\"worker-4\"} 1.0",
             "bumpless_region_problem{kind=\"steps_failing\",region=\"region-1\",subject=\"estimator\"} 2.0",
             "bumpless_component_step_mean_seconds{component=\"estimator\",region=\"region-1\"} 0.002",

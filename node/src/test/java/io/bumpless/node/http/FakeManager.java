@@ -12,11 +12,13 @@ import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.HistoryStatus;
 import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.PhaseLatency;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StateService;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -124,7 +126,9 @@ final class FakeManager {
                         9_000,
                         0,
                         ClusterStatus.Health.DEGRADED,
-                        index != 3))
+                        index != 3,
+                        index,
+                        0))
             .toList();
     ChangeStatus.Transfer transfer =
         new ChangeStatus.Transfer("estimator", "worker-1", false, 1 << 29, 1L << 31);
@@ -153,7 +157,22 @@ final class FakeManager {
         changes,
         problems,
         List.of(),
-        LatencyStatus.EMPTY);
+        createLatency());
+  }
+
+  private static LatencyStatus createLatency() {
+    List<PhaseLatency> phases =
+        List.of(
+            new PhaseLatency(
+                PhaseLatency.Phase.SEALING,
+                Collections.nCopies(PhaseLatency.BOUNDS_US.size() + 1, 2L),
+                3_000_000));
+    return new LatencyStatus(
+        List.of(new LatencyStatus.LateCause("worker-1", 40, "sub-1", 7)),
+        List.of(new LatencyStatus.NodeLateness("worker-1", 2000, 1000, 0, true)),
+        phases,
+        phases,
+        PhaseLatency.BOUNDS_US);
   }
 
   private static ChangeStatus createChange(

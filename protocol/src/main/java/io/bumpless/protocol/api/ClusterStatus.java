@@ -75,7 +75,11 @@ public record ClusterStatus(
    * @param unavailableCount components without a quorum, and groups without a majority or without
    *     on-time commands
    * @param latencyUs the worst recent time from the start of a tick to its commands at a gateway
+   * @param missedCycleCount over the lives of its input groups
    * @param cutTick the last complete checkpoint, or 0
+   * @param missedCycleCounter rises with each miss while one manager leads, and stays when groups
+   *     join or leave the region
+   * @param recentMissedCount its missed cycles in the last minute
    */
   public record Region(
       String name,
@@ -87,5 +91,7 @@ public record ClusterStatus(
       long latencyUs,
       long cutTick,
       Health health,
-      boolean isMissedCountKnown) {}
+      boolean isMissedCountKnown,
+      long missedCycleCounter,
+      long recentMissedCount) {}
 }

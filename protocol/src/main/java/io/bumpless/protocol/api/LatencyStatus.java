@@ -17,8 +17,6 @@ public record LatencyStatus(
     List<PhaseLatency> recentPhases,
     List<PhaseLatency> totalPhases,
     List<Long> boundsUs) {
-  public static final LatencyStatus EMPTY =
-      new LatencyStatus(List.of(), List.of(), List.of(), List.of(), PhaseLatency.BOUNDS_US);
 
   /**
    * A node or substation, and one of the cycles that waited longest for it.

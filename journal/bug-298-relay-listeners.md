@@ -1,0 +1,12 @@
+# Bug 298: the rig opened a listener for every pair of nodes
+
+**Found by** a model that tested limits. With zones, 99 nodes exhausted 20,000 file descriptors, and the rig hung.
+
+**Cause.** The relay learns a connection's client from the address on which it accepts it, so each client had its own address, with a listener for every server in another zone: about 7,000.
+
+**Fix.** Clients that no delay or fault tells apart share an address. Their class is their zone and the partitions that contain them. Only a node that a slow link or a fault of the leader can hit has its own.
+The same cluster now has about 210 listeners. Listening on the wildcard address would need one per server, but would expose the relay beyond loopback, and its ports are those of the nodes.
+
+**Limit.** Each relayed connection still takes two descriptors.
+
+**Test.** `RelayRoutingTest`.
