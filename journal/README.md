@@ -6,6 +6,7 @@ time; the [manual](../README.md#documentation) describes today's.
 ## Inputs, activation and results
 
 - [Sealing ticks](sealing.md)
+- [Sealing without a leader](leaderless-sealing.md)
 - [Refusing inputs, and keeping groups independent](bounded-backlog.md)
 - [Forward steps of a majority of gateway clocks](clock-steps.md)
 - [The result log](result-log.md)

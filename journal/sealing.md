@@ -1,5 +1,7 @@
 # Sealing ticks
 
+[Sealing without a leader](leaderless-sealing.md) has replaced the Paxos of this entry.
+
 ## Problem
 
 The gateways of a group must agree on each tick within a few milliseconds, also in the tick in which one of them dies, and

@@ -95,6 +95,7 @@ final class FakeGateway implements Role {
     return new GatewayReport.GroupStatus(
         group.groupId(),
         isVoter,
+        group.targetMembership().version(),
         getTick(),
         epoch,
         Math.min(maxResultTick, getTick() - 1),

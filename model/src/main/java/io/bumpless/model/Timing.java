@@ -12,6 +12,8 @@ public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
 
   private static final long MICROSECONDS_PER_SECOND = 1_000_000;
 
+  private static final int MIN_WINDOW_TICKS = 4;
+
   /** Returns the tick that contains {@code unixUs}. */
   public long getTickAt(long unixUs) {
     return unixUs * rateHz / MICROSECONDS_PER_SECOND;
@@ -25,5 +27,13 @@ public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
   /** Returns the count of ticks that cover {@code durationUs}. */
   public long countTicks(long durationUs) {
     return Math.ceilDiv(durationUs * rateHz, MICROSECONDS_PER_SECOND);
+  }
+
+  /**
+   * Returns how many ticks of a group may be undecided. Stored seal records depend on this value,
+   * because a change in one takes effect that many ticks later.
+   */
+  public int countSealingWindowTicks() {
+    return Math.max(MIN_WINDOW_TICKS, rateHz);
   }
 }

@@ -20,7 +20,7 @@ public final class FormatVersions {
   /** The managers' log entries and snapshots. */
   public static final int MANAGER_LOG = 4;
 
-  public static final int SEAL_LOG = 2;
+  public static final int SEAL_LOG = 3;
   public static final int RESULT_LOG = 3;
   public static final int CYCLE_COUNTS = 1;
 

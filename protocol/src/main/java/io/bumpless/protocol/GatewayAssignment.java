@@ -47,13 +47,16 @@ public record GatewayAssignment(
   /**
    * One lifetime of an input group.
    *
-   * @param gateways the members, fixed for the group's life; the first is the preferred proposer
+   * @param gateways those that host the group: its members, and during a change of them also the
+   *     previous and the next ones
    * @param firstTick the first tick that the group seals, before its first revision activates
    * @param cutTick the last complete cut, or 0; no worker needs this tick or an earlier one again
    * @param revisions ascending, from the one in force at the cut; one per epoch whose scope has the
    *     group
    * @param founderIncarnations those of the members' processes that ran before the group was
    *     planned, and so cannot have lost a vote in it
+   * @param initialGateways the members at {@code firstTick}
+   * @param targetMembership the members that the group has, or is to change to
    */
   public record GroupPlan(
       int groupId,
@@ -62,7 +65,37 @@ public record GatewayAssignment(
       long firstTick,
       long cutTick,
       List<GroupRevision> revisions,
-      @Since(3) List<Long> founderIncarnations) {
+      @Since(3) List<Long> founderIncarnations,
+      @Since(4) List<String> initialGateways,
+      @Since(4) Membership targetMembership) {
+    public GroupPlan {
+      if (initialGateways.isEmpty()) {
+        initialGateways = gateways;
+        targetMembership = new Membership(0, gateways);
+      }
+    }
+
+    /** Creates the plan of a group that has its first members. */
+    public GroupPlan(
+        int groupId,
+        String name,
+        List<String> gateways,
+        long firstTick,
+        long cutTick,
+        List<GroupRevision> revisions,
+        List<Long> founderIncarnations) {
+      this(
+          groupId,
+          name,
+          gateways,
+          firstTick,
+          cutTick,
+          revisions,
+          founderIncarnations,
+          gateways,
+          new Membership(0, gateways));
+    }
+
     public GroupPlan(
         int groupId,
         String name,

@@ -16,8 +16,17 @@ public sealed interface GatewayPeerMessage extends Message {
    * One turn's messages for all groups.
    *
    * @param maxGroupId the highest group identifier that the sender knows
+   * @param sentUs the sender's monotonic clock
+   * @param echoUs the {@code sentUs} of the receiver's last batch plus the time since it arrived,
+   *     or 0. The receiver's clock is one round trip ahead of it
    */
-  record Batch(long incarnation, long token, int maxGroupId, List<Addressed> messages)
+  record Batch(
+      long incarnation,
+      long token,
+      int maxGroupId,
+      long sentUs,
+      long echoUs,
+      List<Addressed> messages)
       implements GatewayPeerMessage {}
 
   /** A message for the receiver's member of the group {@code groupId}. */

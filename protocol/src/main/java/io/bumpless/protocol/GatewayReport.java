@@ -35,6 +35,8 @@ public sealed interface GatewayReport extends Message {
    * One group, as this gateway knows it.
    *
    * @param isVoter false while the gateway recovers after a restart
+   * @param membershipVersion the version of the members whose first tick this gateway has reached,
+   *     with all earlier records fsynced
    * @param sealedTick every tick up to this one is decided
    * @param epoch the newest epoch for which the group has sealed a go; number 0 if none
    * @param resultTick the results of every tick up to this one are fsynced in this gateway's result
@@ -45,6 +47,7 @@ public sealed interface GatewayReport extends Message {
   record GroupStatus(
       int groupId,
       boolean isVoter,
+      long membershipVersion,
       long sealedTick,
       Epoch epoch,
       long resultTick,

@@ -3,68 +3,73 @@ package io.bumpless.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** To one gateway of one input group. A Paxos instance is named by the first tick of its record. */
+/** To one gateway of one input group. A consensus instance is named by its record's first tick. */
 public sealed interface GroupMessage {
+  /**
+   * The sender's only record for one round of one tick, sent to every member after the fsync.
+   *
+   * @param isVote whether no other record can get a vote in this round. A majority's votes in one
+   *     round decide the tick
+   */
+  record Estimate(long round, boolean isVote, SealRecord sealRecord) implements GroupMessage {
+    public static final long FIRST_ROUND = 1;
 
-  /** A record that an acceptor holds from the proposer of {@code ballot}. */
-  record Proposal(Ballot ballot, SealRecord sealRecord) {}
+    public long getTick() {
+      return sealRecord.tick();
+    }
+  }
 
-  /** Paxos phase 1a, for every tick from {@code firstTick} on. */
-  record Prepare(Ballot ballot, long firstTick) implements GroupMessage {}
-
-  /** Paxos phase 1b. */
-  record Promise(Ballot ballot, List<Proposal> proposals) implements GroupMessage {}
-
-  /** Paxos phase 2a. Every earlier tick is decided, and only the last record may be a range. */
-  record Accept(Ballot ballot, List<SealRecord> records) implements GroupMessage {}
-
-  /** Paxos phase 2b, sent to every member after the fsync. */
-  record Accepted(Ballot ballot, long firstTick, long endTick) implements GroupMessage {}
+  /** Asks the members to include the entries of a record without inputs in their own. */
+  record AnnounceEntries(SealRecord entries) implements GroupMessage {}
 
   /**
-   * The sender's promise, and the tick before which it knows every decision.
+   * The sender's heartbeat.
    *
+   * @param decidedEndTick the tick before which it knows every decision
+   * @param isRecovered whether it may vote in the ticks of which it is or becomes a member
    * @param unixUs the time by which the sender stops waiting for inputs
    * @param wallClockUs its wall clock, which is ahead of {@code unixUs} after an unconfirmed step
    * @param isBacklogged whether the group's commands are far behind at the sender
    * @param stalledStreamIds the input streams of the substations whose own commands are
    * @param punctualStreamIds while it is backlogged, those of the substations that lack no overdue
    *     command
+   * @param disconnectedStreamIds those of the substations that it has not heard for a while
    */
   record Progress(
-      Ballot promise,
       long decidedEndTick,
+      boolean isRecovered,
       long unixUs,
+      long wallClockUs,
       boolean isBacklogged,
       List<Integer> stalledStreamIds,
       List<Integer> punctualStreamIds,
-      long wallClockUs)
+      List<Integer> disconnectedStreamIds)
       implements GroupMessage {}
 
   /**
-   * The input wait of the ticks before {@code endTick} has passed by the sender's clock. It
-   * replaces the previous report, which an {@code endTick} of 0 withdraws.
-   *
-   * @param records the inputs that the sender has for the undecided ones of those ticks
+   * From a gateway that cannot decide {@code firstTick}. Asks for the {@link Decided} records from
+   * there on, or else for a retransmission of the receiver's estimates.
    */
-  record InputsExpired(long endTick, List<SealRecord> records) implements GroupMessage {}
-
-  /** Asks for {@link Decided} records from {@code firstTick} on. */
   record FetchDecided(long firstTick) implements GroupMessage {}
+
+  /** What a group's discarded records have led to. */
+  record BaseState(ActivationState activation, List<GroupConfiguration> configurations) {}
 
   /**
    * Decided records from {@code firstTick} on.
    *
    * @param baseState the state before them if the sender has discarded all earlier ticks, else null
    */
-  record Decided(long firstTick, @Nullable ActivationState baseState, List<SealRecord> records)
+  record Decided(long firstTick, @Nullable BaseState baseState, List<SealRecord> records)
       implements GroupMessage {}
 
-  /** From a restarted member: asks for the receiver's {@link AcceptorState}. */
-  record Recover() implements GroupMessage {}
+  /** From a gateway that has started as {@code incarnation}: asks for a {@link VoterState}. */
+  record Recover(long incarnation) implements GroupMessage {}
 
-  /** Everything that a restarted member may have voted for together with the sender. */
-  record AcceptorState(Ballot promise, long decidedEndTick, List<Proposal> proposals)
+  /**
+   * Everything that the receiver may have voted for with the sender, before {@code incarnation}.
+   */
+  record VoterState(long incarnation, long decidedEndTick, List<Estimate> estimates)
       implements GroupMessage {}
 
   /** From the deciding group, which has sealed {@code attempt}: asks for a vote. */
@@ -78,6 +83,6 @@ public sealed interface GroupMessage {
   /** From the deciding group, which has sealed {@code outcome}. */
   record Resolve(ActivationAttempt.Outcome outcome) implements GroupMessage {}
 
-  /** Between members of the deciding group, because the manager may not reach the proposer. */
+  /** Between members of the deciding group, because the manager may not reach all of them. */
   record ForwardActivate(GatewayCommand.Activate request) implements GroupMessage {}
 }

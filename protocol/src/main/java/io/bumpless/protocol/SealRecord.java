@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt opens an attempt: the deciding group's proposal, or another group's yes vote
  * @param extraTickCount the following ticks that this record decides too; only a record without
  *     inputs has any
+ * @param change alters the group's configuration, a fixed number of ticks later
  */
 public record SealRecord(
     long tick,
@@ -23,12 +24,22 @@ public record SealRecord(
     byte[] payloads,
     ActivationAttempt.@Nullable Outcome outcome,
     @Nullable ActivationAttempt attempt,
-    @Since(2) long extraTickCount) {
+    @Since(2) long extraTickCount,
+    @Since(3) GroupConfiguration.@Nullable Change change) {
 
   /** Returns one record for a range of ticks without inputs. */
   public static SealRecord createEmpty(long firstTick, long endTick) {
     return new SealRecord(
-        firstTick, new int[0], new int[0], new byte[0], null, null, endTick - firstTick - 1);
+        firstTick, new int[0], new int[0], new byte[0], null, null, endTick - firstTick - 1, null);
+  }
+
+  /** Returns this record with other entries. */
+  public SealRecord withEntries(
+      ActivationAttempt.@Nullable Outcome newOutcome,
+      @Nullable ActivationAttempt newAttempt,
+      GroupConfiguration.@Nullable Change newChange) {
+    return new SealRecord(
+        tick, streamIds, endOffsets, payloads, newOutcome, newAttempt, extraTickCount, newChange);
   }
 
   /** Returns the tick of the next record. */
@@ -36,9 +47,14 @@ public record SealRecord(
     return tick + 1 + extraTickCount;
   }
 
-  /** Returns true if the record has neither inputs nor a step of an activation. */
+  /** Returns true if the record has neither inputs nor entries. */
   public boolean isEmpty() {
-    return streamIds.length == 0 && outcome == null && attempt == null;
+    return streamIds.length == 0 && !hasEntries();
+  }
+
+  /** Returns true if the record has a step of an activation, or a change of the configuration. */
+  public boolean hasEntries() {
+    return outcome != null || attempt != null || change != null;
   }
 
   public boolean hasInput(int streamId) {

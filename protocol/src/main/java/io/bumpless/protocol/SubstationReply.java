@@ -86,7 +86,7 @@ public sealed interface SubstationReply extends Message {
     }
 
     public SealRecord toSealRecord() {
-      return new SealRecord(tick, streamIds, endOffsets, payloads, outcome, attempt, 0);
+      return new SealRecord(tick, streamIds, endOffsets, payloads, outcome, attempt, 0, null);
     }
   }
 }

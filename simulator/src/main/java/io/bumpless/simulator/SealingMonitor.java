@@ -1,39 +1,45 @@
 package io.bumpless.simulator;
 
-import io.bumpless.protocol.Ballot;
+import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SealRecord;
+import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
- * Checks the acceptor rules of Paxos on every message. Breaking one changes a command only after a
- * rare combination of faults, which the history alone would take thousands of seeds to show.
+ * Checks the rules of sealing on every message. Breaking one changes a command only after a rare
+ * combination of faults, which the history alone would take thousands of seeds to show.
  */
 final class SealingMonitor implements SimulatedNetwork.Filter {
-  /** An acceptor as one peer hears it. The replies of a turn to different peers have no order. */
-  private record Acceptor(long incarnation, int groupId, String peer) {}
+  /** The fsync is checked for the ticks that are a multiple of this, which bounds the cost. */
+  private static final int SYNC_CHECK_INTERVAL_TICKS = 8;
 
-  private record Vote(String gateway, int groupId, Ballot ballot, long tick) {}
+  private record Round(long incarnation, int groupId, long tick, long round) {}
+
+  private record Input(String gateway, long tick, int payloadHash) {}
 
   private record DiskVersion(MemoryStorage disk, long syncCount) {}
 
-  /** A vote up to {@code endTick}, or a promise if that is 0. */
-  private record Reply(Acceptor acceptor, Ballot ballot, long endTick) {}
-
   private final Simulation simulation;
-  private final Set<Reply> sentReplies = new HashSet<>();
-  private final Map<Acceptor, Ballot> promises = new HashMap<>();
+  private final Map<Round, Integer> estimateHashes = new HashMap<>();
 
-  /** Each acceptor's disk when a proposal was first sent to it. */
-  private final Map<Vote, DiskVersion> disksAtProposal = new HashMap<>();
+  /** Each gateway's disk when an input was first sent to it. */
+  private final Map<Input, DiskVersion> disksAtInput = new HashMap<>();
+
+  private final DiskVersion exempt = new DiskVersion(new MemoryStorage(), 0);
+  private final InputEntry entry = new InputEntry();
+  private final Value value = new Value();
 
   SealingMonitor(Simulation simulation) {
     this.simulation = simulation;
@@ -41,53 +47,59 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
 
   @Override
   public boolean acceptMessage(String sender, String receiver, Message message) {
-    if (message instanceof GatewayPeerMessage.Batch batch) {
+    if (message instanceof SubstationRequest.Inputs inputs) {
+      for (ByteBuffer batch = BatchBuffer.wrap(inputs.batch()); batch.hasRemaining(); ) {
+        entry.readFrom(batch);
+        addInput(receiver, entry.tick(), entry.payload(), getDiskVersion(receiver));
+      }
+    } else if (message instanceof GatewayPeerMessage.Batch batch) {
       for (GatewayPeerMessage.Addressed addressed : batch.messages()) {
-        Acceptor acceptor = new Acceptor(batch.incarnation(), addressed.groupId(), receiver);
-        checkMessage(sender, receiver, acceptor, addressed.message());
+        if (addressed.message() instanceof GroupMessage.Estimate estimate) {
+          checkRound(sender, batch.incarnation(), addressed.groupId(), estimate);
+          checkSync(sender, estimate.sealRecord());
+          exemptInputs(receiver, estimate.sealRecord());
+        } else if (addressed.message() instanceof GroupMessage.VoterState state) {
+          state.estimates().forEach(estimate -> exemptInputs(receiver, estimate.sealRecord()));
+        }
       }
     }
     return true;
   }
 
-  private void checkMessage(String sender, String receiver, Acceptor acceptor, GroupMessage body) {
-    int groupId = acceptor.groupId();
-    switch (body) {
-      case GroupMessage.Accept accept -> {
-        for (SealRecord proposed : accept.records()) {
-          addProposal(new Vote(receiver, groupId, accept.ballot(), proposed.tick()));
-        }
-      }
-      case GroupMessage.AcceptorState state -> {
-        for (GroupMessage.Proposal proposal : state.proposals()) {
-          // Exempts the vote: the receiver may store this proposal before any Accept arrives.
-          Vote vote = new Vote(receiver, groupId, proposal.ballot(), proposal.sealRecord().tick());
-          disksAtProposal.putIfAbsent(vote, new DiskVersion(new MemoryStorage(), 0));
-        }
-      }
-      case GroupMessage.Promise promise ->
-          checkBallot(sender, new Reply(acceptor, promise.ballot(), 0));
-      case GroupMessage.Accepted accepted -> {
-        checkBallot(sender, new Reply(acceptor, accepted.ballot(), accepted.endTick()));
-        Vote vote = new Vote(sender, groupId, accepted.ballot(), accepted.endTick() - 1);
-        if (getDiskVersion(sender).equals(disksAtProposal.get(vote))) {
-          throw new AssertionError("P6: a gateway voted before an fsync: " + vote);
-        }
-      }
-      default -> {}
+  private void checkRound(
+      String sender, long incarnation, int groupId, GroupMessage.Estimate estimate) {
+    SealRecord sealed = estimate.sealRecord();
+    int hash =
+        List.of(estimate.isVote(), sealed.getEndTick(), Arrays.hashCode(sealed.streamIds()))
+            .hashCode();
+    Round round = new Round(incarnation, groupId, sealed.tick(), estimate.round());
+    if (estimateHashes.computeIfAbsent(round, _ -> hash) != hash) {
+      throw new AssertionError("P6: " + sender + " sent two estimates in " + round);
     }
   }
 
-  private void addProposal(Vote vote) {
-    disksAtProposal.putIfAbsent(vote, getDiskVersion(vote.gateway()));
+  private void checkSync(String sender, SealRecord sealed) {
+    if (sealed.tick() % SYNC_CHECK_INTERVAL_TICKS == 0 && sealed.streamIds().length > 0) {
+      sealed.readInput(sealed.streamIds()[0], value);
+      Input input = new Input(sender, sealed.tick(), Arrays.hashCode(value.copyPayload()));
+      if (getDiskVersion(sender).equals(disksAtInput.get(input))) {
+        throw new AssertionError("P6: a gateway sent an estimate before an fsync: " + input);
+      }
+    }
   }
 
-  /** Only the first transmission counts, because a gateway may repeat an old batch. */
-  private void checkBallot(String sender, Reply reply) {
-    Ballot ballot = reply.ballot();
-    Ballot promised = sentReplies.add(reply) ? promises.put(reply.acceptor(), ballot) : null;
-    if (promised != null && promised.isHigherThan(ballot)) {
-      throw new AssertionError("P6: " + sender + " answered " + ballot + " after " + promised);
+  /** The receiver may have logged these earlier, because they include delayed inputs. */
+  private void exemptInputs(String receiver, SealRecord sealed) {
+    for (int streamId : sealed.streamIds()) {
+      sealed.readInput(streamId, value);
+      addInput(receiver, sealed.tick(), value, exempt);
+    }
+  }
+
+  private void addInput(String receiver, long tick, Value payload, DiskVersion disk) {
+    if (tick % SYNC_CHECK_INTERVAL_TICKS == 0) {
+      disksAtInput.putIfAbsent(
+          new Input(receiver, tick, Arrays.hashCode(payload.copyPayload())), disk);
     }
   }
 

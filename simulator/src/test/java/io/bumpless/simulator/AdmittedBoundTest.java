@@ -17,7 +17,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares the admitted bound with whole cycles, from the start of the tick. One substation is
@@ -39,7 +38,6 @@ class AdmittedBoundTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 286: sealing exceeds its allowance if round trips are long")
   void boundHoldsAtEveryRateAndLinkDelay() {
     for (int seed = 0; seed < CASE_COUNT; seed++) {
       checkBound(seed, 12_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
@@ -82,7 +83,7 @@ class GatewayHistoryTest {
     for (String gateway : gateways) {
       simulation.getNode(gateway).start();
       SubstationReply.StoredHistory actual = readHistory(gateway, firstTick);
-      assertThat(actual.records()).usingRecursiveComparison().isEqualTo(expected.records());
+      assertThat(encodeRecords(actual)).containsExactlyElementsOf(encodeRecords(expected));
       assertThat(listResults(actual)).containsExactlyElementsOf(listResults(expected));
       simulation.getNode(gateway).crash();
     }
@@ -121,6 +122,12 @@ class GatewayHistoryTest {
         .hasSize(SubstationRequest.MAX_TICKS_PER_READ)
         .allMatch(stored -> stored.streamIds().length == 0);
     assertThat(listResults(page)).hasSameSizeAs(page.records());
+  }
+
+  private static List<byte[]> encodeRecords(SubstationReply.StoredHistory page) {
+    return page.records().stream()
+        .map(Codec.of(SubstationReply.StoredRecord.class)::encode)
+        .toList();
   }
 
   private static List<byte[]> listResults(SubstationReply.StoredHistory page) {

@@ -50,8 +50,7 @@ final class RecordedTicks {
   }
 
   private RecordedTick fetchPage(GroupVersion group, long tick) throws IOException {
-    // The first gateway is the preferred proposer, so it is asked last.
-    List<String> gateways = new ArrayList<>(group.gateways().reversed());
+    List<String> gateways = new ArrayList<>(group.gateways());
     gateways.sort(Comparator.comparing(failedGateways::contains));
     IOException failure = null;
     for (String gateway : gateways) {

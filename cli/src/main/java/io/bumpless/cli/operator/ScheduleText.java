@@ -18,8 +18,8 @@ final class ScheduleText {
 
   private static final String FAULT_CONDITION =
       """
-      The bound covers the loss of one worker, gateway or zone, with one exception: if a substation is silent
-      and its group's proposer fails late in the input wait, that one tick can be late.
+      The bound covers the loss of one worker, gateway or zone, with one exception: if a gateway is down and
+      an input reaches only one of the other two within the input wait, that one tick can be late.
       """;
 
   private ScheduleText() {}

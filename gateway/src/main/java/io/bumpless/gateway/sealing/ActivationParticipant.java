@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Everything here is soft state that the senders repeat; only sealed records count.
  */
 final class ActivationParticipant {
-  /** Attempt, votes, one spare tick, go, and the go at the other groups. */
-  private static final int LEAD_TICKS = 5;
+  /** The attempt, the votes and the go. Each is sealed before the next can be announced. */
+  private static final int STEP_COUNT = 3;
+
+  /** A step has an announcement, two rounds, and the message to the other groups. */
+  private static final int HOPS_PER_STEP = 4;
+
+  /** What a step takes besides its link delays. */
+  private static final long STEP_OVERHEAD_US = 5_000;
 
   /** The lead doubles after each no-go, until it has reached both of these. */
   private static final int MAX_LEAD_TICKS = 80;
@@ -30,6 +36,7 @@ final class ActivationParticipant {
 
   private final int groupId;
   private final DecidedLog log;
+  private final Members members;
   private final SealingContext context;
   private final IntHashSet votedGroupIds = new IntHashSet();
   private long votedActivationTick;
@@ -37,7 +44,8 @@ final class ActivationParticipant {
   private @Nullable ActivationAttempt requestedAttempt;
   private ActivationAttempt.@Nullable Outcome reportedOutcome;
 
-  ActivationParticipant(int groupId, DecidedLog log, SealingContext context) {
+  ActivationParticipant(int groupId, DecidedLog log, Members members, SealingContext context) {
+    this.members = members;
     this.groupId = groupId;
     this.log = log;
     this.context = context;
@@ -119,9 +127,12 @@ final class ActivationParticipant {
     ActivationState state = ActivationRules.applyOutcome(log.getState(), outcome);
     ActivationAttempt attempt = requestedAttempt;
     if (request != null && request.epoch() > state.newest().number()) {
+      long stepUs = HOPS_PER_STEP * members.getMaxDelayNs() / 1000 + STEP_OVERHEAD_US;
+      long firstLeadTicks =
+          STEP_COUNT * timing.countTicks(stepUs) + ActivationRules.DECISION_LEAD_TICKS;
       long maxLeadTicks = Math.max(MAX_LEAD_TICKS, timing.countTicks(MAX_LEAD_US));
       long leadTicks =
-          Math.min(maxLeadTicks, (long) LEAD_TICKS << Math.min(state.noGoCount(), Integer.SIZE));
+          Math.min(maxLeadTicks, firstLeadTicks << Math.min(state.noGoCount(), Integer.SIZE));
       long lagTicks = Math.max(0, presentTick.getAsLong() - tick);
       // A group that is far behind catches up first. An incomplete tick lags by its input wait.
       if (lagTicks > timing.countTicks(timing.inputWaitUs()) + maxLeadTicks) {

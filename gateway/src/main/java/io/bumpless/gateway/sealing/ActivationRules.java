@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActivationRules {
   /** The go is sealed at least this many ticks early, so that the other groups seal it in time. */
-  private static final int DECISION_LEAD_TICKS = 2;
+  static final int DECISION_LEAD_TICKS = 2;
 
   private ActivationRules() {}
 

@@ -1,7 +1,8 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Timing;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Decides when a group refuses inputs because their commands could not be on time. It takes a
@@ -14,16 +15,16 @@ final class BacklogLimit {
   private final Members members;
 
   /** Until when each member counts as backlogged. */
-  private final long[] expiryTimesNs;
+  private final Map<String, Long> expiryTimesNsByGateway = new HashMap<>();
+
+  private boolean isBackloggedLocally;
 
   BacklogLimit(Members members) {
     this.members = members;
-    this.expiryTimesNs = new long[members.getCount()];
-    Arrays.fill(expiryTimesNs, Long.MIN_VALUE);
   }
 
   boolean isBackloggedLocally() {
-    return expiryTimesNs[members.getOwnIndex()] == Long.MAX_VALUE;
+    return isBackloggedLocally;
   }
 
   /**
@@ -36,16 +37,26 @@ final class BacklogLimit {
     boolean wasBacklogged = isBackloggedLocally();
     long limitUs =
         wasBacklogged ? timing.deadlineUs() : Math.max(MAX_BACKLOG_US, 2 * timing.deadlineUs());
-    expiryTimesNs[members.getOwnIndex()] =
-        tickCount > timing.countTicks(limitUs) ? Long.MAX_VALUE : Long.MIN_VALUE;
+    isBackloggedLocally = tickCount > timing.countTicks(limitUs);
+    setExpiry(members.getOwnName(), isBackloggedLocally, Long.MAX_VALUE);
     return wasBacklogged != isBackloggedLocally();
   }
 
-  void addReport(int memberIndex, boolean isBacklogged, long nowNs) {
-    expiryTimesNs[memberIndex] = isBacklogged ? nowNs + REPORT_TIMEOUT_NS : Long.MIN_VALUE;
+  void addReport(String gateway, boolean isBacklogged, long nowNs) {
+    setExpiry(gateway, isBacklogged, nowNs + REPORT_TIMEOUT_NS);
   }
 
   boolean isExceeded(long nowNs) {
-    return members.isMajorityAbove(expiryTimesNs, nowNs);
+    return !expiryTimesNsByGateway.isEmpty()
+        && members.isMajority(
+            gateway -> expiryTimesNsByGateway.getOrDefault(gateway, Long.MIN_VALUE) > nowNs);
+  }
+
+  private void setExpiry(String gateway, boolean isBacklogged, long expiryNs) {
+    if (isBacklogged) {
+      expiryTimesNsByGateway.put(gateway, expiryNs);
+    } else {
+      expiryTimesNsByGateway.remove(gateway);
+    }
   }
 }

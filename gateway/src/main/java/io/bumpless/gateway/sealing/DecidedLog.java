@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GroupMessage.BaseState;
 import io.bumpless.protocol.SealRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,9 +20,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decided records of one group from its last cut on, without gaps, and the epochs that they
- * activate. Recent records are in memory; older ones are read from the seal log when a replay asks
- * for them.
+ * The decided records of one group from its last cut on, without gaps, and the epochs and
+ * configurations that follow from them. Recent records are in memory; older ones are read from the
+ * seal log when a replay asks for them.
  */
 final class DecidedLog {
 
@@ -48,6 +50,7 @@ final class DecidedLog {
   /** The epochs with a go, ascending, from the one in force at the first tick. */
   private final List<Epoch> epochs = new ArrayList<>();
 
+  private final GroupConfigurations configurations;
   private final RecordIndex records = new RecordIndex();
   private final LastInputTicks lastInputTicks;
   private ActivationState state = ActivationState.INITIAL;
@@ -55,15 +58,21 @@ final class DecidedLog {
   private long loadedBytes;
   private boolean isLoading;
 
-  DecidedLog(StoredGroup stored, long groupFirstTick, SealingContext context, Runnable onLoaded) {
+  DecidedLog(
+      StoredGroup stored,
+      GatewayAssignment.GroupPlan plan,
+      SealingContext context,
+      Runnable onLoaded) {
     this.groupId = stored.groupId;
     this.context = context;
     this.onLoaded = onLoaded;
     lastInputTicks = stored.lastInputTicks;
+    configurations = new GroupConfigurations(plan);
     SealLogEntry.Base base =
         Objects.requireNonNullElse(
-            stored.base, new SealLogEntry.Base(groupId, groupFirstTick, ActivationState.INITIAL));
-    restartAt(base.firstTick(), base.state());
+            stored.base,
+            new SealLogEntry.Base(groupId, plan.firstTick(), ActivationState.INITIAL, List.of()));
+    restartAt(base.firstTick(), new BaseState(base.state(), base.configurations()));
     for (StoredRecords.Entry entry; (entry = stored.decided.findRecord(getEndTick())) != null; ) {
       applyRecord(entry.header(), entry.position(), entry.sizeBytes());
     }
@@ -116,8 +125,12 @@ final class DecidedLog {
   }
 
   /** Returns the state before the first tick. */
-  ActivationState getBaseState() {
-    return states.firstEntry().getValue();
+  BaseState getBaseState() {
+    return new BaseState(states.firstEntry().getValue(), configurations.listBase(getFirstTick()));
+  }
+
+  GroupConfigurations getConfigurations() {
+    return configurations;
   }
 
   /** Returns the epoch of {@code tick}, by the records decided so far. Number 0 means none. */
@@ -184,7 +197,7 @@ final class DecidedLog {
   }
 
   /** Logs and adds the record of the end tick. */
-  void appendFetched(SealRecord sealed) {
+  void appendCopy(SealRecord sealed) {
     append(sealed, logProposal(sealed));
   }
 
@@ -210,7 +223,7 @@ final class DecidedLog {
   }
 
   /** Continues at {@code tick}, because a peer has discarded everything before it. */
-  void skipTo(long tick, ActivationState baseState) {
+  void skipTo(long tick, BaseState baseState) {
     context.counters().increment(SealingCounters.Event.BASE_INSTALLED);
     restartAt(tick, baseState);
     logBase();
@@ -226,6 +239,7 @@ final class DecidedLog {
     long firstTick = getFirstTick();
     states.put(firstTick, requireNonNull(states.floorEntry(firstTick)).getValue());
     states.headMap(firstTick).clear();
+    configurations.discardBefore(firstTick);
     while (epochs.size() > 1 && epochs.get(1).activationTick() <= firstTick) {
       epochs.removeFirst();
     }
@@ -263,11 +277,17 @@ final class DecidedLog {
   }
 
   private long logBase() {
-    return context.sealLog().append(new SealLogEntry.Base(groupId, getFirstTick(), getBaseState()));
+    BaseState base = getBaseState();
+    return context
+        .sealLog()
+        .append(
+            new SealLogEntry.Base(
+                groupId, getFirstTick(), base.activation(), base.configurations()));
   }
 
   private void applyRecord(SealRecord sealed, long position, int sizeBytes) {
     records.addRecord(sealed.getEndTick(), position, sizeBytes);
+    configurations.applyRecord(sealed);
     if (sealed.outcome() == null && sealed.attempt() == null && state.openAttempt() == null) {
       return;
     }
@@ -278,14 +298,15 @@ final class DecidedLog {
     }
   }
 
-  private void restartAt(long tick, ActivationState baseState) {
+  private void restartAt(long tick, BaseState baseState) {
     records.restartAt(tick);
-    state = baseState;
+    configurations.restartFrom(baseState.configurations());
+    state = baseState.activation();
     states.clear();
-    states.put(tick, baseState);
+    states.put(tick, state);
     epochs.clear();
-    epochs.add(baseState.previous());
-    epochs.add(baseState.newest());
+    epochs.add(state.previous());
+    epochs.add(state.newest());
   }
 
   private void startLoad(int index) {

@@ -3,47 +3,159 @@ package io.bumpless.gateway.sealing;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Copies decided records between the members of a group, for one that has missed proposals or
- * votes.
+ * Repairs lost messages between the gateways of a group. One that makes no progress asks for the
+ * decided records, and a peer that has none retransmits its estimates instead.
  */
 final class DecisionFetcher {
   private static final long RETRY_INTERVAL_NS = 100_000_000;
+
+  /** A gateway that has sent no heartbeat for this long is no longer asked. */
+  private static final long SOURCE_TIMEOUT_NS = 250_000_000;
+
+  /** An estimate is overdue after a round trip and this time. */
+  private static final long MIN_TIMEOUT_NS = 10_000_000;
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
   private static final int MAX_REPLY_TICKS = 256;
   private static final int MAX_REPLY_BYTES = 64 * 1024;
 
   private final Members members;
   private final DecidedLog decided;
+  private final Consensus consensus;
 
-  /** The tick that each member asked for while it was still being read from disk, or 0. */
-  private final long[] deferredTicks;
+  /** The tick that each gateway asked for while it was still being read from disk. */
+  private final Map<String, Long> deferredTicksByGateway = new TreeMap<>();
 
-  /** The requested tick of the last reply to each member. */
-  private final long[] answeredTicks;
+  /** The requested tick of the last reply to each gateway. */
+  private final Map<String, Long> answeredTicksByGateway = new HashMap<>();
 
+  /** The last gateway that had decided more than this one, and its decided end tick. */
+  private String sourceGateway = "";
+
+  private long sourceEndTick;
+  private long sourceExpiryNs;
+
+  /** When to ask that gateway, unless this one has caught up. */
   private long nextFetchNs;
 
-  DecisionFetcher(Members members, DecidedLog decided) {
+  private long lastFetchNs = Long.MIN_VALUE;
+
+  /** The tick of the last request to all members, and when that was sent. */
+  private long requestedTick;
+
+  private long requestNs;
+  private long lastEndTick;
+  private int timeoutCount;
+
+  DecisionFetcher(Members members, DecidedLog decided, Consensus consensus) {
     this.members = members;
     this.decided = decided;
-    this.answeredTicks = new long[members.getCount()];
-    this.deferredTicks = new long[members.getCount()];
+    this.consensus = consensus;
   }
 
-  /** Fetches from a member that has decided up to {@code peerEndTick}, if this one has not. */
-  void fetchIfBehind(int memberIndex, long peerEndTick, long nowNs) {
-    if (peerEndTick > decided.getEndTick() && nowNs >= nextFetchNs) {
-      sendFetch(memberIndex, nowNs);
+  /** Notes that {@code gateway} has decided the ticks before {@code endTick}. */
+  void recordProgress(String gateway, long endTick, long nowNs) {
+    if (endTick > decided.getEndTick()) {
+      if (!isBehind(nowNs)) {
+        // A member usually decides the same ticks as soon as its own fsync ends.
+        long delayNs = consensus.mayVote(decided.getEndTick()) ? MIN_TIMEOUT_NS : 0;
+        nextFetchNs = Math.max(nowNs + delayNs, lastFetchNs + RETRY_INTERVAL_NS);
+      }
+      sourceGateway = gateway;
+      sourceEndTick = endTick;
+      sourceExpiryNs = nowNs + SOURCE_TIMEOUT_NS;
     }
   }
 
-  void handleFetch(int memberIndex, long requestedTick) {
-    long firstTick = Math.max(requestedTick, decided.getFirstTick());
+  /**
+   * Sends the requests that are due.
+   *
+   * @return the monotonic time of the next timeout, or {@link Long#MAX_VALUE}
+   */
+  long poll(long nowNs) {
+    long tick = decided.getEndTick();
+    if (tick != lastEndTick) {
+      // Resetting it would make an overloaded group repeat every estimate.
+      timeoutCount = Math.max(0, timeoutCount - 1);
+      lastEndTick = tick;
+    }
+    if (!isBehind(nowNs)) {
+      return requestIfOverdue(tick, nowNs);
+    }
+    if (nowNs >= nextFetchNs) {
+      sendFetch(sourceGateway, nowNs);
+    }
+    return nextFetchNs;
+  }
+
+  void handleFetch(String gateway, long requestedFirstTick, long nowNs) {
+    if (requestedFirstTick >= decided.getEndTick()) {
+      deferredTicksByGateway.remove(gateway);
+      consensus.retransmitEstimates(nowNs);
+    } else {
+      sendDecided(gateway, requestedFirstTick);
+    }
+  }
+
+  /** Answers the requests whose records were not in memory. */
+  void handleLoadedRecords() {
+    new TreeMap<>(deferredTicksByGateway).forEach(this::sendDecided);
+  }
+
+  void handleDecided(String gateway, GroupMessage.Decided reply, long nowNs) {
+    long previousEndTick = decided.getEndTick();
+    if (reply.baseState() != null && reply.firstTick() > previousEndTick) {
+      decided.skipTo(reply.firstTick(), reply.baseState());
+    }
+    for (SealRecord sealed : reply.records()) {
+      if (sealed.tick() == decided.getEndTick()) {
+        decided.appendCopy(sealed);
+      } else if (sealed.tick() < decided.getEndTick()
+          && decided.getEndTick() < sealed.getEndTick()) {
+        decided.appendCopy(SealRecord.createEmpty(decided.getEndTick(), sealed.getEndTick()));
+      }
+    }
+    if (decided.getEndTick() > previousEndTick) {
+      sendFetch(gateway, nowNs);
+    }
+  }
+
+  private boolean isBehind(long nowNs) {
+    return sourceEndTick > decided.getEndTick() && nowNs < sourceExpiryNs;
+  }
+
+  private long requestIfOverdue(long tick, long nowNs) {
+    long waitStartNs = consensus.getWaitStartNs();
+    if (waitStartNs == Long.MAX_VALUE) {
+      return Long.MAX_VALUE;
+    }
+    long timeoutNs = (2 * members.getMaxDelayNs() + MIN_TIMEOUT_NS) << timeoutCount;
+    long dueNs =
+        (tick == requestedTick ? Math.max(waitStartNs, requestNs) : waitStartNs) + timeoutNs;
+    if (nowNs < dueNs) {
+      return dueNs;
+    }
+    members.sendToMembers(tick, new GroupMessage.FetchDecided(tick));
+    requestedTick = tick;
+    requestNs = nowNs;
+    timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLINGS);
+    return nowNs + timeoutNs;
+  }
+
+  private void sendDecided(String gateway, long requestedFirstTick) {
+    long firstTick = Math.max(requestedFirstTick, decided.getFirstTick());
     // The reply to a repeated request may still be queued on a slow link. If it was lost, one
-    // record makes the member ask for the rest.
-    int maxTickCount = requestedTick == answeredTicks[memberIndex] ? 1 : MAX_REPLY_TICKS;
+    // record makes the gateway ask for the rest.
+    int maxTickCount =
+        requestedFirstTick == answeredTicksByGateway.getOrDefault(gateway, 0L)
+            ? 1
+            : MAX_REPLY_TICKS;
     List<SealRecord> records = new ArrayList<>();
     long sizeBytes = 0;
     long tick = firstTick;
@@ -55,47 +167,21 @@ final class DecisionFetcher {
       tick = next.getEndTick();
       sizeBytes += next.payloads().length;
     }
-    boolean isExpired = requestedTick < firstTick;
-    deferredTicks[memberIndex] = 0;
+    boolean isExpired = requestedFirstTick < firstTick;
+    deferredTicksByGateway.remove(gateway);
     if (isExpired || !records.isEmpty()) {
-      answeredTicks[memberIndex] = requestedTick;
+      answeredTicksByGateway.put(gateway, requestedFirstTick);
       members.send(
-          memberIndex,
+          gateway,
           new GroupMessage.Decided(firstTick, isExpired ? decided.getBaseState() : null, records));
     } else if (firstTick < decided.getEndTick()) {
-      deferredTicks[memberIndex] = firstTick;
+      deferredTicksByGateway.put(gateway, firstTick);
     }
   }
 
-  /** Answers the requests whose records were not in memory. */
-  void handleLoadedRecords() {
-    for (int index = 0; index < deferredTicks.length; index++) {
-      if (deferredTicks[index] != 0) {
-        handleFetch(index, deferredTicks[index]);
-      }
-    }
-  }
-
-  void handleDecided(int memberIndex, GroupMessage.Decided reply, long nowNs) {
-    long previousEndTick = decided.getEndTick();
-    if (reply.baseState() != null && reply.firstTick() > previousEndTick) {
-      decided.skipTo(reply.firstTick(), reply.baseState());
-    }
-    for (SealRecord sealed : reply.records()) {
-      if (sealed.tick() == decided.getEndTick()) {
-        decided.appendFetched(sealed);
-      } else if (sealed.tick() < decided.getEndTick()
-          && decided.getEndTick() < sealed.getEndTick()) {
-        decided.appendFetched(SealRecord.createEmpty(decided.getEndTick(), sealed.getEndTick()));
-      }
-    }
-    if (decided.getEndTick() > previousEndTick) {
-      sendFetch(memberIndex, nowNs);
-    }
-  }
-
-  private void sendFetch(int memberIndex, long nowNs) {
+  private void sendFetch(String gateway, long nowNs) {
+    lastFetchNs = nowNs;
     nextFetchNs = nowNs + RETRY_INTERVAL_NS;
-    members.send(memberIndex, new GroupMessage.FetchDecided(decided.getEndTick()));
+    members.send(gateway, new GroupMessage.FetchDecided(decided.getEndTick()));
   }
 }

@@ -8,6 +8,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.StreamReader;
+import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.trace.EventKind;
@@ -25,6 +26,9 @@ import java.util.TreeMap;
  * replicas of its consumers agree on whether it came in time.
  */
 final class DelayedInputs {
+  /** Stands for a quorum of the producer, which has one value per tick. */
+  private static final long QUORUM_SENDER = 1;
+
   private final int groupId;
   private final StreamHub hub;
   private final EpochBarriers barriers;
@@ -59,6 +63,11 @@ final class DelayedInputs {
     }
     unplanned.values().forEach(LinkReader::close);
     readersBySealedStream.values().forEach(LinkReader::updateRoute);
+  }
+
+  /** Returns no sender if the first of several copies counts, because those may differ. */
+  long getSender(DelayedLink link) {
+    return requireNonNull(readersBySealedStream.get(link.sealedStreamId())).sender;
   }
 
   /** Returns false while a link's producer has never had an output, as before its first tick. */
@@ -100,6 +109,7 @@ final class DelayedInputs {
     private final Runnable retry = this::handleFrames;
     Subscription subscription;
     long nextTick;
+    long sender;
 
     /** The tick after the last offered output that was present, or 0. */
     long presentEndTick;
@@ -127,6 +137,7 @@ final class DelayedInputs {
         discardWithheldFrames();
       }
       generation = route.generation();
+      sender = route.hasUnvotedReplicas() ? GroupConfiguration.NO_SENDER : QUORUM_SENDER;
       subscription.setRoute(route, StreamRoute.NO_PIPELINE);
     }
 
@@ -144,7 +155,7 @@ final class DelayedInputs {
         frame.readValue(0, value);
         presentEndTick = value.kind() == ValueKind.PRESENT ? nextTick : presentEndTick;
         tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, groupId, nextTick, link.producer());
-        collector.addInput(nextTick, link.sealedStreamId(), value);
+        collector.addInput(nextTick, link.sealedStreamId(), sender, value);
       }
       subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));
       onInput.run();

@@ -1,48 +1,49 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Timing;
-import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Object2LongHashMap;
 
 /**
- * Estimates the present tick from the members' clocks and the substations' inputs. It takes the
- * second highest of them, so no single wrong clock moves the estimate.
+ * Estimates the present from the clocks of a group's gateways and the substations' inputs. It takes
+ * the second highest of them, so no single wrong clock moves the estimate.
  */
 final class GroupClock {
   private static final long UNKNOWN = Long.MIN_VALUE;
 
-  /** Each member's Unix time minus this gateway's monotonic time. */
-  private final long[] offsetsUs;
+  /** Each gateway's Unix time minus this gateway's monotonic time. */
+  private final Object2LongHashMap<String> offsetsUsByGateway = new Object2LongHashMap<>(UNKNOWN);
 
-  GroupClock(int memberCount) {
-    offsetsUs = new long[memberCount];
-    Arrays.fill(offsetsUs, UNKNOWN);
+  private final Members members;
+
+  GroupClock(Members members) {
+    this.members = members;
   }
 
-  void addReading(int memberIndex, long unixUs, long nowNs) {
-    offsetsUs[memberIndex] = unixUs - nowNs / 1000;
+  void addReading(String gateway, long unixUs, long nowNs) {
+    offsetsUsByGateway.put(gateway, unixUs - nowNs / 1000);
   }
 
-  /** Returns true if two members' clocks have reached {@code unixUs}, or fewer are known. */
-  boolean hasReached(long unixUs, long nowNs) {
-    int knownCount = 0;
-    int reachedCount = 0;
-    for (long offsetUs : offsetsUs) {
-      if (offsetUs != UNKNOWN) {
-        knownCount++;
-        reachedCount += nowNs / 1000 + offsetUs >= unixUs ? 1 : 0;
-      }
-    }
-    return reachedCount >= Math.min(2, knownCount);
+  /** Returns the time that two clocks have reached, or that of the only known one. */
+  long getConfirmedUs(long nowNs) {
+    return findSecondHighestUs(UNKNOWN, nowNs);
   }
 
   long estimateTick(Timing timing, long newestInputTick, long nowNs) {
-    long[] ticks = new long[offsetsUs.length + 1];
-    for (int index = 0; index < offsetsUs.length; index++) {
-      ticks[index] =
-          offsetsUs[index] == UNKNOWN ? 0 : timing.getTickAt(nowNs / 1000 + offsetsUs[index]);
+    return timing.getTickAt(findSecondHighestUs(timing.getStartUs(newestInputTick), nowNs));
+  }
+
+  private long findSecondHighestUs(long otherUs, long nowNs) {
+    long highestUs = otherUs;
+    long secondUs = UNKNOWN;
+    List<String> hosts = members.getHosts();
+    for (int index = 0; index < hosts.size(); index++) {
+      long offsetUs = offsetsUsByGateway.getValue(hosts.get(index));
+      if (offsetUs != UNKNOWN) {
+        secondUs = Math.max(secondUs, Math.min(highestUs, nowNs / 1000 + offsetUs));
+        highestUs = Math.max(highestUs, nowNs / 1000 + offsetUs);
+      }
     }
-    ticks[offsetsUs.length] = newestInputTick;
-    Arrays.sort(ticks);
-    return ticks[ticks.length - 2];
+    return secondUs == UNKNOWN ? highestUs : secondUs;
   }
 }

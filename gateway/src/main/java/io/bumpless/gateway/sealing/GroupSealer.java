@@ -12,6 +12,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.StreamReport;
@@ -95,7 +96,7 @@ public final class GroupSealer implements Sealer {
         StoredGroup stored =
             storedGroups.getOrDefault(plan.groupId(), new StoredGroup(plan.groupId()));
         groups.put(plan.groupId(), new GroupMember(plan, stored, context, pollQueue::add));
-        nextHeartbeatNs = 0;
+        nextHeartbeatNs = Long.MIN_VALUE;
       }
       getGroup(plan.groupId()).applyPlan(plan, assignment.latestEpoch());
     }
@@ -127,7 +128,8 @@ public final class GroupSealer implements Sealer {
   /** Advances the groups that had events, and passes those with new ticks to {@code onNewTicks}. */
   public void finishTurn(IntConsumer onNewTicks) {
     long wakeNs = Long.MAX_VALUE;
-    for (GroupMember group; (group = pollQueue.poll()) != null; ) {
+    for (int count = pollQueue.size(); count > 0; count--) {
+      GroupMember group = pollQueue.remove();
       if (groups.get(group.getGroupId()) == group) {
         group.poll();
         wakeNs = Math.min(wakeNs, group.getNextPollNs());
@@ -137,7 +139,9 @@ public final class GroupSealer implements Sealer {
       }
     }
     long nowNs = context.environment().clock().getMonotonicNs();
-    if (nowNs >= nextHeartbeatNs) {
+    // A heartbeat waits up to one interval for a batch in which it needs no packet of its own.
+    if (nowNs
+        >= nextHeartbeatNs + (context.links().hasUnsentMessages() ? 0 : HEARTBEAT_INTERVAL_NS)) {
       nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
       groups.values().forEach(GroupMember::sendHeartbeat);
       context.links().probeUnknownPeers();
@@ -166,6 +170,7 @@ public final class GroupSealer implements Sealer {
     return new GatewayReport.GroupStatus(
         groupId,
         group.isVoter(),
+        group.getDurableMembershipVersion(),
         decided.getEndTick() - 1,
         decided.getState().newest(),
         resultTick,
@@ -207,10 +212,20 @@ public final class GroupSealer implements Sealer {
   }
 
   @Override
-  public void submitInput(int groupId, String substation, long tick, Value payload) {
+  public void submitInput(
+      int groupId, String substation, long sessionId, long tick, Value payload) {
     GroupMember group = groups.get(groupId);
     if (group != null) {
-      group.submitInput(substation, tick, payload);
+      long sender = sessionId == GroupConfiguration.NO_SENDER ? Long.MIN_VALUE : sessionId;
+      group.submitInput(substation, sender, tick, payload);
+    }
+  }
+
+  @Override
+  public void recordHeartbeat(int groupId, String substation) {
+    GroupMember group = groups.get(groupId);
+    if (group != null) {
+      group.recordHeartbeat(substation);
     }
   }
 

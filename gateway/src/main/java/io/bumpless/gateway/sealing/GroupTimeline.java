@@ -40,16 +40,21 @@ final class GroupTimeline {
     return null;
   }
 
-  /**
-   * Returns the timing of the next undecided tick. Clients learn of a longer deadline from the
-   * answers of its first tick, so that tick keeps the previous input wait if it is shorter.
-   */
+  /** Returns the timing of the next undecided tick. */
   Timing getTiming() {
-    Epoch epoch = decided.getEpochAt(decided.getEndTick());
+    return getTiming(decided.getEndTick());
+  }
+
+  /**
+   * Clients learn of a longer deadline from the answers of its first tick, so that tick keeps the
+   * previous input wait if it is shorter.
+   */
+  Timing getTiming(long tick) {
+    Epoch epoch = decided.getEpochAt(tick);
     GroupRevision revision = findRevision(epoch);
     Timing timing = (revision != null ? revision : plan.revisions().getLast()).timing();
-    if (epoch.activationTick() != decided.getEndTick()) {
-      return limitInputWait(timing);
+    if (epoch.activationTick() != tick) {
+      return limitInputWait(timing, tick);
     }
     Timing previous = timing;
     for (GroupRevision other : plan.revisions()) {
@@ -67,16 +72,14 @@ final class GroupTimeline {
    * Ticks are sealed in order, so those before the activation of a shorter input wait must not
    * outlast its first tick. They catch up at twice the tick rate.
    */
-  private Timing limitInputWait(Timing timing) {
+  private Timing limitInputWait(Timing timing, long tick) {
     Epoch next = decided.getState().newest();
-    GroupRevision revision =
-        next.activationTick() > decided.getEndTick() ? findRevision(next) : null;
+    GroupRevision revision = next.activationTick() > tick ? findRevision(next) : null;
     if (revision == null
         || timing.inputWaitUs() <= revision.timing().inputWaitUs() + timing.getStartUs(1)) {
       return timing;
     }
-    long remainingUs =
-        timing.getStartUs(next.activationTick()) - timing.getStartUs(decided.getEndTick());
+    long remainingUs = timing.getStartUs(next.activationTick()) - timing.getStartUs(tick);
     long limitUs = revision.timing().inputWaitUs() + remainingUs / 2;
     return limitUs < timing.inputWaitUs()
         ? new Timing(timing.rateHz(), timing.deadlineUs(), limitUs)

@@ -52,7 +52,7 @@ final class InputAdmission {
     return punctualSubstations.getLocalStreamIds();
   }
 
-  void addReport(int sender, GroupMessage.Progress progress, long nowNs) {
+  void addReport(String sender, GroupMessage.Progress progress, long nowNs) {
     backlogLimit.addReport(sender, progress.isBacklogged(), nowNs);
     stalledSubstations.addReport(sender, progress.stalledStreamIds(), nowNs);
     punctualSubstations.addReport(sender, progress.punctualStreamIds(), nowNs);

@@ -4,25 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
-import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.SealRecord;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 
-/**
- * Collects a group's inputs for its undecided ticks, and says when a tick may be proposed: when it
- * is complete, or when a majority of members has seen its input wait pass. So one wrong clock
- * refuses nothing.
- */
+/** Buffers a group's inputs for its undecided ticks. */
 final class InputCollector {
-  /** The payloads of one tick of one group. Inputs beyond this are refused. */
-  private static final int MAX_TICK_BYTES = 4 << 20;
-
   /**
    * Inputs are kept for this many ticks after the decided ones, ahead of the clock, and after their
    * deadline.
@@ -37,49 +28,36 @@ final class InputCollector {
 
   private static final int MAX_SPARE_BUFFERS = 2;
 
-  private static final int MAX_REPORT_BYTES = 32 * 1024;
-  private static final int MIN_RETRANSMISSION_TICKS = 4;
-  private static final int MAX_RETRANSMISSION_TICKS = 32;
-
-  private final Members members;
   private final InputBudget budget;
-  private final LongPredicate isComplete;
+
   private final NavigableMap<Long, TickInputs> inputsByTick = new TreeMap<>();
   private final Deque<TickInputs> spareBuffers = new ArrayDeque<>();
   private final TickInputs noInputs = new TickInputs();
-  private final long[] expiredEndTicks;
+
   private final StalledLinks stalledLinks;
   private long firstTick;
   private long clockTick;
   private long deadlineTicks;
   private long leadTicks = WINDOW_TICKS;
-  private long checkedFirstTick;
-  private long checkedEndTick;
-  private long reportedEndTick;
-  private int retransmissionTicks = MIN_RETRANSMISSION_TICKS;
 
   /** Most inputs are for the same tick as the one before, so they skip the map. */
   private long cachedTick = -1;
 
   private TickInputs cachedInputs = noInputs;
 
-  InputCollector(
-      Members members, InputBudget budget, StalledLinks stalledLinks, LongPredicate isComplete) {
-    this.stalledLinks = stalledLinks;
-    this.isComplete = isComplete;
-    this.members = members;
+  InputCollector(InputBudget budget, StalledLinks stalledLinks) {
     this.budget = budget;
-    this.expiredEndTicks = new long[members.getCount()];
+    this.stalledLinks = stalledLinks;
   }
 
   /** Offers the value of a delayed link. */
-  void addInput(long tick, int streamId, Value value) {
+  void addInput(long tick, int streamId, long sender, Value value) {
     stalledLinks.recordValue(streamId, tick);
-    storeInput(tick, streamId, value);
+    storeInput(tick, streamId, sender, value);
   }
 
   /** Keeps an input, unless its tick is decided, too far ahead or full. */
-  void storeInput(long tick, int streamId, Value value) {
+  void storeInput(long tick, int streamId, long sender, Value value) {
     if (tick < firstTick
         || (tick > firstTick + WINDOW_TICKS
             && (tick < getOldestRecentTick() || tick > clockTick + leadTicks))) {
@@ -94,82 +72,22 @@ final class InputCollector {
           inputsByTick.computeIfAbsent(
               tick, _ -> spareBuffers.isEmpty() ? new TickInputs() : spareBuffers.pop());
     }
-    if (cachedInputs.getSizeBytes() + value.length() <= MAX_TICK_BYTES) {
-      int previousBytes = cachedInputs.getSizeBytes();
-      cachedInputs.addInput(streamId, value);
-      budget.addBytes(cachedInputs.getSizeBytes() - previousBytes);
-    }
+    int previousBytes = cachedInputs.getSizeBytes();
+    cachedInputs.addInput(streamId, sender, value);
+    budget.addBytes(cachedInputs.getSizeBytes() - previousBytes);
   }
 
-  void addReport(int memberIndex, GroupMessage.InputsExpired report) {
+  /** Takes the inputs of a peer's record, so that this member need not wait for its own copies. */
+  void addPeerInputs(SealRecord sealed) {
     Value value = new Value();
-    for (SealRecord reported : report.records()) {
-      for (int streamId : reported.streamIds()) {
-        reported.readInput(streamId, value);
-        storeInput(reported.tick(), streamId, value);
-      }
+    for (int streamId : sealed.streamIds()) {
+      sealed.readInput(streamId, value);
+      storeInput(sealed.tick(), streamId, GroupConfiguration.NO_SENDER, value);
     }
-    expiredEndTicks[memberIndex] = report.endTick();
-  }
-
-  /** Forgets which ticks had expired at a member that has restarted. */
-  void discardReport(int memberIndex) {
-    expiredEndTicks[memberIndex] = 0;
-  }
-
-  /**
-   * Reports the undecided ticks that have expired here without being complete. A complete tick
-   * needs no report, because this member can propose it; so an overloaded group adds no traffic.
-   *
-   * <p>After the clock is set back, this withdraws the earlier report, which would otherwise form a
-   * majority with the next wrong clock.
-   */
-  void reportExpiredTicks() {
-    long endTick = expiredEndTicks[members.getOwnIndex()];
-    if (firstTick == checkedFirstTick && endTick == checkedEndTick) {
-      return;
-    }
-    // Without progress, a full report would be the same, so it is only a retransmission.
-    boolean isRepetition =
-        firstTick == checkedFirstTick
-            && reportedEndTick < checkedEndTick
-            && firstTick < reportedEndTick;
-    checkedFirstTick = firstTick;
-    checkedEndTick = endTick;
-    boolean isWithdrawal = Math.max(firstTick, endTick) < reportedEndTick;
-    if (isWithdrawal
-        || (firstTick < endTick
-            && !isComplete.test(firstTick)
-            && (!isRepetition || endTick % retransmissionTicks == 0))) {
-      retransmissionTicks =
-          isRepetition
-              ? Math.min(2 * retransmissionTicks, MAX_RETRANSMISSION_TICKS)
-              : MIN_RETRANSMISSION_TICKS;
-      GroupMessage.InputsExpired report = createReport();
-      reportedEndTick = Math.max(firstTick, report.endTick());
-      members.sendToPeers(report);
-    }
-  }
-
-  /** Returns this member's inputs for its oldest expired ticks. */
-  private GroupMessage.InputsExpired createReport() {
-    List<SealRecord> records = new ArrayList<>();
-    long endTick = Math.max(firstTick, expiredEndTicks[members.getOwnIndex()]);
-    long sizeBytes = 0;
-    for (long tick : inputsByTick.subMap(firstTick, endTick).keySet()) {
-      if (sizeBytes >= MAX_REPORT_BYTES || isComplete.test(tick)) {
-        endTick = tick;
-        break;
-      }
-      records.add(getInputs(tick).createRecord(tick, null, null));
-      sizeBytes += records.getLast().payloads().length;
-    }
-    return new GroupMessage.InputsExpired(endTick > firstTick ? endTick : 0, records);
   }
 
   /** Drops the decided ticks, and takes this member's reading of its clock. */
-  void advance(long decidedEndTick, long currentTick, long expiredEndTick) {
-    expiredEndTicks[members.getOwnIndex()] = expiredEndTick;
+  void advance(long decidedEndTick, long currentTick) {
     if (decidedEndTick != firstTick || currentTick != clockTick) {
       firstTick = decidedEndTick;
       clockTick = currentTick;
@@ -191,23 +109,14 @@ final class InputCollector {
     return tick == cachedTick ? cachedInputs : inputsByTick.getOrDefault(tick, noInputs);
   }
 
-  boolean isExpiredAtMajority(long tick) {
-    return members.isMajorityAbove(expiredEndTicks, tick);
-  }
-
-  /**
-   * Returns the end of the ticks from {@code tick} on that have expired at a majority without
-   * inputs.
-   */
-  long findEmptyEndTick(long tick) {
-    long endTick = tick;
-    for (long expiredEndTick : expiredEndTicks) {
-      if (expiredEndTick > endTick && isExpiredAtMajority(expiredEndTick - 1)) {
-        endTick = expiredEndTick;
+  /** Returns the first tick from {@code tick} on that has an input, or {@link Long#MAX_VALUE}. */
+  long findInputTick(long tick) {
+    for (Map.Entry<Long, TickInputs> entry : inputsByTick.tailMap(tick).entrySet()) {
+      if (!entry.getValue().isEmpty()) {
+        return entry.getKey();
       }
     }
-    Long inputTick = inputsByTick.ceilingKey(tick);
-    return inputTick == null ? endTick : Math.min(inputTick, endTick);
+    return Long.MAX_VALUE;
   }
 
   /** Returns the newest undecided tick that has inputs, or 0. */
@@ -215,7 +124,7 @@ final class InputCollector {
     return inputsByTick.isEmpty() ? 0 : inputsByTick.lastKey();
   }
 
-  /** The input wait and a takeover grow with the deadline, and no input may expire during them. */
+  /** The input wait grows with the deadline, and no input may expire during it. */
   private long getOldestRecentTick() {
     return clockTick - deadlineTicks - WINDOW_TICKS;
   }

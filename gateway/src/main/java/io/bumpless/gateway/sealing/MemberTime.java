@@ -11,7 +11,7 @@ final class MemberTime {
   private final Clock clock;
   private final ExpiryClock expiryClock;
   private final DecidedLog decided;
-  private final int ownIndex;
+  private final String ownName;
   private final GroupClock groupClock;
   private final GroupClock wallClocks;
   private long clockTick;
@@ -26,9 +26,9 @@ final class MemberTime {
     this.decided = decided;
     clock = context.environment().clock();
     expiryClock = context.expiryClock();
-    ownIndex = members.getOwnIndex();
-    groupClock = new GroupClock(members.getCount());
-    wallClocks = new GroupClock(members.getCount());
+    ownName = members.getOwnName();
+    groupClock = new GroupClock(members);
+    wallClocks = new GroupClock(members);
   }
 
   void recordInput(long tick) {
@@ -36,7 +36,7 @@ final class MemberTime {
     newestInputTick = tick <= clockTick + 2 ? Math.max(newestInputTick, tick) : newestInputTick;
   }
 
-  void addReport(int sender, GroupMessage.Progress progress, long nowNs) {
+  void addReport(String sender, GroupMessage.Progress progress, long nowNs) {
     groupClock.addReading(sender, progress.unixUs(), nowNs);
     wallClocks.addReading(sender, progress.wallClockUs(), nowNs);
   }
@@ -45,8 +45,8 @@ final class MemberTime {
   long advanceClock(Timing timing, long unixUs, long nowNs) {
     long expiryUs = getExpiryTimeUs(timing, unixUs, nowNs);
     clockTick = timing.getTickAt(unixUs);
-    groupClock.addReading(ownIndex, expiryUs, nowNs);
-    wallClocks.addReading(ownIndex, unixUs, nowNs);
+    groupClock.addReading(ownName, expiryUs, nowNs);
+    wallClocks.addReading(ownName, unixUs, nowNs);
     return expiryUs;
   }
 
@@ -60,21 +60,36 @@ final class MemberTime {
 
   /**
    * A client without an input withholds a command that is more than one deadline early. The other
-   * members' clocks count too, because this one's may be fast.
+   * members' clocks count too, because this one's may be fast. It may also be slow, so it does not
+   * count if {@code hasPeerStarted} the tick.
    */
-  boolean isTooEarly(long tick, Timing timing) {
+  boolean isTooEarly(long tick, Timing timing, boolean hasPeerStarted) {
     int leadTicks = timing.deadlineUs() < timing.getStartUs(1) ? 0 : 1;
-    return tick > clockTick + leadTicks
-        || !wallClocks.hasReached(
-            timing.getStartUs(tick) - timing.deadlineUs(), clock.getMonotonicNs());
+    return (tick > clockTick + leadTicks && !hasPeerStarted)
+        || wallClocks.getConfirmedUs(clock.getMonotonicNs())
+            < timing.getStartUs(tick) - timing.deadlineUs();
   }
 
-  boolean haveInputsReached(long tick) {
-    return tick <= clockTick + 1 && tick <= newestInputTick;
+  /** Returns true if {@code tick} has started by the time {@code expiryUs}. */
+  boolean hasStarted(long tick, Timing timing, long expiryUs) {
+    return timing.getStartUs(tick) <= limitLead(timing, expiryUs, clock.getMonotonicNs());
+  }
+
+  /** Returns the end of the ticks whose input wait has passed by the time {@code expiryUs}. */
+  long findExpiredEndTick(Timing timing, long expiryUs, long nowNs) {
+    return timing.getTickAt(limitLead(timing, expiryUs - timing.inputWaitUs(), nowNs)) + 1;
   }
 
   long estimatePresentTick(Timing timing, long newestTick) {
     return groupClock.estimateTick(timing, newestTick, clock.getMonotonicNs());
+  }
+
+  /**
+   * An estimate cannot be withdrawn. Those that a fast clock sent far ahead would form a majority
+   * with the next wrong clock's, long after it was corrected.
+   */
+  private long limitLead(Timing timing, long timeUs, long nowNs) {
+    return Math.min(timeUs, groupClock.getConfirmedUs(nowNs) + timing.deadlineUs());
   }
 
   private long getExpiryTimeUs(Timing timing, long unixUs, long nowNs) {

@@ -1,86 +1,102 @@
 package io.bumpless.gateway.sealing;
 
-import io.bumpless.protocol.Ballot;
-import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.Membership;
 import java.util.List;
+import java.util.function.Predicate;
 
-/** The gateways of one group, addressed by index. A set of members is a bit mask. */
+/**
+ * The gateways of one group. Its hosts, which the plan names, exchange heartbeats and decisions.
+ * Its members, which the seal records name, also vote.
+ */
 final class Members {
+  /** A link that is slower than this fraction of the deadline is not worth waiting for. */
+  private static final int MAX_DELAYS_PER_DEADLINE = 4;
+
   private final int groupId;
-  private final List<String> names;
-  private final int ownIndex;
+  private final String ownName;
   private final PeerLinks links;
-  private final boolean isFounder;
+  private final DecidedLog decided;
+  private final GroupTimeline timeline;
 
-  Members(GatewayAssignment.GroupPlan plan, String ownName, PeerLinks links) {
-    this.groupId = plan.groupId();
-    this.names = plan.gateways();
-    this.ownIndex = names.indexOf(ownName);
-    this.links = links;
-    isFounder = plan.founderIncarnations().contains(links.getIncarnation());
+  Members(DecidedLog decided, GroupTimeline timeline, SealingContext context) {
+    this.decided = decided;
+    this.timeline = timeline;
+    groupId = timeline.getPlan().groupId();
+    ownName = context.environment().nodeName();
+    links = context.links();
   }
 
-  int getCount() {
-    return names.size();
+  String getOwnName() {
+    return ownName;
   }
 
-  int getOwnIndex() {
-    return ownIndex;
+  List<String> getHosts() {
+    return timeline.getPlan().gateways();
   }
 
-  String getName(int memberIndex) {
-    return names.get(memberIndex);
+  Membership getMembershipAt(long tick) {
+    return decided.getConfigurations().getAt(tick).membership();
   }
 
-  /** Returns -1 for a gateway that is not a member. */
-  int getIndex(String name) {
-    return names.indexOf(name);
+  /** Returns the members of the oldest undecided tick. */
+  Membership getCurrent() {
+    return getMembershipAt(decided.getEndTick());
   }
 
-  boolean isMajority(int memberMask) {
-    return Integer.bitCount(memberMask) > names.size() / 2;
-  }
-
-  /** Returns true if a majority of {@code valuesByMember} exceeds {@code threshold}. */
-  boolean isMajorityAbove(long[] valuesByMember, long threshold) {
-    int memberMask = 0;
-    for (int index = 0; index < valuesByMember.length; index++) {
-      memberMask |= valuesByMember[index] > threshold ? 1 << index : 0;
+  /** Returns true if a majority of the current members satisfies {@code condition}. */
+  boolean isMajority(Predicate<String> condition) {
+    Membership current = getCurrent();
+    int count = 0;
+    for (String gateway : current.gateways()) {
+      count += condition.test(gateway) ? 1 : 0;
     }
-    return isMajority(memberMask);
+    return current.isMajority(count);
   }
 
-  /**
-   * Returns true if the peers in {@code peerMask} intersect every majority that an earlier process
-   * of this member may have been in.
-   */
-  boolean intersectsEveryQuorum(int peerMask) {
-    int answeredMask = peerMask;
-    for (int index = 0; index < names.size(); index++) {
-      if (index != ownIndex && links.isGroupNewerThanLink(names.get(index), groupId)) {
-        answeredMask |= 1 << index;
+  /** Returns the one-way delay to {@code gateway} that this member allows for. */
+  long getDelayNs(String gateway) {
+    return gateway.equals(ownName)
+        ? 0
+        : Math.min(
+            links.getDelayNs(gateway),
+            1000 * timeline.getTiming().deadlineUs() / MAX_DELAYS_PER_DEADLINE);
+  }
+
+  /** Returns the longest {@link #getDelayNs} of the current members. */
+  long getMaxDelayNs() {
+    long delayNs = 0;
+    for (String gateway : getCurrent().gateways()) {
+      delayNs = Math.max(delayNs, getDelayNs(gateway));
+    }
+    return delayNs;
+  }
+
+  void send(String gateway, GroupMessage message) {
+    links.send(gateway, groupId, message);
+  }
+
+  void sendToMembers(long tick, GroupMessage message) {
+    for (String gateway : getMembershipAt(tick).gateways()) {
+      if (!gateway.equals(ownName)) {
+        send(gateway, message);
       }
     }
-    return isFounder || names.size() == 1 || !isMajority(~answeredMask & ((1 << names.size()) - 1));
   }
 
-  Ballot createBallot(long round) {
-    return new Ballot(round, ownIndex, links.getIncarnation());
-  }
-
-  void send(int memberIndex, GroupMessage message) {
-    links.send(names.get(memberIndex), groupId, message);
-  }
-
-  void sendToPeers(GroupMessage message) {
-    sendToPeersExcept(-1, message);
-  }
-
-  void sendToPeersExcept(int excludedIndex, GroupMessage message) {
-    for (int index = 0; index < names.size(); index++) {
-      if (index != ownIndex && index != excludedIndex) {
-        send(index, message);
+  /** Sends to the other hosts, and to members of which this gateway's plan is not aware yet. */
+  void sendToHosts(GroupMessage message) {
+    for (String gateway : getHosts()) {
+      if (!gateway.equals(ownName)) {
+        send(gateway, message);
+      }
+    }
+    Membership newest = decided.getConfigurations().getNewest().membership();
+    if (newest.version() > timeline.getPlan().targetMembership().version()) {
+      for (String gateway : newest.gateways()) {
+        if (!getHosts().contains(gateway)) {
+          send(gateway, message);
+        }
       }
     }
   }

@@ -38,6 +38,7 @@ final class PeerLinks {
     long issuedToken;
     long peerIncarnation;
     int initialMaxGroupId = UNUSED_GROUP_ID;
+    DelayEstimator delay = new DelayEstimator();
   }
 
   private final Environment environment;
@@ -75,11 +76,8 @@ final class PeerLinks {
    * assignment.
    */
   void announceUnknownGroup(String peer, int groupId) {
-    Link link = getLink(peer);
     if (groupId > maxGroupId) {
-      environment
-          .transport()
-          .send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, List.of()));
+      environment.transport().send(peer, createBatch(getLink(peer), List.of()));
     }
   }
 
@@ -90,7 +88,7 @@ final class PeerLinks {
   void probeUnknownPeers() {
     for (String peer : environment.transport().getNodeNames(NodeRole.GATEWAY)) {
       if (!peer.equals(environment.nodeName()) && !isGroupNewerThanLink(peer, UNUSED_GROUP_ID)) {
-        send(peer, UNUSED_GROUP_ID, new GroupMessage.Recover());
+        send(peer, UNUSED_GROUP_ID, new GroupMessage.Recover(incarnation));
       }
     }
   }
@@ -98,6 +96,15 @@ final class PeerLinks {
   void send(String peer, int groupId, GroupMessage message) {
     getLink(peer).unsent.add(new Addressed(groupId, message));
     hasUnsent = true;
+  }
+
+  /** Returns the measured one-way delay to {@code peer}, or 0 if there is none yet. */
+  long getDelayNs(String peer) {
+    return getLink(peer).delay.getDelayNs();
+  }
+
+  boolean hasUnsentMessages() {
+    return hasUnsent;
   }
 
   void flush() {
@@ -125,12 +132,14 @@ final class PeerLinks {
     if (batch.incarnation() != link.peerIncarnation) {
       link.peerIncarnation = batch.incarnation();
       link.issuedToken = environment.random().nextLong();
+      link.delay = new DelayEstimator();
       receiver.handlePeerRestart(peer);
     }
     if (batch.token() != link.issuedToken) {
       environment.transport().send(peer, new IssueToken(batch.incarnation(), link.issuedToken));
       return;
     }
+    link.delay.recordArrival(batch.sentUs(), batch.echoUs(), readClockUs());
     link.initialMaxGroupId = Math.min(link.initialMaxGroupId, batch.maxGroupId());
     for (Addressed addressed : batch.messages()) {
       receiver.handleGroupMessage(peer, addressed.groupId(), addressed.message());
@@ -146,9 +155,17 @@ final class PeerLinks {
 
   private void sendBatch(String peer, Link link, List<Addressed> messages) {
     link.lastSent = messages;
-    environment
-        .transport()
-        .send(peer, new Batch(incarnation, link.receivedToken, maxGroupId, messages));
+    environment.transport().send(peer, createBatch(link, messages));
+  }
+
+  private Batch createBatch(Link link, List<Addressed> messages) {
+    long nowUs = readClockUs();
+    return new Batch(
+        incarnation, link.receivedToken, maxGroupId, nowUs, link.delay.getEchoUs(nowUs), messages);
+  }
+
+  private long readClockUs() {
+    return environment.clock().getMonotonicNs() / 1000;
   }
 
   private Link getLink(String peer) {

@@ -1,5 +1,7 @@
 package io.bumpless.gateway.sealing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The promises and seal records of all groups of a gateway, in one write-ahead log. */
+/** The estimates and seal records of all groups of a gateway, in one write-ahead log. */
 final class SealLog {
   static final Codec<SealLogEntry> CODEC = Codec.of(SealLogEntry.class);
 
@@ -69,8 +71,7 @@ final class SealLog {
   void readRecords(long[] positions, Consumer<List<SealRecord>> onRead) {
     log.read(
         positions,
-        stored ->
-            ((SealLogEntry.Proposed) stored.decode(SealLogEntry.class)).proposal().sealRecord(),
+        stored -> requireNonNull(stored.decode(SealLogEntry.class).findArchivedRecord()),
         onRead);
   }
 
@@ -92,8 +93,9 @@ final class SealLog {
   }
 
   private void indexEntry(SealLogEntry entry, long position) {
-    if (entry instanceof SealLogEntry.Proposed proposed) {
-      archive.addRecord(proposed.proposal().sealRecord(), position);
+    SealRecord sealed = entry.findArchivedRecord();
+    if (sealed != null) {
+      archive.addRecord(sealed, position);
     }
   }
 }

@@ -4,14 +4,14 @@ package io.bumpless.gateway.sealing;
 public final class SealingCounters {
   /** The rare paths. */
   public enum Event {
-    /** Became the proposer of a group that had another one. */
-    BALLOT_TAKEOVER,
+    /** Merged estimates that differed, without waiting further for a missing member. */
+    ROUND_TIMED_OUT,
     /** Sealed the failure of an activation attempt. */
     NO_GO,
     /** Held back a tick, because the outcome of an attempt was unknown. */
     TICK_IN_DOUBT,
-    /** Adopted a promise that its disk did not have. */
-    PROMISE_RECOVERED,
+    /** Adopted an estimate of a tick of which its disk had none. */
+    ESTIMATE_RECOVERED,
     /** Skipped ticks that its peers had discarded. */
     BASE_INSTALLED
   }

@@ -5,6 +5,7 @@ import io.bumpless.runtime.storage.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ticks in each block of one file of the {@link InputArchive}, learnt from the first scan, so
@@ -32,14 +33,7 @@ final class SegmentIndex {
       Block block = blocks.get(index);
       if (page.overlaps(block.firstTick, block.lastTick)) {
         log.scanFile(
-            name,
-            block.offset,
-            blocks.get(index + 1).offset,
-            (entry, _) -> {
-              if (entry.decode(SealLogEntry.class) instanceof SealLogEntry.Proposed proposed) {
-                page.addRecord(proposed.groupId(), proposed.proposal().sealRecord());
-              }
-            });
+            name, block.offset, blocks.get(index + 1).offset, (entry, _) -> addRecord(entry, page));
       }
     }
     log.scanFile(
@@ -47,11 +41,21 @@ final class SegmentIndex {
         blocks.getLast().offset,
         Integer.MAX_VALUE,
         (entry, offset) -> {
-          if (entry.decode(SealLogEntry.class) instanceof SealLogEntry.Proposed proposed) {
-            indexRecord(proposed.proposal().sealRecord(), offset);
-            page.addRecord(proposed.groupId(), proposed.proposal().sealRecord());
+          SealRecord sealed = addRecord(entry, page);
+          if (sealed != null) {
+            indexRecord(sealed, offset);
           }
         });
+  }
+
+  /** Adds the record of {@code stored} to {@code page}, and returns it, if it has one. */
+  private static @Nullable SealRecord addRecord(WriteAheadLog.Entry stored, InputPageBuilder page) {
+    SealLogEntry entry = stored.decode(SealLogEntry.class);
+    SealRecord sealed = entry.findArchivedRecord();
+    if (sealed != null) {
+      page.addRecord(entry.groupId(), sealed);
+    }
+    return sealed;
   }
 
   private void indexRecord(SealRecord sealed, int offset) {

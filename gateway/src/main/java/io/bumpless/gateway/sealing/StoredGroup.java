@@ -1,7 +1,6 @@
 package io.bumpless.gateway.sealing;
 
-import io.bumpless.protocol.Ballot;
-import io.bumpless.protocol.GroupMessage.Proposal;
+import io.bumpless.protocol.GroupMessage.Estimate;
 import io.bumpless.protocol.SealRecord;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredGroup {
 
-  /** A proposal and its position and size in the log. */
-  record Logged(Proposal proposal, long position, int sizeBytes) {}
+  /** An estimate, and the position of its record in the log. */
+  record Logged(Estimate estimate, long position) {}
 
   final int groupId;
   final NavigableMap<Long, Logged> undecided = new TreeMap<>();
@@ -24,7 +23,6 @@ final class StoredGroup {
 
   final LastInputTicks lastInputTicks = new LastInputTicks();
 
-  Ballot promise = Ballot.NONE;
   SealLogEntry.@Nullable Base base;
 
   StoredGroup(int groupId) {
@@ -33,27 +31,49 @@ final class StoredGroup {
 
   void applyEntry(SealLogEntry entry, long position) {
     switch (entry) {
-      case SealLogEntry.Promised promised -> promise = promise.max(promised.ballot());
+      case SealLogEntry.Promised _ -> {}
       case SealLogEntry.Base newBase -> {
         base = newBase;
         decided.removeRecords(0, newBase.firstTick());
         undecided.headMap(newBase.firstTick()).clear();
       }
-      case SealLogEntry.Proposed proposed -> {
-        SealRecord sealed = proposed.proposal().sealRecord();
-        undecided.put(
-            sealed.tick(),
-            new Logged(proposed.proposal(), position, RecordIndex.estimateBytes(sealed)));
+      case SealLogEntry.Estimated estimated -> addEstimate(estimated.estimate(), position);
+      case SealLogEntry.Proposed copy -> addEstimate(copy.proposal().toEstimate(), position);
+      case SealLogEntry.Advanced advanced -> {
+        SealRecord sealed = findRecord(advanced.tick(), advanced.position());
+        if (sealed != null) {
+          addEstimate(
+              new Estimate(advanced.round(), advanced.isVote(), sealed), advanced.position());
+        }
       }
       case SealLogEntry.Chosen chosen -> {
-        Logged logged = undecided.get(chosen.tick());
-        if (logged != null && logged.position() == chosen.position()) {
+        SealRecord sealed = findRecord(chosen.tick(), chosen.position());
+        if (sealed != null) {
           undecided.remove(chosen.tick());
-          SealRecord sealed = logged.proposal().sealRecord();
+
           lastInputTicks.addRecord(sealed);
-          decided.addRecord(sealed, logged.position(), logged.sizeBytes());
+          decided.addRecord(sealed, chosen.position(), RecordIndex.estimateBytes(sealed));
         }
       }
     }
+  }
+
+  /** Returns the end of the undecided records that follow {@code tick} without a gap. */
+  long findLoggedEndTick(long tick) {
+    long endTick = tick;
+    for (Logged next; (next = undecided.get(endTick)) != null; ) {
+      endTick = next.estimate().sealRecord().getEndTick();
+    }
+    return endTick;
+  }
+
+  private void addEstimate(Estimate estimate, long position) {
+    undecided.put(estimate.getTick(), new Logged(estimate, position));
+  }
+
+  /** Returns the undecided record of {@code tick}, if it is the one at {@code position}. */
+  private @Nullable SealRecord findRecord(long tick, long position) {
+    Logged logged = undecided.get(tick);
+    return logged != null && logged.position() == position ? logged.estimate().sealRecord() : null;
   }
 }

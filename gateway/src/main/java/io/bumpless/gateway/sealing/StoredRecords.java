@@ -25,7 +25,7 @@ final class StoredRecords {
 
   private final NavigableMap<Long, Chunk> chunksByFirstTick = new TreeMap<>();
 
-  /** Only for the ranges and the steps of activations. */
+  /** Only for the ranges and the records with entries. */
   private final NavigableMap<Long, SealRecord> headersByTick = new TreeMap<>();
 
   /** Replaces the records that start within {@code sealed}. */
@@ -36,18 +36,8 @@ final class StoredRecords {
     Chunk chunk = chunksByFirstTick.computeIfAbsent(tick - index, _ -> new Chunk());
     chunk.positions[index] = position;
     chunk.sizesBytes[index] = sizeBytes;
-    if (sealed.extraTickCount() > 0 || sealed.outcome() != null || sealed.attempt() != null) {
-      int[] none = {};
-      headersByTick.put(
-          tick,
-          new SealRecord(
-              tick,
-              none,
-              none,
-              new byte[0],
-              sealed.outcome(),
-              sealed.attempt(),
-              sealed.extraTickCount()));
+    if (sealed.extraTickCount() > 0 || sealed.hasEntries()) {
+      headersByTick.put(tick, SealRecords.removeInputs(sealed));
     }
   }
 

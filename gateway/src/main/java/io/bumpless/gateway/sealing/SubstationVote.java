@@ -1,7 +1,6 @@
 package io.bumpless.gateway.sealing;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import io.bumpless.protocol.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,47 +14,48 @@ final class SubstationVote {
   private record Report(List<Integer> streamIds, long expiryNs) {}
 
   private final Members members;
-  private final List<Report> reportsByMember;
-  private boolean hasReportedStreams;
+
+  /** Only the reports that name a substation. */
+  private final Map<String, Report> reportsByGateway = new HashMap<>();
 
   SubstationVote(Members members) {
     this.members = members;
-    reportsByMember =
-        new ArrayList<>(
-            Collections.nCopies(members.getCount(), new Report(List.of(), Long.MIN_VALUE)));
   }
 
   List<Integer> getLocalStreamIds() {
-    return reportsByMember.get(members.getOwnIndex()).streamIds();
+    Report report = reportsByGateway.get(members.getOwnName());
+    return report == null ? List.of() : report.streamIds();
   }
 
   void setLocalStreamIds(List<Integer> streamIds) {
-    setReport(members.getOwnIndex(), new Report(streamIds, Long.MAX_VALUE));
+    setReport(members.getOwnName(), streamIds, Long.MAX_VALUE);
   }
 
-  void addReport(int memberIndex, List<Integer> streamIds, long nowNs) {
-    setReport(memberIndex, new Report(streamIds, nowNs + BacklogLimit.REPORT_TIMEOUT_NS));
+  void addReport(String gateway, List<Integer> streamIds, long nowNs) {
+    setReport(gateway, streamIds, nowNs + BacklogLimit.REPORT_TIMEOUT_NS);
   }
 
   Set<Integer> findMajorityStreamIds(long nowNs) {
-    if (!hasReportedStreams) {
+    if (reportsByGateway.isEmpty()) {
       return Set.of();
     }
-    Map<Integer, Integer> memberMasks = new HashMap<>();
-    for (int index = 0; index < reportsByMember.size(); index++) {
-      Report report = reportsByMember.get(index);
-      if (report.expiryNs() > nowNs) {
-        for (Integer streamId : report.streamIds()) {
-          memberMasks.merge(streamId, 1 << index, (first, second) -> first | second);
-        }
+    Membership membership = members.getCurrent();
+    Map<Integer, Integer> reportCounts = new HashMap<>();
+    for (String gateway : membership.gateways()) {
+      Report report = reportsByGateway.get(gateway);
+      if (report != null && report.expiryNs() > nowNs) {
+        report.streamIds().forEach(streamId -> reportCounts.merge(streamId, 1, Integer::sum));
       }
     }
-    memberMasks.values().removeIf(memberMask -> !members.isMajority(memberMask));
-    return memberMasks.keySet();
+    reportCounts.values().removeIf(count -> !membership.isMajority(count));
+    return reportCounts.keySet();
   }
 
-  private void setReport(int memberIndex, Report report) {
-    reportsByMember.set(memberIndex, report);
-    hasReportedStreams = reportsByMember.stream().anyMatch(each -> !each.streamIds().isEmpty());
+  private void setReport(String gateway, List<Integer> streamIds, long expiryNs) {
+    if (streamIds.isEmpty()) {
+      reportsByGateway.remove(gateway);
+    } else {
+      reportsByGateway.put(gateway, new Report(streamIds, expiryNs));
+    }
   }
 }

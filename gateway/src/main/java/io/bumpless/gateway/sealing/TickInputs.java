@@ -2,25 +2,35 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.SealRecord;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.agrona.collections.IntHashSet;
-import org.jspecify.annotations.Nullable;
 
 /** The inputs that a gateway has received for one undecided tick. The first copy of each counts. */
 final class TickInputs {
-  private final IntHashSet absentStreamIds = new IntHashSet(4);
+  /** The payloads of one tick of one group. Inputs beyond this are refused. */
+  private static final int MAX_BYTES = 4 << 20;
+
+  /** The extent of a stream that is known to have no input. */
+  private static final long ABSENT = -1;
+
+  /** Ascending. */
   private int[] streamIds = new int[4];
+
+  private long[] senders = new long[4];
+
+  /** The offset of each payload in the upper half, and its length in the lower. */
   private long[] extents = new long[4];
+
   private byte[] payloads = new byte[64];
   private int count;
+  private int presentCount;
   private int sizeBytes;
 
   boolean isEmpty() {
-    return count == 0;
+    return presentCount == 0;
   }
 
   int getSizeBytes() {
@@ -29,36 +39,42 @@ final class TickInputs {
 
   /** Returns true if a stream's input, or the news that it has none, has arrived. */
   boolean isResolved(int streamId) {
-    return Arrays.binarySearch(streamIds, 0, count, streamId) >= 0
-        || absentStreamIds.contains(streamId);
+    return Arrays.binarySearch(streamIds, 0, count, streamId) >= 0;
   }
 
-  void addInput(int streamId, Value value) {
-    if (value.kind() != ValueKind.PRESENT) {
-      absentStreamIds.add(streamId);
+  /**
+   * Returns true if each stream of {@code configuration} is resolved by its sender, and no other
+   * has an input. A sender has one input per tick, so only one record of a tick can be complete.
+   */
+  boolean isComplete(GroupConfiguration configuration) {
+    int matchCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (matchCount < configuration.streamIds().length
+          && streamIds[index] == configuration.streamIds()[matchCount]
+          && senders[index] == configuration.senders()[matchCount]) {
+        matchCount++;
+      } else if (extents[index] != ABSENT) {
+        return false;
+      }
+    }
+    return matchCount == configuration.streamIds().length;
+  }
+
+  void addInput(int streamId, long sender, Value value) {
+    boolean isPresent = value.kind() == ValueKind.PRESENT;
+    if (isPresent && sizeBytes + value.length() > MAX_BYTES) {
       return;
     }
     boolean isLast = count == 0 || streamIds[count - 1] < streamId;
-    int index = isLast ? count : -Arrays.binarySearch(streamIds, 0, count, streamId) - 1;
+    int index = isLast ? -count - 1 : Arrays.binarySearch(streamIds, 0, count, streamId);
     if (index < 0) {
+      index = -index - 1;
+      insertStream(index, streamId);
+    } else if (!isPresent || extents[index] != ABSENT) {
       return;
     }
-    if (count == streamIds.length) {
-      streamIds = Arrays.copyOf(streamIds, count * 2);
-      extents = Arrays.copyOf(extents, count * 2);
-    }
-    if (sizeBytes + value.length() > payloads.length) {
-      payloads = Arrays.copyOf(payloads, payloads.length * 2 + value.length());
-    }
-    if (!isLast) {
-      System.arraycopy(streamIds, index, streamIds, index + 1, count - index);
-      System.arraycopy(extents, index, extents, index + 1, count - index);
-    }
-    System.arraycopy(value.array(), value.offset(), payloads, sizeBytes, value.length());
-    streamIds[index] = streamId;
-    extents[index] = ((long) sizeBytes << 32) | value.length();
-    sizeBytes += value.length();
-    count++;
+    senders[index] = sender;
+    extents[index] = isPresent ? appendPayload(value) : ABSENT;
   }
 
   /** Returns the present inputs that are not of {@code excludedStreamIds}, and changes nothing. */
@@ -72,33 +88,61 @@ final class TickInputs {
     TickInputs remaining = new TickInputs();
     Value value = new Value();
     for (int index = 0; index < count; index++) {
-      if (isRetained.test(streamIds[index])) {
+      if (extents[index] != ABSENT && isRetained.test(streamIds[index])) {
         value.wrap(
             ValueKind.PRESENT, payloads, (int) (extents[index] >>> 32), (int) extents[index]);
-        remaining.addInput(streamIds[index], value);
+        remaining.addInput(streamIds[index], senders[index], value);
       }
     }
     return remaining;
   }
 
-  SealRecord createRecord(
-      long tick, ActivationAttempt.@Nullable Outcome outcome, @Nullable ActivationAttempt attempt) {
+  SealRecord createRecord(long tick) {
+    int[] presentStreamIds = new int[presentCount];
+    int[] endOffsets = new int[presentCount];
     byte[] sorted = new byte[sizeBytes];
-    int[] endOffsets = new int[count];
     int offset = 0;
-    for (int index = 0; index < count; index++) {
-      int length = (int) extents[index];
-      System.arraycopy(payloads, (int) (extents[index] >>> 32), sorted, offset, length);
-      offset += length;
-      endOffsets[index] = offset;
+    for (int index = 0, presentIndex = 0; index < count; index++) {
+      if (extents[index] != ABSENT) {
+        int length = (int) extents[index];
+        System.arraycopy(payloads, (int) (extents[index] >>> 32), sorted, offset, length);
+        offset += length;
+        presentStreamIds[presentIndex] = streamIds[index];
+        endOffsets[presentIndex++] = offset;
+      }
     }
-    return new SealRecord(
-        tick, Arrays.copyOf(streamIds, count), endOffsets, sorted, outcome, attempt, 0);
+    return new SealRecord(tick, presentStreamIds, endOffsets, sorted, null, null, 0, null);
   }
 
   void clear() {
-    absentStreamIds.clear();
     count = 0;
+    presentCount = 0;
     sizeBytes = 0;
+  }
+
+  private void insertStream(int index, int streamId) {
+    if (count == streamIds.length) {
+      streamIds = Arrays.copyOf(streamIds, count * 2);
+      senders = Arrays.copyOf(senders, count * 2);
+      extents = Arrays.copyOf(extents, count * 2);
+    }
+    if (index < count) {
+      System.arraycopy(streamIds, index, streamIds, index + 1, count - index);
+      System.arraycopy(senders, index, senders, index + 1, count - index);
+      System.arraycopy(extents, index, extents, index + 1, count - index);
+    }
+    streamIds[index] = streamId;
+    count++;
+  }
+
+  private long appendPayload(Value value) {
+    if (sizeBytes + value.length() > payloads.length) {
+      payloads = Arrays.copyOf(payloads, payloads.length * 2 + value.length());
+    }
+    System.arraycopy(value.array(), value.offset(), payloads, sizeBytes, value.length());
+    long extent = ((long) sizeBytes << 32) | value.length();
+    sizeBytes += value.length();
+    presentCount++;
+    return extent;
   }
 }

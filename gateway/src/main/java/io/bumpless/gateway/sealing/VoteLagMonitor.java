@@ -1,8 +1,10 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.Membership;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /**
  * Finds the members whose votes keep arriving late or never. The other two mask such a member's
@@ -23,15 +25,30 @@ final class VoteLagMonitor {
     long lagStartNs = Long.MAX_VALUE;
   }
 
-  private final List<Voter> voters;
+  private final Members members;
+  private final Map<String, Voter> votersByGateway = new HashMap<>();
+  private long membershipVersion;
+  private long decidedEndTick;
 
-  VoteLagMonitor(int memberCount) {
-    voters = Stream.generate(Voter::new).limit(memberCount).toList();
+  VoteLagMonitor(Members members) {
+    this.members = members;
   }
 
   void recordDecisions(long endTick, long nowNs) {
-    for (int index = 0; index < voters.size(); index++) {
-      Voter voter = voters.get(index);
+    if (endTick == decidedEndTick) {
+      return;
+    }
+    decidedEndTick = endTick;
+    Membership membership = members.getCurrent();
+    // Only members receive votes.
+    boolean isMember = membership.gateways().contains(members.getOwnName());
+    if (membership.version() != membershipVersion || !isMember) {
+      membershipVersion = membership.version();
+      votersByGateway.clear();
+      return;
+    }
+    for (String gateway : membership.gateways()) {
+      Voter voter = getVoter(gateway);
       if (voter.votedEndTick >= voter.awaitedEndTick && endTick > voter.awaitedEndTick) {
         voter.awaitedEndTick = endTick;
         voter.decisionNs = nowNs;
@@ -41,17 +58,23 @@ final class VoteLagMonitor {
     }
   }
 
-  void recordVote(int memberIndex, long endTick, long nowNs, Timing timing) {
-    Voter voter = voters.get(memberIndex);
+  void recordVote(String gateway, long endTick, long nowNs, Timing timing) {
+    Voter voter = getVoter(gateway);
     voter.votedEndTick = Math.max(voter.votedEndTick, endTick);
     if (endTick >= voter.awaitedEndTick && nowNs - voter.decisionNs <= getMaxLagNs(timing)) {
       voter.lagStartNs = Long.MAX_VALUE;
     }
   }
 
-  boolean isLagging(int memberIndex, long nowNs, Timing timing) {
-    return voters.get(memberIndex).lagStartNs
-        < nowNs - Math.max(MIN_LAG_DURATION_NS, getMaxLagNs(timing));
+  List<String> listLaggingMembers(long nowNs, Timing timing) {
+    long limitNs = nowNs - Math.max(MIN_LAG_DURATION_NS, getMaxLagNs(timing));
+    return members.getCurrent().gateways().stream()
+        .filter(gateway -> getVoter(gateway).lagStartNs < limitNs)
+        .toList();
+  }
+
+  private Voter getVoter(String gateway) {
+    return votersByGateway.computeIfAbsent(gateway, _ -> new Voter());
   }
 
   private static long getMaxLagNs(Timing timing) {

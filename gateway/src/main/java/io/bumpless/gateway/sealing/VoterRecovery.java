@@ -1,34 +1,54 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.GroupMessage;
-import java.util.Arrays;
+import io.bumpless.protocol.GroupMessage.Estimate;
+import io.bumpless.protocol.Membership;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
- * Keeps a restarted member from voting until it knows everything that it may have voted for. An old
- * disk cannot be detected locally, so every start takes this path: the member adopts the promises,
- * proposals and decisions of enough peers to intersect each quorum that it was ever in.
+ * Keeps a gateway from voting until it knows everything that an earlier process may have voted for.
+ * An old disk cannot be detected locally, so every start takes this path, and so does a gateway
+ * that joins a group. It needs the answers of enough members to intersect every majority, and the
+ * decisions that they report.
+ *
+ * <p>That holds for each set of members, except those that were decided after the answers. No
+ * earlier process can have known of these.
  */
 final class VoterRecovery {
   private final Members members;
-  private final Acceptor acceptor;
+  private final Consensus consensus;
   private final DecidedLog decided;
+  private final GroupTimeline timeline;
   private final SealingContext context;
-  private final long[] requiredEndTicks;
-  private int answeredMask;
-  private long recoveredEndTick;
-  private boolean isSyncing;
-  private boolean isVoter;
+  private final Map<String, GroupMessage.VoterState> answersByGateway = new HashMap<>();
 
-  VoterRecovery(Members members, Acceptor acceptor, DecidedLog decided, SealingContext context) {
+  /** No earlier process has learned a decision from this tick on, among the recovered members. */
+  private long recoveredEndTick;
+
+  /** The newest version of the members whose recovery is fsynced. */
+  private long durableVersion = -1;
+
+  VoterRecovery(
+      Members members,
+      Consensus consensus,
+      DecidedLog decided,
+      GroupTimeline timeline,
+      SealingContext context) {
     this.members = members;
-    this.acceptor = acceptor;
+    this.consensus = consensus;
     this.decided = decided;
+    this.timeline = timeline;
     this.context = context;
-    this.requiredEndTicks = new long[members.getCount()];
   }
 
-  boolean isVoter() {
-    return isVoter;
+  /** Returns true if this gateway may vote in the oldest undecided tick, or could as a member. */
+  boolean isRecovered() {
+    return durableVersion >= members.getCurrent().version();
   }
 
   /**
@@ -36,64 +56,128 @@ final class VoterRecovery {
    * they are known.
    */
   long getRecoveredEndTick() {
-    return isSyncing ? recoveredEndTick : acceptor.getEndTick();
+    return consensus.getRecoveredVersion() >= 0 ? recoveredEndTick : findEndTick(List.of());
   }
 
   void requestStates() {
-    if (!isSyncing && !members.intersectsEveryQuorum(answeredMask)) {
-      members.sendToPeers(new GroupMessage.Recover());
+    if (consensus.getRecoveredVersion() < getNewestVersion()
+        && !(hasEnoughAnswers(members.getCurrent())
+            && hasEnoughAnswers(decided.getConfigurations().getNewest().membership()))) {
+      members.sendToHosts(new GroupMessage.Recover(context.links().getIncarnation()));
     }
   }
 
   /**
    * Answers a peer, also while this member recovers itself, so that a total outage ends unattended.
    */
-  void handleRecover(int memberIndex) {
-    members.send(
-        memberIndex,
-        new GroupMessage.AcceptorState(
-            acceptor.getPromise(), decided.getEndTick(), acceptor.getProposals()));
+  void handleRecover(String gateway, GroupMessage.Recover request) {
+    var state =
+        new GroupMessage.VoterState(
+            request.incarnation(), decided.getEndTick(), consensus.listOwnEstimates());
+    context.sealLog().runWhenDurable(() -> members.send(gateway, state));
   }
 
-  void handleState(int memberIndex, GroupMessage.AcceptorState state) {
-    if (isSyncing) {
+  void handleState(String gateway, GroupMessage.VoterState state) {
+    if (state.incarnation() == context.links().getIncarnation()
+        && consensus.getRecoveredVersion() < getNewestVersion()) {
+      answersByGateway.putIfAbsent(gateway, state);
+    }
+  }
+
+  /**
+   * Asks a restarted gateway again. Its answer may be from an old disk, and a decision that it
+   * reported may now be known to nobody, so that waiting to fetch it would block the group for
+   * good.
+   */
+  void discardState(String gateway) {
+    answersByGateway.remove(gateway);
+  }
+
+  /** Lets this gateway vote among each further set of members for which it has recovered. */
+  void finishIfComplete() {
+    if (consensus.getRecoveredVersion() >= getNewestVersion()) {
       return;
     }
-    if (state.promise().isHigherThan(acceptor.getPromise())) {
-      context.counters().increment(SealingCounters.Event.PROMISE_RECOVERED);
+    GroupConfigurations configurations = decided.getConfigurations();
+    boolean followsRecovered = false;
+    for (GroupConfiguration configuration : configurations.listFrom(decided.getEndTick())) {
+      Membership membership = configuration.membership();
+      if (membership.version() > consensus.getRecoveredVersion()) {
+        long entryTick = configuration.firstTick() - configurations.getWindowTicks();
+        if (followsRecovered && entryTick >= recoveredEndTick) {
+          finishRecovery(membership, List.of());
+        } else if (hasEnoughAnswers(membership) && hasReportedDecisions()) {
+          List<Estimate> answers = listAnsweredEstimates(membership);
+          recoveredEndTick = Math.max(recoveredEndTick, findEndTick(answers));
+          finishRecovery(membership, answers);
+        } else {
+          return;
+        }
+      }
+      followsRecovered = true;
     }
-    answeredMask |= 1 << memberIndex;
-    requiredEndTicks[memberIndex] = state.decidedEndTick();
-    acceptor.raisePromise(state.promise());
-    state.proposals().forEach(acceptor::adoptProposal);
+    answersByGateway.clear();
+  }
+
+  private void finishRecovery(Membership membership, List<Estimate> answers) {
+    consensus.recoverVotes(membership.version(), answers);
+    context
+        .sealLog()
+        .runWhenDurable(
+            () -> {
+              durableVersion = membership.version();
+              context.onStatusChange().run();
+            });
   }
 
   /**
-   * Asks a restarted member again. Decisions are not fsynced, so one that its previous incarnation
-   * reported may now be known to no member, and waiting to fetch it would block the group for good.
+   * Returns true if the answers intersect every majority that an earlier process may have been in.
    */
-  void discardState(int memberIndex) {
-    answeredMask &= ~(1 << memberIndex);
-    requiredEndTicks[memberIndex] = 0;
+  private boolean hasEnoughAnswers(Membership membership) {
+    GatewayAssignment.GroupPlan plan = timeline.getPlan();
+    // After a change of members, this very process may have hosted the group before.
+    boolean isOriginal = membership.version() == 0 && plan.targetMembership().version() == 0;
+    if (isOriginal && plan.founderIncarnations().contains(context.links().getIncarnation())) {
+      return true;
+    }
+    int peerCount = 0;
+    int answerCount = 0;
+    for (String gateway : membership.gateways()) {
+      if (!gateway.equals(members.getOwnName())) {
+        boolean hasNoVote =
+            isOriginal && context.links().isGroupNewerThanLink(gateway, plan.groupId());
+        peerCount++;
+        answerCount += hasNoVote || answersByGateway.containsKey(gateway) ? 1 : 0;
+      }
+    }
+    return answerCount == peerCount || membership.isMajority(answerCount);
   }
 
-  /**
-   * Becomes a voter once the adopted state is complete and fsynced, and then runs {@code onVoter}.
-   */
-  void finishIfComplete(Runnable onVoter) {
-    if (!isSyncing
-        && members.intersectsEveryQuorum(answeredMask)
-        && decided.getEndTick() >= Arrays.stream(requiredEndTicks).max().orElseThrow()) {
-      isSyncing = true;
-      recoveredEndTick = acceptor.getEndTick();
-      context
-          .sealLog()
-          .runWhenDurable(
-              () -> {
-                isVoter = true;
-                context.onStatusChange().run();
-                onVoter.run();
-              });
+  private boolean hasReportedDecisions() {
+    return answersByGateway.values().stream()
+        .allMatch(answer -> answer.decidedEndTick() <= decided.getEndTick());
+  }
+
+  private List<Estimate> listAnsweredEstimates(Membership membership) {
+    List<Estimate> estimates = new ArrayList<>();
+    for (String gateway : membership.gateways()) {
+      GroupMessage.VoterState answer = answersByGateway.get(gateway);
+      estimates.addAll(answer == null ? List.of() : answer.estimates());
     }
+    return estimates;
+  }
+
+  private long findEndTick(List<Estimate> answers) {
+    long endTick = decided.getEndTick();
+    for (List<Estimate> estimates : List.of(answers, consensus.listOwnEstimates())) {
+      for (Estimate estimate : estimates) {
+        endTick = Math.max(endTick, estimate.sealRecord().getEndTick());
+      }
+    }
+    return endTick;
+  }
+
+  private long getNewestVersion() {
+    return decided.getConfigurations().getNewest().membership().version();
   }
 }

@@ -31,7 +31,11 @@ final class ScriptedSealer implements Sealer, InputHistory {
   BiConsumer<Integer, Runnable> pageReader = (_, completion) -> completion.run();
 
   @Override
-  public void submitInput(int groupId, String substation, long tick, Value payload) {
+  public void recordHeartbeat(int groupId, String substation) {}
+
+  @Override
+  public void submitInput(
+      int groupId, String substation, long sessionId, long tick, Value payload) {
     if (tick >= endTick) {
       payloadsByCycle.putIfAbsent(substation + "@" + tick, payload.copyPayload());
     }

@@ -39,7 +39,8 @@ class ActivationTest {
         replayRecords(
             createAttempt(100, EPOCH),
             SealRecord.createEmpty(101, 120),
-            new TickInputs().createRecord(120, new ActivationAttempt.Outcome(EPOCH, true), null));
+            SealRecord.createEmpty(120, 121)
+                .withEntries(new ActivationAttempt.Outcome(EPOCH, true), null, null));
 
     assertThat(state.newest()).isEqualTo(EPOCH);
   }
@@ -79,8 +80,8 @@ class ActivationTest {
   }
 
   private static SealRecord createAttempt(long tick, Epoch epoch) {
-    return new TickInputs()
-        .createRecord(tick, null, new ActivationAttempt(epoch, 0, new int[] {0}));
+    return SealRecord.createEmpty(tick, tick + 1)
+        .withEntries(null, new ActivationAttempt(epoch, 0, new int[] {0}), null);
   }
 
   private static ActivationState replayRecords(SealRecord... records) {

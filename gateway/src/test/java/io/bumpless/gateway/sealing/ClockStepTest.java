@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The wall clocks of a majority of gateways step, while a silent substation makes ticks expire. */
 class ClockStepTest {
   private static final int SENT_MASK = InputFeed.ALL_PRESENT_MASK - 1;
-  private static final long MAX_LATENCY_US = ScriptedManager.TIMING.inputWaitUs() + 32_000;
+  private static final long MAX_LATENCY_US = ScriptedManager.TIMING.inputWaitUs() + 8_000;
 
   private final SealingCluster cluster = new SealingCluster(1, 3, 2);
   private final List<SimulatedNode> majority = cluster.gateways.subList(0, 2);

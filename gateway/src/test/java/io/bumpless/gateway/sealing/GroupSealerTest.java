@@ -17,6 +17,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,10 +39,11 @@ class GroupSealerTest {
     cluster.manager.addGroup();
     cluster.runForMs(1010);
     long commitTick = cluster.getTick();
+    long noGoCount = cluster.getCount(Event.NO_GO);
 
     cluster.applyEpoch();
 
-    assertThat(cluster.getCount(Event.NO_GO)).isZero();
+    assertThat(cluster.getCount(Event.NO_GO)).isEqualTo(noGoCount);
     assertThat(cluster.manager.getAppliedEpoch().activationTick())
         .isBetween(commitTick + 5, commitTick + 6);
   }
@@ -60,9 +64,27 @@ class GroupSealerTest {
   }
 
   @Test
-  void stalledGroupReportsOnlyIncompleteTicks() {
-    assertThat(countReportsWhileStalled(InputFeed.ALL_PRESENT_MASK)).isZero();
-    assertThat(countReportsWhileStalled(1)).isPositive();
+  void stalledGroupSendsEachEstimateOnlyAFewTimes() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    Map<Long, Integer> countsByTick = new TreeMap<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) -> {
+              List<GroupMessage.Estimate> estimates =
+                  listMessages(message, GroupMessage.Estimate.class);
+              if (sender.equals("gateway-0") && receiver.equals("gateway-1")) {
+                estimates.forEach(
+                    estimate -> countsByTick.merge(estimate.getTick(), 1, Integer::sum));
+              }
+              return estimates.isEmpty();
+            });
+
+    cluster.runForMs(3000);
+
+    assertThat(countsByTick).hasSize(ScriptedManager.TIMING.rateHz());
+    assertThat(countsByTick.values()).allMatch(count -> count >= 2 && count <= 10);
   }
 
   @Test
@@ -81,12 +103,11 @@ class GroupSealerTest {
   }
 
   @Test
-  void memberWithAnEmptyDiskAdoptsUndecidedProposals() {
+  void memberWithAnEmptyDiskAdoptsUndecidedEstimates() {
     SealingCluster cluster = new SealingCluster(1, 3, 1);
-    dropBatchesWith(cluster, GroupMessage.Accepted.class);
+    long tick = cluster.getTick() + 1;
+    removeEstimates(cluster, _ -> true);
     cluster.runForMs(100);
-    dropBatchesWith(cluster, GroupMessage.Accept.class);
-    dropBatchesWith(cluster, GroupMessage.Promise.class);
     SimulatedNode wiped = cluster.gateways.get(1);
     wiped.crash();
     cluster.runForMs(10);
@@ -95,19 +116,14 @@ class GroupSealerTest {
     cluster.runForMs(1000);
     assertThat(cluster.isVoter(wiped)).isTrue();
 
-    List<GroupMessage.AcceptorState> states = new ArrayList<>();
+    List<GroupMessage.VoterState> states = new ArrayList<>();
     cluster
         .simulation
         .getNetwork()
         .addFilter(
             (sender, _, message) -> {
-              if (sender.equals(wiped.getName())
-                  && message instanceof GatewayPeerMessage.Batch batch) {
-                for (var addressed : batch.messages()) {
-                  if (addressed.message() instanceof GroupMessage.AcceptorState state) {
-                    states.add(state);
-                  }
-                }
+              if (sender.equals(wiped.getName())) {
+                states.addAll(listMessages(message, GroupMessage.VoterState.class));
               }
               return true;
             });
@@ -115,23 +131,19 @@ class GroupSealerTest {
     cluster.gateways.get(2).start();
     cluster.runForMs(1000);
 
-    assertThat(states.getFirst().proposals()).isNotEmpty();
+    assertThat(states.getFirst().estimates())
+        .anyMatch(
+            estimate -> estimate.getTick() == tick && estimate.sealRecord().streamIds().length > 0);
   }
 
   @Test
   void recoversWhenTheOnlyLearnerOfADecisionRestarts() {
     SealingCluster cluster = new SealingCluster(1, 3, 1);
     SimulatedNode learner = cluster.gateways.getFirst();
-    cluster.runForMs(20);
+    // By then the senders are known, and the first round decides.
+    cluster.runForMs(3020);
     long tick = cluster.getTick() + 1;
-    Runnable healVotes =
-        cluster
-            .simulation
-            .getNetwork()
-            .addFilter(
-                (_, receiver, message) ->
-                    receiver.equals(learner.getName())
-                        || !hasMessage(message, GroupMessage.Accepted.class));
+    Runnable healVotes = removeEstimates(cluster, receiver -> !receiver.equals(learner.getName()));
     Runnable healFetches = dropBatchesWith(cluster, GroupMessage.Decided.class);
     assertThat(
             cluster.simulation.runUntil(
@@ -233,7 +245,7 @@ class GroupSealerTest {
       SealingCluster cluster = new SealingCluster(seed, 3, 1);
       cluster.gateways.get(seed % 3).setClockOffsetUs(seed < 3 ? 0 : -3_000_000);
       cluster.feed.setOmissionProbability(0.1);
-      Runnable heal = dropBatchesWith(cluster, GroupMessage.Accept.class);
+      Runnable heal = removeEstimates(cluster, _ -> true);
       cluster.runForMs(stallMs);
       long commitTick = cluster.getTick();
       cluster.manager.commitEpoch();
@@ -244,15 +256,15 @@ class GroupSealerTest {
   }
 
   @Test
-  void takesOverFromASilentProposerDuringTheInputWait() {
+  void crashDuringTheInputWaitDelaysNoTick() {
     for (int index = 0; index < 3; index++) {
       SealingCluster cluster = new SealingCluster(1, 3, 3);
       cluster.runForMs(1020);
       cluster.feed.setSentMask(1);
       long firstTick = cluster.getTick() + 1;
-      long takeoverCount = cluster.getCount(Event.BALLOT_TAKEOVER);
+
       cluster.runForMs(1000);
-      assertThat(cluster.getCount(Event.BALLOT_TAKEOVER)).isEqualTo(takeoverCount);
+
       long startUs = ScriptedManager.TIMING.getStartUs(cluster.getTick() + 1);
       cluster.runForMs((startUs - cluster.simulation.getUnixUs()) / 1000);
       cluster.gateways.get(index).crash();
@@ -341,26 +353,33 @@ class GroupSealerTest {
     return cluster.simulation.getNetwork().addFilter((_, _, message) -> !hasMessage(message, type));
   }
 
-  private static boolean hasMessage(Message message, Class<?> type) {
-    return message instanceof GatewayPeerMessage.Batch batch
-        && batch.messages().stream().anyMatch(addressed -> type.isInstance(addressed.message()));
-  }
-
-  private static int countReportsWhileStalled(int sentMask) {
-    SealingCluster cluster = new SealingCluster(1, 3, 1);
-    cluster.feed.setSentMask(sentMask);
-    cluster.runForMs(500);
-    dropBatchesWith(cluster, GroupMessage.Accepted.class);
-    int[] reportCount = {0};
-    cluster
+  /** Loses the estimates to the selected receivers, but not the heartbeats in the same batches. */
+  private static Runnable removeEstimates(SealingCluster cluster, Predicate<String> isAffected) {
+    return cluster
         .simulation
         .getNetwork()
         .addFilter(
-            (_, _, message) -> {
-              reportCount[0] += hasMessage(message, GroupMessage.InputsExpired.class) ? 1 : 0;
+            (_, receiver, message) -> {
+              if (isAffected.test(receiver) && hasMessage(message, GroupMessage.Estimate.class)) {
+                ((GatewayPeerMessage.Batch) message)
+                    .messages()
+                    .removeIf(addressed -> addressed.message() instanceof GroupMessage.Estimate);
+              }
               return true;
             });
-    cluster.runForMs(1000);
-    return reportCount[0];
+  }
+
+  private static boolean hasMessage(Message message, Class<?> type) {
+    return !listMessages(message, type).isEmpty();
+  }
+
+  private static <T> List<T> listMessages(Message message, Class<T> type) {
+    return message instanceof GatewayPeerMessage.Batch batch
+        ? batch.messages().stream()
+            .map(GatewayPeerMessage.Addressed::message)
+            .filter(type::isInstance)
+            .map(type::cast)
+            .toList()
+        : List.of();
   }
 }

@@ -3,7 +3,6 @@ package io.bumpless.gateway.sealing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.gateway.GatewaySettings;
-import io.bumpless.protocol.Ballot;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
@@ -125,7 +124,7 @@ class InputArchiveTest {
 
   private static SealRecord createRecord(long tick, int payload) {
     return new SealRecord(
-        tick, new int[] {5}, new int[] {1}, new byte[] {(byte) payload}, null, null, 0);
+        tick, new int[] {5}, new int[] {1}, new byte[] {(byte) payload}, null, null, 0, null);
   }
 
   private void sealTick(long tick) {
@@ -140,8 +139,8 @@ class InputArchiveTest {
 
   private long appendRecord(int groupId, long tick, int payload) {
     return log.append(
-        new SealLogEntry.Proposed(
-            groupId, new GroupMessage.Proposal(Ballot.NONE, createRecord(tick, payload))));
+        new SealLogEntry.Estimated(
+            groupId, new GroupMessage.Estimate(1, true, createRecord(tick, payload))));
   }
 
   private List<SealRecord> readRecords(long firstTick, long endTick) {

@@ -3,14 +3,14 @@ package io.bumpless.gateway.sealing;
 import io.bumpless.model.Timing;
 import org.junit.jupiter.api.Test;
 
-/** The deadline is 2,000 ticks, so a takeover and the input wait each last hundreds of ticks. */
+/** The deadline is 2,000 ticks, so the input wait lasts hundreds of ticks. */
 class LongDeadlineTest {
   private static final Timing TIMING = new Timing(200, 10_000_000, 2_000_000);
 
   private final SealingCluster cluster = new SealingCluster(1, 3, 3, Long.MAX_VALUE, TIMING);
 
   @Test
-  void takeoverRefusesNoInput() {
+  void pausedMemberRefusesNoInput() {
     cluster.runForMs(3000);
     long firstTick = cluster.getTick() + 1;
     cluster.gateways.getFirst().setPaused(true);

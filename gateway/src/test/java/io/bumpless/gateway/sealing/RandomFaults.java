@@ -48,6 +48,9 @@ final class RandomFaults {
             _ -> cluster.gateways.forEach(this::crashGateway),
             _ -> silenceSubstations(),
             _ -> interruptActivation(),
+            _ -> changeMembers(),
+            _ -> cluster.feed.setSenderCount(random.nextInt(1, 3)),
+            _ -> cluster.feed.setConnectedMask(random.nextInt(InputFeed.ALL_PRESENT_MASK + 1)),
             _ -> cluster.manager.advanceCuts());
     // Each seed has its own weights, because frequent outages hide the races between the others.
     for (Consumer<SimulatedNode> action : allActions) {
@@ -66,6 +69,7 @@ final class RandomFaults {
     }
     cluster.runForMs(maxDurationMs);
     cluster.feed.setOmissionProbability(0);
+    cluster.feed.setSenderCount(1);
   }
 
   private void crashGateway(SimulatedNode gateway) {
@@ -137,6 +141,16 @@ final class RandomFaults {
       }
       cluster.manager.commitEpoch();
     }
+  }
+
+  /** Any two or three gateways become the members, also while an earlier change is unfinished. */
+  private void changeMembers() {
+    List<String> names =
+        new ArrayList<>(cluster.gateways.stream().map(SimulatedNode::getName).toList());
+    Collections.shuffle(names, random);
+    cluster.manager.changeMembers(
+        random.nextInt(cluster.manager.getGroups().size()),
+        List.copyOf(names.subList(0, Math.min(names.size(), random.nextInt(4) == 0 ? 2 : 3))));
   }
 
   private void silenceSubstations() {

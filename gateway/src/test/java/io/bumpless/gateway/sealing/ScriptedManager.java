@@ -10,6 +10,7 @@ import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.GatewayReport.GroupStatus;
+import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -28,7 +29,21 @@ final class ScriptedManager implements Role {
 
   private static final long POLL_INTERVAL_NS = 45_000_000;
 
-  record Group(int id, List<String> gateways, long firstTick, long firstEpoch) {}
+  record Group(
+      int id,
+      List<String> gateways,
+      long firstTick,
+      long firstEpoch,
+      List<String> initialGateways,
+      Membership target) {
+    Group withMembers(List<String> newGateways, Membership newTarget) {
+      return new Group(id, newGateways, firstTick, firstEpoch, initialGateways, newTarget);
+    }
+
+    boolean isChangingMembers() {
+      return !gateways.equals(target.gateways());
+    }
+  }
 
   final Timing timing;
   final Map<Long, Timing> timingsByEpoch = new TreeMap<>();
@@ -74,7 +89,23 @@ final class ScriptedManager implements Role {
     preparedEpoch = committedEpoch + 1;
     groups.add(
         new Group(
-            groupId, members, timing.getTickAt(environment.clock().getUnixUs()), preparedEpoch));
+            groupId,
+            members,
+            timing.getTickAt(environment.clock().getUnixUs()),
+            preparedEpoch,
+            members,
+            new Membership(0, members)));
+    version++;
+  }
+
+  /** Asks a group to change to {@code members}. Its other hosts leave once they have taken over. */
+  void changeMembers(int groupIndex, List<String> members) {
+    Group group = groups.get(groupIndex);
+    List<String> hosts =
+        Stream.concat(group.gateways().stream(), members.stream()).distinct().toList();
+    groups.set(
+        groupIndex,
+        group.withMembers(hosts, new Membership(group.target().version() + 1, members)));
     version++;
   }
 
@@ -129,6 +160,7 @@ final class ScriptedManager implements Role {
       byte[] assignment = SealerRole.ASSIGNMENT_CODEC.encode(createAssignment(gateway));
       environment.transport().send(gateway, new GatewayCommand.Assign(version, assignment));
     }
+    groups.replaceAll(this::finishMemberChange);
     if (!isApplied() && groups.stream().allMatch(group -> findCommittedEpoch(group).isPresent())) {
       appliedEpoch = findCommittedEpoch(groups.getFirst()).orElseThrow();
     }
@@ -139,6 +171,20 @@ final class ScriptedManager implements Role {
     return false;
   }
 
+  private Group finishMemberChange(Group group) {
+    Membership target = group.target();
+    if (!group.isChangingMembers()
+        || getStatuses(group, target.gateways())
+                .filter(
+                    status -> status.isVoter() && status.membershipVersion() == target.version())
+                .count()
+            < target.gateways().size()) {
+      return group;
+    }
+    version++;
+    return group.withMembers(target.gateways(), target);
+  }
+
   private Optional<Epoch> findCommittedEpoch(Group group) {
     return getStatuses(group)
         .map(GroupStatus::epoch)
@@ -147,7 +193,12 @@ final class ScriptedManager implements Role {
   }
 
   private Stream<GroupStatus> getStatuses(Group group) {
-    return statuses.values().stream()
+    return getStatuses(group, group.gateways());
+  }
+
+  private Stream<GroupStatus> getStatuses(Group group, List<String> hosts) {
+    return hosts.stream()
+        .flatMap(host -> Stream.ofNullable(statuses.get(host)))
         .flatMap(status -> status.groups().stream())
         .filter(status -> status.groupId() == group.id());
   }
@@ -202,6 +253,14 @@ final class ScriptedManager implements Role {
             .toList();
     long cutTick = cutTicks.getOrDefault(group.id(), 0L);
     return new GroupPlan(
-        group.id(), "group-" + group.id(), group.gateways(), group.firstTick(), cutTick, revisions);
+        group.id(),
+        "group-" + group.id(),
+        group.gateways(),
+        group.firstTick(),
+        cutTick,
+        revisions,
+        List.of(),
+        group.initialGateways(),
+        group.target());
   }
 }

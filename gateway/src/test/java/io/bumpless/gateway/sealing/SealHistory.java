@@ -7,6 +7,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.runtime.simulation.Simulation;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,9 +18,12 @@ final class SealHistory {
   /** The first release of one tick of one group. {@code presentMask} has a bit per substation. */
   record Release(int presentMask, long latencyUs) {}
 
+  private record Input(int handle, long tick) {}
+
   private final Simulation simulation;
   private final Timing timing;
   private final Map<Integer, NavigableMap<Long, Release>> releasesByGroup = new TreeMap<>();
+  private final Map<Input, Byte> senderIndexes = new HashMap<>();
   private final NavigableMap<Long, Long> epochsByTick = new TreeMap<>();
 
   SealHistory(Simulation simulation, Timing timing) {
@@ -62,9 +66,13 @@ final class SealHistory {
       sealed.readInput(index, value);
       if (value.kind() == ValueKind.PRESENT) {
         presentMask |= 1 << index;
-        byte[] expected = InputFeed.createPayload(InputFeed.getHandle(groupId, index), tick);
-        checkInvariant(
-            Arrays.equals(value.copyPayload(), expected), "a payload is wrong", groupId, tick);
+        int handle = InputFeed.getHandle(groupId, index);
+        byte[] payload = value.copyPayload();
+        byte senderIndex =
+            senderIndexes.computeIfAbsent(
+                new Input(handle, tick), _ -> payload[payload.length - 1]);
+        byte[] expected = InputFeed.createPayload(handle, tick, senderIndex);
+        checkInvariant(Arrays.equals(payload, expected), "a payload is wrong", groupId, tick);
       }
     }
     return presentMask;

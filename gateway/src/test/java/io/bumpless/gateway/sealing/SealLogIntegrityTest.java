@@ -21,7 +21,7 @@ class SealLogIntegrityTest {
     SimulatedNode gateway = cluster.gateways.getFirst();
     gateway.crash();
     byte[] payload =
-        InputFeed.createPayload(1, cluster.history.getReleases(0).lastKey() - ageTicks);
+        InputFeed.createPayload(1, cluster.history.getReleases(0).lastKey() - ageTicks, 0);
     for (String name : gateway.getStorage().list("seal-")) {
       try (StorageFile file = gateway.getStorage().open(name, Storage.AccessPattern.RANDOM)) {
         ByteBuffer content = ByteBuffer.allocate((int) file.getSize());

@@ -50,10 +50,6 @@ final class SealerRole implements Role {
         new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
   }
 
-  Environment getEnvironment() {
-    return environment;
-  }
-
   GroupSealer getSealer() {
     return sealer;
   }
@@ -72,7 +68,11 @@ final class SealerRole implements Role {
   public void handleMessage(String sender, Message message) {
     switch (message) {
       case GatewayPeerMessage peerMessage -> sealer.handlePeerMessage(sender, peerMessage);
-      case SubstationRequest.Inputs inputs -> submitInputs(BatchBuffer.wrap(inputs.batch()));
+      case SubstationRequest.Inputs inputs -> submitInputs(inputs);
+      case SubstationRequest.Attach attach ->
+          attach
+              .bindings()
+              .forEach(binding -> sealer.recordHeartbeat(binding.groupId(), binding.substation()));
       case GatewayCommand.Assign assign ->
           assignments.receive(assign.version(), assign.assignment());
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
@@ -112,18 +112,27 @@ final class SealerRole implements Role {
     return sealer.getStatus(groupId, readEndTicks.getOrDefault(groupId, 0L) - 1, NO_CYCLES);
   }
 
-  private void submitInputs(ByteBuffer batch) {
+  private void submitInputs(SubstationRequest.Inputs inputs) {
+    ByteBuffer batch = BatchBuffer.wrap(inputs.batch());
     InputEntry entry = new InputEntry();
     while (batch.hasRemaining()) {
       entry.readFrom(batch);
       int groupId = entry.handle() / InputFeed.SUBSTATIONS_PER_GROUP;
-      sealer.submitInput(groupId, Integer.toString(entry.handle()), entry.tick(), entry.payload());
+      sealer.submitInput(
+          groupId,
+          Integer.toString(entry.handle()),
+          inputs.sessionId(),
+          entry.tick(),
+          entry.payload());
     }
   }
 
   private void applyAssignment(GatewayAssignment assignment) {
     sealer.applyAssignment(assignment);
     plans.clear();
+    readEndTicks
+        .keySet()
+        .retainAll(assignment.groups().stream().map(GatewayAssignment.GroupPlan::groupId).toList());
     for (GatewayAssignment.GroupPlan plan : assignment.groups()) {
       plans.put(plan.groupId(), plan);
       readEndTicks.merge(plan.groupId(), Math.max(plan.firstTick(), plan.cutTick() + 1), Math::max);
@@ -133,7 +142,7 @@ final class SealerRole implements Role {
 
   private void readReleasedTicks(int groupId) {
     long firstEpoch = requireNonNull(plans.get(groupId)).revisions().getFirst().epoch().number();
-    long tick = requireNonNull(readEndTicks.get(groupId));
+    long tick = Math.max(requireNonNull(readEndTicks.get(groupId)), sealer.getFirstTick(groupId));
     for (SealedTick sealed;
         tick < sealer.getReleasedEndTick(groupId)
             && (sealed = sealer.readTick(groupId, tick)) != null;

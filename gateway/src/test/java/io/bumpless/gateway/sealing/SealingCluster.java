@@ -96,6 +96,13 @@ final class SealingCluster {
     waitUntil("every member has recovered", () -> manager.isReadEverywhere(tick));
   }
 
+  /** Runs until every group has only the members that it was asked to have. */
+  void waitUntilMembersChanged() {
+    waitUntil(
+        "the members have changed",
+        () -> manager.getGroups().stream().noneMatch(ScriptedManager.Group::isChangingMembers));
+  }
+
   /** Returns true if {@code gateway} runs and votes in each of its groups. */
   boolean isVoter(SimulatedNode gateway) {
     return gateway.isRunning()

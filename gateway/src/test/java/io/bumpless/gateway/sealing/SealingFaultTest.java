@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
  * {@code firstSeed} and {@code seedCount} select other seeds.
  */
 class SealingFaultTest {
-  private static final int[] GATEWAY_COUNTS = {3, 3, 3, 3, 1, 2, 4, 9};
+  private static final int[] GATEWAY_COUNTS = {3, 3, 3, 5, 1, 2, 4, 9};
   private static final int ACTION_COUNT = 150;
 
   @Test
@@ -31,6 +31,7 @@ class SealingFaultTest {
     int gatewayCount = GATEWAY_COUNTS[Math.floorMod(seed, GATEWAY_COUNTS.length)];
     SealingCluster cluster = new SealingCluster(seed, gatewayCount, 1 + Math.floorMod(seed, 3));
     new RandomFaults(cluster).injectFaults(ACTION_COUNT);
+    cluster.waitUntilMembersChanged();
     cluster.waitUntilRecovered();
     cluster.waitUntilApplied();
     // This activation follows any ticks that a majority of fast clocks has sealed in advance.

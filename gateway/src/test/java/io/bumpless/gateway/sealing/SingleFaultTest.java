@@ -1,15 +1,10 @@
 package io.bumpless.gateway.sealing;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.bumpless.protocol.GatewayPeerMessage;
-import io.bumpless.protocol.GroupMessage;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.SimulatedNetwork.Conditions;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -23,8 +18,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SingleFaultTest {
   private static final int SEED_COUNT = 6;
 
-  /** Two staggers of 12.5 ms, and the fsyncs of both Paxos phases. */
-  private static final long MAX_TAKEOVER_US = 32_000;
+  /** The fsyncs and hops of three rounds, and the wait for a missing estimate. */
+  private static final long MAX_SEALING_US = 8_000;
 
   enum Fault {
     KILL,
@@ -40,9 +35,9 @@ class SingleFaultTest {
 
   @ParameterizedTest
   @EnumSource
-  void completeTicksAreSealedWithinTheTakeoverTime(Fault fault) {
+  void completeTicksAreSealedAtOnce(Fault fault) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      runSeed(seed, fault, InputFeed.ALL_PRESENT_MASK, MAX_TAKEOVER_US);
+      runSeed(seed, fault, InputFeed.ALL_PRESENT_MASK, MAX_SEALING_US);
     }
   }
 
@@ -54,41 +49,26 @@ class SingleFaultTest {
           seed,
           fault,
           InputFeed.ALL_PRESENT_MASK - 1,
-          ScriptedManager.TIMING.inputWaitUs() + MAX_TAKEOVER_US);
+          ScriptedManager.TIMING.inputWaitUs() + MAX_SEALING_US);
     }
   }
 
   @Test
-  void leaderDoesNotYieldToAGatewayThatCannotHearIt() {
+  void linkThatWorksInOneDirectionDelaysNoTick() {
     SealingCluster cluster = new SealingCluster(0, 3, 3);
     int sentMask = InputFeed.ALL_PRESENT_MASK - 1;
     cluster.feed.setSentMask(sentMask);
     long firstTick = cluster.getTick() + 2;
-    cluster.runForMs(
-        (ScriptedManager.TIMING.getStartUs(firstTick) - cluster.simulation.getUnixUs()) / 1000);
-    long takeoverCount = cluster.getCount(SealingCounters.Event.BALLOT_TAKEOVER);
-    List<GroupMessage> lostMessages = new ArrayList<>();
     cluster
         .simulation
         .getNetwork()
         .addFilter(
-            (sender, receiver, message) -> {
-              boolean isLost =
-                  sender.equals(cluster.gateways.get(1).getName())
-                      && receiver.equals(cluster.gateways.get(2).getName());
-              if (isLost && message instanceof GatewayPeerMessage.Batch batch) {
-                batch.messages().forEach(addressed -> lostMessages.add(addressed.message()));
-              }
-              return !isLost;
-            });
+            (sender, receiver, _) -> !sender.equals("gateway-1") || !receiver.equals("gateway-2"));
 
     cluster.runForMs(500);
 
-    assertThat(cluster.getCount(SealingCounters.Event.BALLOT_TAKEOVER))
-        .isGreaterThan(takeoverCount);
-    assertThat(lostMessages).noneMatch(GroupMessage.Promise.class::isInstance);
     cluster.assertReleasedSince(
-        firstTick, sentMask, ScriptedManager.TIMING.inputWaitUs() + MAX_TAKEOVER_US);
+        firstTick, sentMask, ScriptedManager.TIMING.inputWaitUs() + MAX_SEALING_US);
   }
 
   static void runSeed(long seed, Fault fault, int sentMask, long maxLatencyUs) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.SealRecord;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -19,7 +20,8 @@ class StoredGroupTest {
     long initialBytes = measureLiveBytes();
     for (int tick = 0; tick < recordCount; tick++) {
       addDecision(
-          new SealRecord(tick, new int[] {1}, new int[] {8}, new byte[8], null, null, 0), tick);
+          new SealRecord(tick, new int[] {1}, new int[] {8}, new byte[8], null, null, 0, null),
+          tick);
     }
 
     assertThat((measureLiveBytes() - initialBytes) / recordCount).isLessThan(40);
@@ -33,7 +35,8 @@ class StoredGroupTest {
     for (int position = 0; position < 5_000; position++) {
       long tick = random.nextLong(2_000);
       if (random.nextInt(500) == 0) {
-        group.applyEntry(new SealLogEntry.Base(0, tick, ActivationState.INITIAL), position);
+        group.applyEntry(
+            new SealLogEntry.Base(0, tick, ActivationState.INITIAL, List.of()), position);
         expected.headMap(tick).clear();
       } else {
         long endTick = tick + (random.nextInt(100) == 0 ? random.nextInt(1, 700) : 1);

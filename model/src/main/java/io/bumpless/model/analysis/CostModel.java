@@ -42,10 +42,7 @@ public final class CostModel {
   /** Agreeing on a seal record and fsyncing it, beyond the declared link delays. */
   private static final long SEALING_US = 5_000;
 
-  /**
-   * A tick with a missing input needs a report and a proposal. A follower then has its own vote and
-   * the proposer's, so it publishes the tick without a third hop.
-   */
+  /** A tick with a missing input needs two rounds. They overlap those of other ticks. */
   private static final int SEALING_HOP_COUNT = 2;
 
   /** An input group has gateways in this many zones, if that many have one. */
@@ -115,7 +112,10 @@ public final class CostModel {
 
   /** Returns the time after the start of a tick by which it is sealed. */
   public long getSealedUs(Timing timing) {
-    return timing.inputWaitUs() + SEALING_US + SEALING_HOP_COUNT * gatewayDelayUs;
+    long roundsUs = SEALING_US + SEALING_HOP_COUNT * gatewayDelayUs;
+    // A group whose rounds outlast its window falls further behind with every tick.
+    boolean keepsUp = roundsUs <= timing.getStartUs(timing.countSealingWindowTicks());
+    return roundsUs + (keepsUp ? timing.inputWaitUs() : timing.deadlineUs());
   }
 
   /** Returns the part of the deadline that is left to workers in the gateways' zones. */

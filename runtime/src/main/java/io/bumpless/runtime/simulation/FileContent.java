@@ -58,18 +58,29 @@ final class FileContent {
     for (Overwrite write : unsyncedWrites.reversed()) {
       byte[] previous = write.previousBytes();
       int keptBytes = chooseKeptBytes(previous.length, random);
-      System.arraycopy(
-          previous,
-          keptBytes,
+      revertBytes(
           remaining,
           write.position() + keptBytes,
-          previous.length - keptBytes);
+          Arrays.copyOfRange(previous, keptBytes, previous.length),
+          keptBytes > 0);
     }
     FileContent copy = new FileContent();
     copy.size = syncedSize + chooseKeptBytes(size - syncedSize, random);
     copy.bytes = copy.size == size ? remaining : Arrays.copyOf(remaining, copy.size);
     copy.sync();
     return copy;
+  }
+
+  /** A disk that stops inside a sector garbles it, so a tear never equals one flipped bit. */
+  private static void revertBytes(byte[] content, int offset, byte[] previous, boolean isTorn) {
+    int index =
+        Arrays.mismatch(content, offset, offset + previous.length, previous, 0, previous.length);
+    if (isTorn
+        && index >= 0
+        && Integer.bitCount((content[offset + index] ^ previous[index]) & 0xFF) == 1) {
+      previous[index] = (byte) ~content[offset + index];
+    }
+    System.arraycopy(previous, 0, content, offset, previous.length);
   }
 
   private static int chooseKeptBytes(int sizeBytes, RandomGenerator random) {

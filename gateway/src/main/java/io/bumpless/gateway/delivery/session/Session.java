@@ -30,6 +30,9 @@ final class Session {
   long generation;
   int idleSeconds;
 
+  /** The second in which the sealer was last told that this session is alive. */
+  long heartbeatSecond = -1;
+
   private final Transport transport;
   private final UnhashedAnswers unhashedAnswers;
   private final DeferredResults deferredResults;

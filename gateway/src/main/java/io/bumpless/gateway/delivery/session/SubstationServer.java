@@ -28,6 +28,7 @@ public final class SubstationServer {
   private final EarlyReports earlyReports = new EarlyReports();
   private final InputEntry input = new InputEntry();
   private int rateHz;
+  private long secondCount;
 
   public SubstationServer(
       Transport transport, SessionTable sessions, ResultLog log, HostedGroups groups) {
@@ -56,6 +57,7 @@ public final class SubstationServer {
 
   /** Renews the rate limits and closes idle sessions. Call it once a second. */
   public void startNextSecond() {
+    secondCount++;
     limiter.startNextSecond();
     earlyReports.startNextSecond();
     sessions.closeIdleSessions();
@@ -100,7 +102,9 @@ public final class SubstationServer {
         return recordAlarms(client, report);
       }
       case SubstationRequest.Heartbeat(long sessionId) -> {
-        sendStatus(client, sessionId, sessions.touchSession(client, sessionId));
+        Session session = sessions.touchSession(client, sessionId);
+        recordHeartbeat(session);
+        sendStatus(client, sessionId, session);
         return 1;
       }
       case SubstationRequest.Locate(List<String> substations) -> {
@@ -110,6 +114,7 @@ public final class SubstationServer {
       case SubstationRequest.Attach attach -> {
         checkBindings(client, attach.bindings());
         sessions.attachSession(client, attach);
+        recordHeartbeat(sessions.touchSession(client, attach.sessionId()));
         earlyReports
             .takeReports(client, attach.sessionId())
             .forEach(report -> countLateCycles(client, report, true));
@@ -153,13 +158,28 @@ public final class SubstationServer {
       if (binding == null) {
         hasUnboundHandle = true;
       } else {
-        groups.submitInput(binding.groupId(), binding.substation(), input.tick(), input.payload());
+        groups.submitInput(
+            binding.groupId(),
+            binding.substation(),
+            session.sessionId,
+            input.tick(),
+            input.payload());
       }
     }
     if (hasUnboundHandle) {
       sendStatus(client, inputs.sessionId(), session);
     }
     return units;
+  }
+
+  /** Visits a session's bindings at most once a second, however many heartbeats it sends. */
+  private void recordHeartbeat(@Nullable Session session) {
+    if (session != null && session.heartbeatSecond != secondCount) {
+      session.heartbeatSecond = secondCount;
+      for (Binding binding : session.bindingsByHandle.values()) {
+        groups.recordHeartbeat(binding.groupId(), binding.substation());
+      }
+    }
   }
 
   private void readInput(ByteBuffer batch) throws RequestRejectedException {

@@ -469,7 +469,11 @@ class SubstationServerTest {
 
   private final class RecordingGroups implements HostedGroups {
     @Override
-    public void submitInput(int groupId, String substation, long tick, Value payload) {
+    public void recordHeartbeat(int groupId, String substation) {}
+
+    @Override
+    public void submitInput(
+        int groupId, String substation, long sessionId, long tick, Value payload) {
       submittedSubstations.add(substation);
     }
 

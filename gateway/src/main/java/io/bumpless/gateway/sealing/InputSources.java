@@ -1,0 +1,144 @@
+package io.bumpless.gateway.sealing;
+
+import static io.bumpless.protocol.GroupConfiguration.NO_SENDER;
+
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member knows of a group's substations: which session sends the inputs of each, and which
+ * are disconnected. A group does not wait for a substation that a majority no longer hears.
+ */
+final class InputSources {
+  /** Three of a client's heartbeat periods. */
+  private static final long DISCONNECTION_TIMEOUT_NS = 3_000_000_000L;
+
+  /** A longer time between two checks is a pause of this gateway, in which it could hear nobody. */
+  private static final long MAX_CHECK_INTERVAL_NS = 300_000_000;
+
+  /** A sender is replaced by any other once it has sent nothing for this long. */
+  private static final long SENDER_TIMEOUT_NS = 1_000_000_000;
+
+  /** One substation. Its times are values of {@link #runningNs}. */
+  static final class Source {
+    /** One stream, or two while the substation's name is being reused. */
+    final IntArrayList streamIds = new IntArrayList();
+
+    private long sender = NO_SENDER;
+    private long senderInputNs;
+    private long heardNs;
+
+    private Source(long heardNs) {
+      this.heardNs = heardNs;
+    }
+  }
+
+  private final SubstationVote disconnections;
+  private final IntHashSet disconnectedStreamIds = new IntHashSet();
+  private Map<String, Source> sourcesByName = new HashMap<>();
+
+  /** The time for which this gateway has been able to hear substations. */
+  private long runningNs;
+
+  private long lastCheckNs = Long.MAX_VALUE;
+
+  InputSources(Members members) {
+    disconnections = new SubstationVote(members);
+  }
+
+  void applyRevisions(List<GroupRevision> revisions) {
+    Map<String, Source> previous = sourcesByName;
+    previous.values().forEach(source -> source.streamIds.clear());
+    sourcesByName = new LinkedHashMap<>();
+    for (GroupRevision revision : revisions) {
+      for (SubstationPlan substation : revision.substations()) {
+        Source source =
+            sourcesByName.computeIfAbsent(
+                substation.name().intern(),
+                name -> previous.containsKey(name) ? previous.get(name) : new Source(runningNs));
+        if (!source.streamIds.containsInt(substation.inputStreamId())) {
+          source.streamIds.addInt(substation.inputStreamId());
+        }
+      }
+    }
+  }
+
+  /**
+   * Notes that a session of {@code substation} is alive. Returns null if it is not in the group.
+   */
+  @Nullable Source recordContact(String substation) {
+    Source source = sourcesByName.get(substation);
+    if (source != null && source.heardNs != runningNs) {
+      source.heardNs = runningNs;
+      for (int index = 0; index < source.streamIds.size(); index++) {
+        disconnectedStreamIds.remove(source.streamIds.getInt(index));
+      }
+    }
+    return source;
+  }
+
+  /** Of several running senders, every member prefers the lowest, so that the choice is stable. */
+  void recordInput(Source source, long sender) {
+    if (source.sender == NO_SENDER
+        || sender <= source.sender
+        || runningNs - source.senderInputNs > SENDER_TIMEOUT_NS) {
+      source.sender = sender;
+      source.senderInputNs = runningNs;
+    }
+  }
+
+  /** Finds the disconnected substations. Call it several times a second. */
+  void checkConnections(long nowNs) {
+    runningNs += lastCheckNs > nowNs ? 0 : Math.min(nowNs - lastCheckNs, MAX_CHECK_INTERVAL_NS);
+    lastCheckNs = nowNs;
+    List<Integer> unheardStreamIds = new ArrayList<>();
+    for (Source source : sourcesByName.values()) {
+      if (runningNs - source.heardNs > DISCONNECTION_TIMEOUT_NS) {
+        unheardStreamIds.addAll(source.streamIds);
+      }
+    }
+    disconnections.setLocalStreamIds(unheardStreamIds);
+    Set<Integer> majorityStreamIds = disconnections.findMajorityStreamIds(nowNs);
+    disconnectedStreamIds.clear();
+    unheardStreamIds.stream()
+        .filter(majorityStreamIds::contains)
+        .forEach(disconnectedStreamIds::add);
+  }
+
+  /** Returns the input streams of the substations that this member has not heard for a while. */
+  List<Integer> getUnheardStreamIds() {
+    return disconnections.getLocalStreamIds();
+  }
+
+  void addReport(String gateway, List<Integer> unheardStreamIds, long nowNs) {
+    disconnections.addReport(gateway, unheardStreamIds, nowNs);
+  }
+
+  /** Returns true if neither this member nor a majority hears the stream's substation. */
+  boolean isDisconnected(int streamId) {
+    return disconnectedStreamIds.contains(streamId);
+  }
+
+  /**
+   * Returns the sender whose input a complete record should have. That stays {@code currentSender}
+   * while this member has had no input.
+   */
+  long chooseSender(SubstationPlan substation, long currentSender) {
+    Source source = sourcesByName.get(substation.name());
+    if (source == null || isDisconnected(substation.inputStreamId())) {
+      return NO_SENDER;
+    }
+    boolean isRunning =
+        source.sender != NO_SENDER && runningNs - source.senderInputNs <= SENDER_TIMEOUT_NS;
+    return isRunning ? source.sender : currentSender;
+  }
+}

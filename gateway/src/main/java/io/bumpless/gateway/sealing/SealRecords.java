@@ -1,0 +1,105 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.model.Value;
+import io.bumpless.protocol.ActivationAttempt;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.GroupConfiguration;
+import io.bumpless.protocol.Membership;
+import io.bumpless.protocol.SealRecord;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Compares and merges the records that members have for one tick. */
+final class SealRecords {
+  private static final Codec<SealRecord> CODEC = Codec.of(SealRecord.class);
+
+  private static final BinaryOperator<ActivationAttempt.Outcome> LATER_OUTCOME =
+      BinaryOperator.maxBy(Comparator.comparingLong(outcome -> outcome.epoch().activationTick()));
+
+  private static final BinaryOperator<ActivationAttempt> LATER_ATTEMPT =
+      BinaryOperator.maxBy(
+          Comparator.<ActivationAttempt>comparingLong(attempt -> attempt.epoch().number())
+              .thenComparingLong(attempt -> attempt.epoch().activationTick()));
+
+  private static final BinaryOperator<Membership> LATER_MEMBERSHIP =
+      BinaryOperator.maxBy(Comparator.comparingLong(Membership::version));
+
+  private SealRecords() {}
+
+  static boolean areEqual(SealRecord first, SealRecord second) {
+    return first.tick() == second.tick()
+        && first.extraTickCount() == second.extraTickCount()
+        && Arrays.equals(first.streamIds(), second.streamIds())
+        && Arrays.equals(first.endOffsets(), second.endOffsets())
+        && Arrays.equals(first.payloads(), second.payloads())
+        && (!(first.hasEntries() || second.hasEntries())
+            || Arrays.equals(
+                CODEC.encode(removeInputs(first)), CODEC.encode(removeInputs(second))));
+  }
+
+  /**
+   * Returns the inputs and entries of both records, or the shorter of two ranges. Of two payloads
+   * of one stream it takes that of {@code first}. The entries do not depend on the order.
+   */
+  static SealRecord merge(SealRecord first, SealRecord second) {
+    if (first.isEmpty() && second.isEmpty()) {
+      return first.extraTickCount() <= second.extraTickCount() ? first : second;
+    }
+    TickInputs inputs = new TickInputs();
+    Value value = new Value();
+    for (SealRecord sealed : new SealRecord[] {first, second}) {
+      for (int streamId : sealed.streamIds()) {
+        sealed.readInput(streamId, value);
+        inputs.addInput(streamId, GroupConfiguration.NO_SENDER, value);
+      }
+    }
+    return inputs
+        .createRecord(first.tick())
+        .withEntries(
+            mergeEntries(first.outcome(), second.outcome(), LATER_OUTCOME),
+            mergeEntries(first.attempt(), second.attempt(), LATER_ATTEMPT),
+            mergeEntries(first.change(), second.change(), SealRecords::mergeChanges));
+  }
+
+  static SealRecord removeInputs(SealRecord sealed) {
+    return SealRecord.createEmpty(sealed.tick(), sealed.getEndTick())
+        .withEntries(sealed.outcome(), sealed.attempt(), sealed.change());
+  }
+
+  static SortedMap<Integer, Long> indexSenders(int[] streamIds, long[] senders) {
+    SortedMap<Integer, Long> sendersByStreamId = new TreeMap<>();
+    for (int index = 0; index < streamIds.length; index++) {
+      sendersByStreamId.put(streamIds[index], senders[index]);
+    }
+    return sendersByStreamId;
+  }
+
+  static GroupConfiguration.Change createChange(
+      @Nullable Membership membership, SortedMap<Integer, Long> sendersByStreamId) {
+    return new GroupConfiguration.Change(
+        membership,
+        sendersByStreamId.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        sendersByStreamId.values().stream().mapToLong(Long::longValue).toArray());
+  }
+
+  private static GroupConfiguration.Change mergeChanges(
+      GroupConfiguration.Change first, GroupConfiguration.Change second) {
+    SortedMap<Integer, Long> senders = indexSenders(first.streamIds(), first.senders());
+    indexSenders(second.streamIds(), second.senders())
+        .forEach((streamId, sender) -> senders.merge(streamId, sender, Math::min));
+    return createChange(
+        mergeEntries(first.membership(), second.membership(), LATER_MEMBERSHIP), senders);
+  }
+
+  private static <T> @Nullable T mergeEntries(
+      @Nullable T first, @Nullable T second, BinaryOperator<T> merger) {
+    if (first == null) {
+      return second;
+    }
+    return second == null ? first : merger.apply(first, second);
+  }
+}

@@ -1,0 +1,274 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.protocol.GroupMessage.Estimate;
+import io.bumpless.protocol.Membership;
+import io.bumpless.protocol.SealRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's consensus instance for one tick. It has no leader, and does no I/O. {@code
+ * specs/rounds.h} has the same rules.
+ *
+ * <p>Each member has one {@link Estimate} per round, and derives the next from those of a majority.
+ * At most one record gets votes in a round: in the first, the complete one; later, the one that a
+ * majority had in the round before, or else the merge of all members' records. If a majority has
+ * voted for a record, every majority of that round includes such a vote, so no later round has
+ * another record.
+ */
+final class TickInstance {
+  /** The newest estimate of {@code gateway}, and when this member obtained it. */
+  private record Held(String gateway, Estimate estimate, long timeNs) {}
+
+  private static final Comparator<Estimate> PRECEDENCE =
+      Comparator.comparingLong(Estimate::round).thenComparing(Estimate::isVote);
+
+  private final String ownName;
+
+  /** Equal records in this list are one object, so that they are compared once. */
+  private final List<Held> estimates = new ArrayList<>(3);
+
+  TickInstance(String ownName) {
+    this.ownName = ownName;
+  }
+
+  @Nullable Estimate getOwnEstimate() {
+    Held own = findHeld(ownName);
+    return own == null ? null : own.estimate();
+  }
+
+  /** Returns when this member entered its round, or {@link Long#MAX_VALUE} if it is in none. */
+  long getRoundStartNs() {
+    Held own = findHeld(ownName);
+    return own == null ? Long.MAX_VALUE : own.timeNs();
+  }
+
+  /** Replaces this member's estimate, and returns the stored one. */
+  Estimate setOwnEstimate(Estimate estimate, long nowNs) {
+    return putEstimate(ownName, estimate, nowNs);
+  }
+
+  /** Stores a peer's estimate, unless one of at least its round is known. */
+  void addEstimate(String peer, Estimate estimate, long nowNs) {
+    Held known = findHeld(peer);
+    if (known == null || estimate.round() > known.estimate().round()) {
+      putEstimate(peer, estimate, nowNs);
+    }
+  }
+
+  void discardEstimate(String peer) {
+    estimates.removeIf(held -> held.gateway().equals(peer));
+  }
+
+  /** Returns true if a peer has shown that {@code sealed} is the complete record. */
+  boolean hasFirstRoundVote(SealRecord sealed) {
+    for (Held held : estimates) {
+      Estimate estimate = held.estimate();
+      if (estimate.round() == Estimate.FIRST_ROUND
+          && estimate.isVote()
+          && SealRecords.areEqual(estimate.sealRecord(), sealed)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns true if a majority has voted for this member's record in one round. This member must
+   * have voted for it too, in that round or a later one, and the caller must have fsynced that.
+   * Otherwise a peer that lost its disk could get answers that both lack the record.
+   */
+  boolean isDecided(Membership membership) {
+    Estimate own = getOwnEstimate();
+    if (own == null || !own.isVote()) {
+      return false;
+    }
+    for (Held held : estimates) {
+      Estimate vote = held.estimate();
+      if (vote.round() <= own.round()
+          && isSameRecord(vote, own)
+          && membership.isMajority(countEqual(vote, membership, true))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns this member's next estimate, or null if it has to wait. While the estimates differ and
+   * a member's is missing, it waits for that one unless {@code hasTimedOut}.
+   */
+  @Nullable Estimate deriveEstimate(Membership membership, boolean hasTimedOut) {
+    Estimate own = getOwnEstimate();
+    Estimate newest = findNewest(membership);
+    if (newest == null || isDecided(membership)) {
+      return null;
+    }
+    if (own == null) {
+      // One report of the first round may come from a fast clock, so it ends no input wait.
+      return newest.round() > Estimate.FIRST_ROUND
+              || membership.isMajority(countEqual(newest, membership, false))
+          ? newest
+          : null;
+    }
+    if (newest.round() > own.round()) {
+      return newest;
+    }
+    List<Estimate> round = listRound(own.round(), membership);
+    if (!membership.isMajority(round.size())) {
+      return null;
+    }
+    for (Estimate estimate : round) {
+      if (membership.isMajority(countEqual(estimate, membership, false))) {
+        return new Estimate(own.round() + 1, true, estimate.sealRecord());
+      }
+    }
+    if (round.size() == membership.gateways().size()) {
+      return new Estimate(own.round() + 1, true, mergeRecords(round));
+    }
+    List<Estimate> votes = round.stream().filter(Estimate::isVote).toList();
+    // Two votes differ only if a sender gave two inputs for the tick. Either may be decided.
+    return hasTimedOut && votes.size() <= 1
+        ? new Estimate(own.round() + 1, false, mergeRecords(votes.isEmpty() ? round : votes))
+        : null;
+  }
+
+  /**
+   * Returns by when every member's estimate of this member's round should have arrived, or {@link
+   * Long#MAX_VALUE} while no majority's has.
+   */
+  long estimateRoundEndNs(Membership membership, ToLongFunction<String> delaysNs) {
+    Estimate own = getOwnEstimate();
+    int presentCount = 0;
+    long lastSentNs = Long.MIN_VALUE;
+    long maxDelayNs = 0;
+    for (String gateway : membership.gateways()) {
+      Held held = findHeld(gateway);
+      long delayNs = delaysNs.applyAsLong(gateway);
+      if (own != null && held != null && held.estimate().round() == own.round()) {
+        presentCount++;
+        lastSentNs = Math.max(lastSentNs, held.timeNs() - delayNs);
+      } else {
+        maxDelayNs = Math.max(maxDelayNs, delayNs);
+      }
+    }
+    return membership.isMajority(presentCount) ? lastSentNs + maxDelayNs : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the estimate with which a restarted member continues, from its stored one and those of
+   * its peers' answers, or null if there are none.
+   *
+   * <p>Its lost incarnation may have sent anything in a round that another estimate has reached. So
+   * it repeats the highest estimate only if that is alone in its round.
+   */
+  @Nullable Estimate deriveRecoveredEstimate(List<Estimate> answers) {
+    List<Estimate> known = new ArrayList<>(answers);
+    Estimate own = getOwnEstimate();
+    if (own != null) {
+      known.add(own);
+    }
+    Estimate highest = known.stream().max(PRECEDENCE).orElse(null);
+    if (highest == null) {
+      return null;
+    }
+    known.removeIf(estimate -> estimate.round() < highest.round());
+    if (known.size() == 1) {
+      return highest;
+    }
+    known.removeIf(estimate -> PRECEDENCE.compare(estimate, highest) < 0);
+    // Votes differ only if a sender gave two inputs for the tick. Two equal ones may be decided.
+    SealRecord sealed =
+        !highest.isVote()
+            ? mergeRecords(known)
+            : known.stream()
+                .map(Estimate::sealRecord)
+                .max(Comparator.comparingLong(candidate -> countRecords(known, candidate)))
+                .orElseThrow();
+    return new Estimate(highest.round() + 1, false, sealed);
+  }
+
+  private static long countRecords(List<Estimate> estimates, SealRecord sealed) {
+    return estimates.stream()
+        .filter(each -> SealRecords.areEqual(each.sealRecord(), sealed))
+        .count();
+  }
+
+  private static SealRecord mergeRecords(List<Estimate> estimates) {
+    return estimates.stream().map(Estimate::sealRecord).reduce(SealRecords::merge).orElseThrow();
+  }
+
+  /** For two estimates of {@link #estimates}. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isSameRecord(Estimate first, Estimate second) {
+    return first.sealRecord() == second.sealRecord();
+  }
+
+  private int countEqual(Estimate expected, Membership membership, boolean isVoteRequired) {
+    int count = 0;
+    for (Held held : estimates) {
+      Estimate estimate = held.estimate();
+      if (estimate.round() == expected.round()
+          && isSameRecord(estimate, expected)
+          && (estimate.isVote() || !isVoteRequired)
+          && membership.gateways().contains(held.gateway())) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  /** Lists them in the order of the members, so that every member merges them alike. */
+  private List<Estimate> listRound(long round, Membership membership) {
+    List<Estimate> found = new ArrayList<>(3);
+    for (String gateway : membership.gateways()) {
+      Held held = findHeld(gateway);
+      if (held != null && held.estimate().round() == round) {
+        found.add(held.estimate());
+      }
+    }
+    return found;
+  }
+
+  private @Nullable Estimate findNewest(Membership membership) {
+    Estimate newest = null;
+    for (Held held : estimates) {
+      if (membership.gateways().contains(held.gateway())
+          && (newest == null || PRECEDENCE.compare(held.estimate(), newest) > 0)) {
+        newest = held.estimate();
+      }
+    }
+    return newest;
+  }
+
+  private @Nullable Held findHeld(String gateway) {
+    for (int index = 0; index < estimates.size(); index++) {
+      if (estimates.get(index).gateway().equals(gateway)) {
+        return estimates.get(index);
+      }
+    }
+    return null;
+  }
+
+  private Estimate putEstimate(String gateway, Estimate estimate, long nowNs) {
+    Estimate stored = estimate;
+    for (Held held : estimates) {
+      if (SealRecords.areEqual(held.estimate().sealRecord(), estimate.sealRecord())) {
+        stored = new Estimate(estimate.round(), estimate.isVote(), held.estimate().sealRecord());
+        break;
+      }
+    }
+    Held replacement = new Held(gateway, stored, nowNs);
+    for (int index = 0; index < estimates.size(); index++) {
+      if (estimates.get(index).gateway().equals(gateway)) {
+        estimates.set(index, replacement);
+        return stored;
+      }
+    }
+    estimates.add(replacement);
+    return stored;
+  }
+}

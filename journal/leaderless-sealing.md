@@ -1,0 +1,88 @@
+# Sealing without a leader
+
+## Problem
+
+[The first design](sealing.md) was Paxos with a standing promise. It masked a dead gateway, but every tick passed through one proposer:
+
+- On 495 machines that stall, the proposer changed in 16% of the ticks, and the median tick was sealed 37 ms after its start, against 16 ms on quiet machines.
+- It had one proposal in flight, and took over after an eighth of the deadline whatever the link delay. Admission counted neither, so `silent-feeds`
+  (60 Hz, 10 ms between sites) was admitted and missed 3,116 of 102,600 cycles, nearly all while the proposer was paused (bug 286).
+- A lost site added `input_wait_ms` to every tick of the groups that had a substation there.
+
+## Options
+
+| option | complete tick | incomplete tick | with one member stalled | verdict |
+| --- | --- | --- | --- | --- |
+| Pipeline the proposals, and derive the takeover timeout from the link delay | 1 hop | 2 hops | A timeout and 3 more hops if it is the proposer | Not built. It cannot meet `silent-feeds`, which has 7 ms to spare |
+| Give the role to the fastest member | 1 hop | 2 hops | The same, less often | Not built. Stalls of 3 to 35 ms are over before any choice can follow them |
+| Ballot 0 for the complete record, and Paxos for the rest | 1 hop | 2 hops | Complete ticks are unaffected; others wait as above | Not built. A group with one silent feed has no complete tick, and keeps both protocols |
+| **Rounds without a leader** | 1 hop | 2 hops | Unaffected; 3 hops if the other two have different inputs | Chosen |
+
+The plan was the third row. Working out its rules showed that a report of an incomplete tick must be fsynced and final anyway. Two equal reports then identify
+the only record that a majority can have, so both members can vote for it without a proposer. Applied to every round, that leaves one message type, and no
+ballots, promises, takeovers or keepalives. It resembles Ben-Or's protocol with its two phases merged, and a merge in place of the coin.
+
+No deterministic protocol always terminates. This one does once two members hear each other and the third is either heard or silent. Three members that each hear only their
+successor could rotate for ever, which takes three broken links.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Two estimates differ | Wait for the third until it is overdue by the measured delay | Merging at once. With equal link delays, a fault-free tick could then take four hops, which the bound would have to count |
+| What an estimate carries | The payloads, so six copies of a record cross the network instead of two | A digest. It must resist a substation that crafts collisions, and such a hash costs about what the copy does without the optimizing compiler. Payloads also fill in a member that lacks an input |
+| Why only one record is complete | The configuration names each input's session, one window ahead | A local rule, such as abstaining when two sessions are attached. Each of two members may hear only one of them, and their two votes then block the group while the third is down |
+| Delayed links in the complete record | They are in the configuration too | Taking them from the epoch. An epoch activates within a window, so members could disagree on it |
+| Which tick carries an entry | One that is announced a link delay ahead | The next one. Members learn of an activation at different times, and the third round of a tick that has waited for inputs misses the deadline of `silent-feeds` |
+| Ranges of an outage | A range is a record of its first tick. Instances inside a decided range are dropped | Ordering a range against the ticks in flight |
+| Lost messages | A member that waits asks, and its peers repeat | Acknowledgements, which double the packets |
+| The link delay | The shortest recent round trip | The declared delay, which is 0 where nobody declared one |
+| When an input wait ends | One turn after its time | At once. A gateway that resumes from a pause would report inputs as missing that are in its socket |
+
+The window is one second. It bounds the ticks in flight, and is the delay after which a change of senders or members takes effect.
+
+## What the models found
+
+| model | bounds | states | planted bugs |
+| --- | --- | --- | --- |
+| `sealing.pml` | 3 rounds, 3 records, two of which count as complete | 61,644 | 7 |
+| `senders.pml` | 4 ticks, a window of 2, 2 senders | 1,105,563 | 4 |
+| `recovery.pml` | 2 rounds, 2 restarts, also at the same time | 233,872 | 5 |
+| `old-disks.pml` | 2 rounds, 3 restarts on old disks | 904,239 | 1 |
+| `membership.pml` | 3 ticks, a window of 2, 4 gateways | 360,083 | 2 |
+| `membership-recovery.pml` | 2 ticks, a window of 1, one lost disk | 1,855,956 | 5 |
+
+Each takes under 25 s. With bit-state hashing, which can miss states, there was no violation either in recovery with 3 rounds (2.4 million states), with 3 restarts of any member (4.0 million), or in old
+disks with 3 rounds (14.2 million). An earlier form of the last model with 3 ticks and a window of 2 was stopped after 60 million states without one.
+
+- **The first design was refuted in 18 steps.** It let a member learn a decision from the votes of its two peers. One of them loses its disk, the other
+  answers its recovery before voting, and the learner, which published the tick, answers with an older estimate. So a member decides only with a durable vote of its own, and
+  a gateway that is no member only fetches. The Paxos version could also learn before its own fsync.
+- **Old disks need a rule that ballots gave for free.** A disk from before an earlier loss can hold a vote from a history that was abandoned. So a restarted member never
+  sends in a round that another estimate has reached. It continues in the next one, without a vote.
+- Four planted bugs did not break agreement at first, because different votes block a round instead of splitting it, and decisions are counted in order. The models now also assert
+  that later rounds have one voted record, and that all voters of a tick assume the same members.
+
+## What the simulations found
+
+`SealingFaultTest` found no violation in 1,564 seeds, which also change members and let two sessions feed each substation. Its single gateway refused to start after a torn write, for two reasons. A range is logged again when it is decided, so a decision
+could survive without its copy; the check now counts the estimate. And the simulated disk could tear an entry so that one bit was missing, which is taken for corruption. A
+real disk writes a sector whole or garbles it, and the simulated one now does so in that case.
+
+With one faulty gateway, `SingleFaultTest` now allows 8 ms of virtual time from a ready tick to its release, instead of 32.
+
+## Measurements
+
+In the simulator, `scripts/simulate --latency NETWORK --seconds 110 --seeds 1,2,3` stalls gateways and workers as contended machines do. Each run has 88,000 cycles, and frames are hedged.
+
+| network | sealing | missed | p50, ms | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| `stalls-large` | Paxos | 34; 0; 0 | 33.8; 29.5; 29.6 | 94; 72; 74 |
+| `stalls-large` | Without a leader | 0; 0; 0 | 30.3; 26.2; 26.2 | 78; 59; 58 |
+| `connected-stalls-large` | Paxos | 124; 0; 17 | 40.2; 35.7; 35.6 | 102; 81; 91 |
+| `connected-stalls-large` | Without a leader | 0; 0; 0 | 35.1; 31.0; 31.1 | 80; 66; 68 |
+
+## A second log for delayed inputs
+
+Nothing in `TickInstance`, `Consensus` or `DecisionFetcher` knows what a record holds, and a link's quorum is already a sender. A log of delayed inputs can be a second
+instance of them, whose complete record is the links' values. It should take its members from the first log's configuration instead of having entries of its own.
