@@ -53,7 +53,7 @@ class ManagerBenchmark {
   }
 
   /** Each substation has a chain of stages. In each region, one component joins all the chains. */
-  private static void createGrid(TestNetwork network, int substationCount) {
+  static void createGrid(TestNetwork network, int substationCount) {
     network.substations.clear();
     network.components.clear();
     for (int index = 0; index < substationCount; index++) {
@@ -71,11 +71,11 @@ class ManagerBenchmark {
     }
   }
 
-  private static String getName(int stage, int substationIndex) {
+  static String getName(int stage, int substationIndex) {
     return "stage-" + stage + "-" + substationIndex;
   }
 
-  private static long measureCpuMs(Runnable action) {
+  static long measureCpuMs(Runnable action) {
     long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     action.run();
     return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs) / 1_000_000;
