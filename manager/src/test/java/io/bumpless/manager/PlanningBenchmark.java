@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlanningBenchmark {
   private static final int SUBSTATION_COUNT = 4_000;
   private static final int AREA_SIZE = 20;
-  private static final int REPEAT_COUNT = 5;
+  private static final int REPEAT_COUNT = 4;
 
   private final Map<String, List<Long>> timesMs = new LinkedHashMap<>();
 
@@ -37,7 +37,6 @@ class PlanningBenchmark {
     }
     cluster.applyChange("initial");
     for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
-      var _ = cluster.takeCheckpoint();
       String name = getName(0, AREA_SIZE * repeat);
       measureEdit(cluster, "version", network -> network.getComponent(name).version = "2");
       measureEdit(cluster, "wcet", network -> network.getComponent(name).wcetUs++);
@@ -54,6 +53,8 @@ class PlanningBenchmark {
         new ChangeRequest(kind + samplesMs.size(), cluster.network.build(), null, false, "")
             .withBase(base)
             .withoutUneditedEntries();
+    // The assignments of the previous change are not part of the measurement.
+    cluster.runSeconds(1);
     samplesMs.add(measureCpuMs(() -> previewChange(cluster, request)));
     cluster.awaitResult(cluster.service.submitChange(ManagerFixture.USER, request));
     cluster.awaitState(request.id(), ChangeState.APPLIED);

@@ -17,6 +17,12 @@ public record ComponentSpec(ComponentDefinition definition, int replicas, List<S
         definition.withSemanticsVersion(SemanticsVersion.CURRENT), replicas, nodes);
   }
 
+  /** Returns true if both have the same inputs and delayed inputs. */
+  public boolean hasSameInputs(ComponentSpec other) {
+    return definition.inputs().equals(other.definition.inputs())
+        && definition.delayedInputs().equals(other.definition.delayedInputs());
+  }
+
   public boolean hasSamePlacement(ComponentSpec other) {
     return replicas == other.replicas && nodes.equals(other.nodes);
   }

@@ -1,82 +1,121 @@
 package io.bumpless.manager.planning;
 
-import static java.util.Objects.requireNonNull;
-
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.analysis.Admission;
+import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
-import java.util.ArrayList;
+import io.bumpless.model.plan.ListDifference;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Places the new network of a change, and runs the schedulability and memory analysis on it. */
 final class AdmissionCheck {
   private final PlanRequest request;
+  private final AnalysisCache cache;
+  private final RunningComponents running;
   private final Mode runningMode;
   private final Mode newMode;
 
   /** The components whose hosts the change must choose. Repair looks after all others. */
   private final Set<String> placedNames = new HashSet<>();
 
-  AdmissionCheck(PlanRequest request, Map<String, ComponentProfile> profiles, GroupPlanner groups) {
+  /** {@code edited} has the components that are added, edited or reset, in topological order. */
+  AdmissionCheck(
+      PlanRequest request,
+      RunningComponents running,
+      List<ComponentSpec> edited,
+      Function<String, ComponentProfile> profiles,
+      GroupPlanner groups,
+      AnalysisCache cache) {
     this.request = request;
-    runningMode = Modes.createMode(request.desired().deployment(), request.observation());
-    Map<String, Mode.Task> runningTasks = runningMode.indexTasks();
-    Network network = request.network();
-    List<Mode.Task> tasks = new ArrayList<>();
-    for (ComponentSpec spec : network.components()) {
-      tasks.add(
-          createTask(
-              spec, requireNonNull(profiles.get(spec.name())), runningTasks.get(spec.name())));
-    }
-    List<SubstationSpec> substations =
-        network.substations().stream()
-            .map(
-                spec ->
-                    new SubstationSpec(
-                        spec.name(), spec.commandFrom(), groups.getGroupName(spec.name())))
-            .toList();
-    newMode = new Mode(network.timing(), substations, tasks);
+    this.cache = cache;
+    this.running = running;
+    runningMode = Modes.createMode(request.desired().deployment(), running, request.observation());
+    Map<String, Optional<ComponentSpec>> components = new LinkedHashMap<>();
+    edited.forEach(spec -> components.put(spec.name(), Optional.of(spec)));
+    request
+        .diff()
+        .components()
+        .forEach(edit -> components.putIfAbsent(edit.name(), Optional.empty()));
+    Map<String, Optional<SubstationSpec>> substations = new LinkedHashMap<>();
+    request
+        .diff()
+        .substations()
+        .forEach(edit -> substations.put(edit.name(), Optional.ofNullable(edit.after())));
+    newMode =
+        new Mode(
+            request.network().timing(),
+            ListDifference.applyEdits(
+                runningMode.substations(),
+                SubstationSpec::name,
+                substations,
+                (edit, _) -> edit.map(spec -> addGroupName(spec, groups)).orElse(null)),
+            ListDifference.applyEdits(
+                runningMode.tasks(),
+                Mode.Task::name,
+                components,
+                (edit, old) ->
+                    edit.map(spec -> createTask(spec, profiles.apply(spec.name()), old))
+                        .orElse(null)));
   }
 
-  /** Returns the placement and the verdict. Only components of {@code scope} get other hosts. */
-  Placement.Result planChange(List<ComponentSpec> scope) {
+  Mode getRunningMode() {
+    return runningMode;
+  }
+
+  /** Returns the placement and the verdict. Only components in scope get other hosts. */
+  Placement.Result planChange(Predicate<String> isInScope) {
     Set<String> workers = new HashSet<>(request.observation().workers().keySet());
     request.desired().drainedNodes().forEach(workers::remove);
-    Set<String> movableNames = scope.stream().map(ComponentSpec::name).collect(Collectors.toSet());
     Placement placement = new Placement(request.topology(), workers);
     Placement.Result placed =
         request.desired().transitions().isEmpty()
-            ? placement.planChange(runningMode, newMode, placedNames, movableNames)
-            : planConcurrentChange(placement, movableNames);
+            ? placement.planChange(runningMode, newMode, placedNames, isInScope, cache)
+            : planConcurrentChange(placement, isInScope);
     return request.allowsUnproven()
         ? new Placement.Result(placed.mode(), placed.admission().waiveDeadlines())
         : placed;
   }
 
   /** The change must fit whether the changes in progress are applied or rolled back. */
-  private Placement.Result planConcurrentChange(Placement placement, Set<String> movableNames) {
-    Mode pendingMode = Modes.createMode(request.desired().createOverlap(), request.observation());
+  private Placement.Result planConcurrentChange(Placement placement, Predicate<String> isInScope) {
+    Deployment overlap = request.desired().createOverlap();
+    Mode pendingMode =
+        Modes.createMode(overlap, running.withDeployment(overlap), request.observation());
     Placement.Result placed =
         placement.planChange(
-            pendingMode, pendingMode.withEdits(runningMode, newMode), placedNames, movableNames);
+            pendingMode,
+            pendingMode.withEdits(runningMode, newMode),
+            placedNames,
+            isInScope,
+            cache);
     Admission alone =
         Admission.analyzeChange(
-            request.topology(), runningMode, runningMode.withEdits(pendingMode, placed.mode()));
+            request.topology(),
+            runningMode,
+            runningMode.withEdits(pendingMode, placed.mode()),
+            cache);
     Admission worse =
         placed.admission().deadlineRefusals().isEmpty() && !alone.deadlineRefusals().isEmpty()
             ? alone
             : placed.admission();
     return new Placement.Result(
         placed.mode(), worse.withCapacityOf(request.topology(), runningMode, placed.mode()));
+  }
+
+  private static SubstationSpec addGroupName(SubstationSpec spec, GroupPlanner groups) {
+    return new SubstationSpec(spec.name(), spec.commandFrom(), groups.getGroupName(spec.name()));
   }
 
   private Mode.Task createTask(

@@ -10,6 +10,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Topology;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.validation.NetworkValidator;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,14 +18,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The checks of a network against the cluster that need no component code. */
 public final class ChangeValidator {
   private ChangeValidator() {}
 
-  /** Returns the reasons to refuse {@code network}. */
-  static List<String> validate(Topology topology, Deployment deployment, Network network) {
-    List<String> errors = new ArrayList<>(NetworkValidator.validate(network));
+  /**
+   * Returns the reasons to refuse {@code network}, which differs from the running one by {@code
+   * diff}.
+   */
+  static List<String> validate(
+      Topology topology, Deployment deployment, Network network, NetworkDiff diff) {
+    List<String> errors = new ArrayList<>(NetworkValidator.validateEdited(network, diff));
     if (network.substations().isEmpty() && deployment.network().substations().isEmpty()) {
       errors.add("neither the running network nor the new one has a substation");
     }
@@ -80,18 +87,21 @@ public final class ChangeValidator {
     for (DeployedComponent component : deployment.listRunningComponents()) {
       profiles.put(component.spec().name(), component.profile());
     }
-    return errors.isEmpty() ? checkPayloadTypes(deployment.network(), profiles) : errors;
+    return errors.isEmpty()
+        ? checkPayloadTypes(deployment.network().components(), profiles::get)
+        : errors;
   }
 
   /** Returns an error for each edge whose producer and consumer declare different payload types. */
-  static List<String> checkPayloadTypes(Network network, Map<String, ComponentProfile> profiles) {
+  static List<String> checkPayloadTypes(
+      List<ComponentSpec> consumers, Function<String, @Nullable ComponentProfile> profiles) {
     List<String> errors = new ArrayList<>();
-    for (ComponentSpec component : network.components()) {
+    for (ComponentSpec component : consumers) {
       List<String> inputs = new ArrayList<>(component.definition().inputs());
       inputs.addAll(component.definition().delayedInputs());
-      List<String> expectedTypes = requireNonNull(profiles.get(component.name())).inputTypes();
+      List<String> expectedTypes = requireNonNull(profiles.apply(component.name())).inputTypes();
       for (int index = 0; index < Math.min(inputs.size(), expectedTypes.size()); index++) {
-        ComponentProfile producer = profiles.get(inputs.get(index));
+        ComponentProfile producer = profiles.apply(inputs.get(index));
         String expected = expectedTypes.get(index);
         if (producer != null
             && !expected.isEmpty()

@@ -40,6 +40,7 @@ final class InspectionJob {
   private record Validation(List<String> errors, NetworkDiff diff, List<Candidate> candidates) {}
 
   private final LeaderContext context;
+  private final PlanningCache cache;
   private final DesiredState desired;
   private final Observation observation;
   private final long requestId;
@@ -55,11 +56,13 @@ final class InspectionJob {
 
   InspectionJob(
       LeaderContext context,
+      PlanningCache cache,
       long requestId,
       Network network,
       Map<String, Long> replacedStateBytes,
       Consumer<Inspection> onInspection) {
     this.context = context;
+    this.cache = cache;
     this.requestId = requestId;
     this.network = network;
     this.replacedStateBytes = replacedStateBytes;
@@ -89,16 +92,14 @@ final class InspectionJob {
 
   private Validation validate() {
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
-    Map<String, DeployedComponent> runningByName = new HashMap<>();
-    for (DeployedComponent component : desired.deployment().listRunningComponents()) {
-      runningByName.put(component.spec().name(), component);
-    }
+    RunningComponents running = cache.getRunningComponents(desired.deployment());
     List<Candidate> candidates = new ArrayList<>();
     for (NetworkDiff.ComponentEdit edit : diff.components()) {
       if (edit.after() != null
           && edit.changesDefinition()
           && !replacedStateBytes.containsKey(edit.name())) {
-        candidates.add(createCandidate(edit.after().definition(), runningByName.get(edit.name())));
+        candidates.add(
+            createCandidate(edit.after().definition(), running.findComponent(edit.name())));
       }
     }
     for (ComponentSpec component : network.components()) {
@@ -107,7 +108,7 @@ final class InspectionJob {
       }
     }
     return new Validation(
-        ChangeValidator.validate(context.topology(), desired.deployment(), network),
+        ChangeValidator.validate(context.topology(), desired.deployment(), network, diff),
         diff,
         candidates);
   }

@@ -9,6 +9,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,12 @@ public final class OfflinePlanner {
   public static PlanReport planNetwork(
       Topology topology, Network network, Map<String, ComponentProfile> profiles) {
     List<String> errors =
-        ChangeValidator.validate(topology, DesiredState.EMPTY.deployment(), network);
-    errors.addAll(ChangeValidator.checkPayloadTypes(network, profiles));
+        ChangeValidator.validate(
+            topology,
+            DesiredState.EMPTY.deployment(),
+            network,
+            NetworkDiff.compute(DesiredState.EMPTY.deployment().network(), network));
+    errors.addAll(ChangeValidator.checkPayloadTypes(network.components(), profiles::get));
     if (!errors.isEmpty()) {
       return Plan.createRefusal(0, errors).report();
     }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlanningService {
 
   private final LeaderContext context;
+  private final PlanningCache cache = new PlanningCache();
   private final Map<Long, InspectionJob> inspections = new LinkedHashMap<>();
 
   public PlanningService(LeaderContext context) {
@@ -48,6 +49,7 @@ public final class PlanningService {
     InspectionJob job =
         new InspectionJob(
             context,
+            cache,
             requestId,
             network,
             addStatelessComponents(network, replacedStateBytes),
@@ -99,10 +101,10 @@ public final class PlanningService {
               try {
                 List<String> errors =
                     inspection.errors().isEmpty() && network != inspection.network()
-                        ? NetworkValidator.validate(network)
+                        ? NetworkValidator.validateEdited(network, inspection.diff())
                         : inspection.errors();
                 return errors.isEmpty()
-                    ? new TransitionPlanner(request).createPlan(changeId)
+                    ? new TransitionPlanner(request, cache).createPlan(changeId)
                     : Plan.createRefusal(baseEpoch, errors);
               } catch (RuntimeException e) {
                 return Plan.createRefusal(baseEpoch, List.of(Refusals.reportInternalError(e)));
@@ -161,6 +163,9 @@ public final class PlanningService {
     DesiredState desired = context.getState().getDesired();
     Observation observation = context.monitor().observe();
     Map<String, Long> sizesByName = new TreeMap<>(replacedStateBytes);
+    if (observation.workers().values().stream().allMatch(status -> status.failures().isEmpty())) {
+      return sizesByName;
+    }
     for (DeployedComponent component : desired.deployment().listRunningComponents()) {
       ComponentSpec running = component.spec();
       if (observation.isUnloadable(component, component.creationEpoch())

@@ -1,12 +1,12 @@
 package io.bumpless.manager.planning;
 
-import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.GatewayAssignment;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stream of each name in a new network. A name keeps its stream unless it was removed in
@@ -14,16 +14,13 @@ import java.util.Set;
  */
 final class StreamIds {
   private final Map<String, Integer> idsByName = new HashMap<>();
+  private final Function<String, @Nullable Integer> keptIds;
   private int nextId;
 
-  StreamIds(DesiredState desired, NetworkGraph graph, Set<String> resetNames) {
+  /** {@code keptIds} gives the stream of each running component that keeps it. */
+  StreamIds(DesiredState desired, NetworkGraph graph, Function<String, @Nullable Integer> keptIds) {
+    this.keptIds = keptIds;
     nextId = desired.nextId();
-    for (DeployedComponent component : desired.deployment().listRunningComponents()) {
-      if (graph.findComponent(component.spec().name()) != null) {
-        idsByName.put(component.spec().name(), component.streamId());
-      }
-    }
-    resetNames.forEach(idsByName::remove);
     for (GatewayAssignment.GroupPlan group : desired.deployment().groups().values()) {
       for (GatewayAssignment.SubstationPlan substation :
           group.revisions().getLast().substations()) {
@@ -35,7 +32,8 @@ final class StreamIds {
   }
 
   int get(String name) {
-    return idsByName.computeIfAbsent(name, _ -> allocate());
+    Integer keptId = keptIds.apply(name);
+    return keptId != null ? keptId : idsByName.computeIfAbsent(name, _ -> allocate());
   }
 
   /** Returns an identifier that no stream or group has had. */

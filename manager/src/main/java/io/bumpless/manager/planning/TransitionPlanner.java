@@ -3,16 +3,14 @@ package io.bumpless.manager.planning;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.Network;
-import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
-import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
-import io.bumpless.model.plan.Regions;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.PlanReport;
@@ -26,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the difference between two valid networks into a {@link Transition}: scope, hosts and
@@ -41,58 +40,47 @@ final class TransitionPlanner {
   private final NetworkGraph graph;
   private final StreamIds streamIds;
   private final GroupPlanner groups;
-  private final Regions regions = new Regions();
-  private final Map<String, DeployedComponent> running = new LinkedHashMap<>();
-  private final List<DeployedComponent> removed = new ArrayList<>();
-  private final Map<String, ComponentProfile> profiles = new HashMap<>();
+  private final ChangedRegions scope;
+  private final AnalysisCache analyses;
 
-  TransitionPlanner(PlanRequest request) {
+  private final RunningComponents running;
+
+  /** The running components whose streams end: those that are removed or reset. */
+  private final Map<String, DeployedComponent> removed = new HashMap<>();
+
+  /** The components that are added, edited or reset, in topological order. */
+  private final List<ComponentSpec> edited;
+
+  TransitionPlanner(PlanRequest request, PlanningCache cache) {
     this.request = request;
-    graph = new NetworkGraph(request.network());
-    streamIds = new StreamIds(request.desired(), graph, request.resetNames());
-    groups = new GroupPlanner(request, streamIds);
-    for (DeployedComponent component : request.desired().deployment().listRunningComponents()) {
-      String name = component.spec().name();
+    graph = cache.getGraph(request.network());
+    analyses = cache.analyses;
+    running = cache.getRunningComponents(request.desired().deployment());
+    Set<String> names = request.diff().collectNames();
+    names.addAll(request.resetNames());
+    for (String name : names) {
       if (graph.findComponent(name) == null || request.resetNames().contains(name)) {
-        removed.add(component);
-      } else {
-        running.put(name, component);
+        removed.computeIfAbsent(name, running::findComponent);
       }
-      profiles.put(name, component.profile());
     }
-    profiles.putAll(request.profiles());
-    // An unchanged component adds no edge to those of the running network.
-    Network edited =
-        new Network(
-            request.network().timing(),
-            request.network().substations(),
-            request.diff().components().stream()
-                .flatMap(edit -> Stream.ofNullable(edit.after()))
-                .toList());
-    for (Network network : List.of(request.desired().deployment().network(), edited)) {
-      regions.addNetwork(network, substation -> groups.getGroupName(substation.name()));
-    }
+    edited = graph.sortTopologically(names);
+    streamIds =
+        new StreamIds(
+            request.desired(),
+            graph,
+            name -> removed.containsKey(name) ? null : running.findStreamId(name));
+    groups = new GroupPlanner(request, streamIds);
+    scope = new ChangedRegions(request, graph, groups);
   }
 
   Plan createPlan(String changeId) {
     long epoch = request.desired().lastEpoch() + 1;
-    Set<String> scopeKeys = findScope();
-
-    List<ComponentSpec> scope =
-        graph.getTopologicalOrder().stream()
-            .filter(spec -> scopeKeys.contains(regions.getKey(spec.name())))
-            .toList();
-    Placement.Result placed = new AdmissionCheck(request, profiles, groups).planChange(scope);
-    List<Transition.Edit> edits = createEdits(scope, placed.mode().indexTasks());
-    Map<String, String> regionKeysByGroup = new LinkedHashMap<>();
-    for (Network network : getNetworks()) {
-      for (SubstationSpec substation : network.substations()) {
-        if (scopeKeys.contains(regions.getKey(substation.name()))) {
-          regionKeysByGroup.put(
-              groups.getGroupName(substation.name()), regions.getKey(substation.name()));
-        }
-      }
-    }
+    AdmissionCheck check =
+        new AdmissionCheck(request, running, edited, this::getProfile, groups, analyses);
+    Placement.Result placed = check.planChange(scope::contains);
+    List<Transition.Edit> edits =
+        createEdits(placed.mode().findTasksDifferingFrom(check.getRunningMode()));
+    Map<String, String> regionKeysByGroup = scope.listGroups();
     List<GatewayAssignment.GroupPlan> groupPlans =
         groups.createPlans(regionKeysByGroup.keySet(), epoch);
     List<Integer> rehearsedIds =
@@ -118,11 +106,7 @@ final class TransitionPlanner {
             request.desired().deployment().getEpoch().number(),
             findRegionNames(groupPlans, regionKeysByGroup));
 
-    PlanReport report =
-        reporter.createReport(
-            transition,
-            placed.admission(),
-            ChangeValidator.checkPayloadTypes(request.network(), profiles));
+    PlanReport report = reporter.createReport(transition, placed.admission(), checkPayloadTypes());
     return new Plan(report, report.refusals().isEmpty() ? transition : null);
   }
 
@@ -137,41 +121,60 @@ final class TransitionPlanner {
     return List.copyOf(namesByKey.values());
   }
 
-  /**
-   * Returns the regions that differ. Even a change without edits needs one, to choose its
-   * activation tick.
-   */
-  private Set<String> findScope() {
-    NetworkDiff diff = request.diff();
-    Set<String> keys = new HashSet<>();
-    diff.components().forEach(edit -> keys.add(regions.getKey(edit.name())));
-    request.resetNames().forEach(name -> keys.add(regions.getKey(name)));
-    diff.substations().forEach(edit -> keys.add(regions.getKey(edit.name())));
-    for (ComponentSpec component : request.network().components()) {
-      if (component.definition().delayedInputs().stream()
-          .anyMatch(request.resetNames()::contains)) {
-        keys.add(regions.getKey(component.name()));
-      }
-    }
-    for (SubstationSpec substation : request.network().substations()) {
-      if (!diff.oldTiming().equals(diff.newTiming())) {
-        keys.add(regions.getKey(substation.name()));
-      }
-    }
-    if (keys.isEmpty()) {
-      keys.add(
-          regions.getKey(request.desired().deployment().findFirstName(request.requestedNames())));
-    }
-    return keys;
+  private @Nullable DeployedComponent findKeptComponent(String name) {
+    return removed.containsKey(name) ? null : running.findComponent(name);
   }
 
-  private List<Transition.Edit> createEdits(
-      List<ComponentSpec> scope, Map<String, Mode.Task> tasks) {
-    List<Transition.Edit> edits = new ArrayList<>();
-    for (ComponentSpec spec : scope) {
-      createEdit(spec, requireNonNull(tasks.get(spec.name()))).ifPresent(edits::add);
+  private ComponentProfile getProfile(String name) {
+    ComponentProfile inspected = request.profiles().get(name);
+    return inspected != null ? inspected : requireNonNull(findKeptComponent(name), name).profile();
+  }
+
+  /** Checks the edges from and to the edited components. */
+  private List<String> checkPayloadTypes() {
+    Set<String> names = new HashSet<>();
+    for (ComponentSpec spec : edited) {
+      names.add(spec.name());
+      names.addAll(graph.getConsumers(spec.name()));
+      names.addAll(graph.getDelayedConsumers(spec.name()));
     }
-    for (DeployedComponent old : removed) {
+    return ChangeValidator.checkPayloadTypes(
+        graph.sortTopologically(names),
+        name -> graph.findComponent(name) == null ? null : getProfile(name));
+  }
+
+  /**
+   * Returns the components that may need an edit: those that are edited or rescheduled, that read a
+   * new stream, or whose delayed inputs the groups in scope must list.
+   */
+  private List<ComponentSpec> listCandidates(Set<String> rescheduledNames) {
+    Set<String> names = new HashSet<>(rescheduledNames);
+    edited.forEach(spec -> names.add(spec.name()));
+    Stream.concat(request.diff().collectNames().stream(), request.resetNames().stream())
+        .filter(name -> findKeptComponent(name) == null)
+        .forEach(name -> names.addAll(graph.getConsumers(name)));
+    names.addAll(graph.listDelayedConsumers());
+    names.removeIf(name -> !scope.contains(name));
+    return graph.sortTopologically(names);
+  }
+
+  private List<Transition.Edit> createEdits(List<Mode.Task> differingTasks) {
+    Map<String, Mode.Task> tasks = new HashMap<>();
+    differingTasks.forEach(task -> tasks.put(task.name(), task));
+    List<Transition.Edit> edits = new ArrayList<>();
+    for (ComponentSpec spec : listCandidates(tasks.keySet())) {
+      Mode.Task task = tasks.get(spec.name());
+      if (task != null) {
+        createEdit(spec, task.hosts(), task.plannedFinishUs()).ifPresent(edits::add);
+      } else {
+        Hosting hosting = requireNonNull(findKeptComponent(spec.name())).hosting();
+        createEdit(spec, hosting.targets(), hosting.plannedFinishUs()).ifPresent(edits::add);
+      }
+    }
+    for (DeployedComponent old :
+        removed.values().stream()
+            .sorted(Comparator.comparingInt(DeployedComponent::streamId))
+            .toList()) {
       WorkerAssignment.Revision removal =
           new WorkerAssignment.Revision(request.desired().lastEpoch() + 1, null, List.of());
       edits.add(
@@ -188,23 +191,22 @@ final class TransitionPlanner {
   }
 
   /** Returns no edit if nothing differs, and one without targets if the placement stays. */
-  private Optional<Transition.Edit> createEdit(ComponentSpec spec, Mode.Task task) {
-    List<String> hosts = task.hosts();
+  private Optional<Transition.Edit> createEdit(
+      ComponentSpec spec, List<String> hosts, long plannedFinishUs) {
     List<Integer> inputIds = new ArrayList<>();
     spec.definition().inputs().forEach(input -> inputIds.add(streamIds.get(input)));
     for (String producer : spec.definition().delayedInputs()) {
       inputIds.add(
           groups.addDelayedLink(findUpstreamSubstation(spec.name()), producer, spec.name()));
     }
-    DeployedComponent old = running.get(spec.name());
+    DeployedComponent old = findKeptComponent(spec.name());
     boolean isRevised =
         old == null
             || request.profiles().containsKey(spec.name())
             || !inputIds.equals(old.revisions().getLast().inputStreamIds());
     boolean isPlaced =
         old == null || !hosts.equals(old.hosting().targets()) || !old.spec().hasSamePlacement(spec);
-    boolean isRescheduled =
-        old == null || task.plannedFinishUs() != old.hosting().plannedFinishUs();
+    boolean isRescheduled = old == null || plannedFinishUs != old.hosting().plannedFinishUs();
     if (!isRevised && !isPlaced && !isRescheduled) {
       return Optional.empty();
     }
@@ -217,11 +219,11 @@ final class TransitionPlanner {
         new Transition.Edit(
             streamIds.get(spec.name()),
             spec,
-            requireNonNull(profiles.get(spec.name())),
+            getProfile(spec.name()),
             isPlaced ? hosts : List.of(),
             revision,
             isRevised && old != null && !request.profiles().containsKey(spec.name()),
-            isRescheduled ? task.plannedFinishUs() : 0));
+            isRescheduled ? plannedFinishUs : 0));
   }
 
   private String findUpstreamSubstation(String component) {
@@ -230,9 +232,5 @@ final class TransitionPlanner {
       name = graph.getInputs(name).getFirst();
     }
     return name;
-  }
-
-  private List<Network> getNetworks() {
-    return List.of(request.desired().deployment().network(), request.network());
   }
 }

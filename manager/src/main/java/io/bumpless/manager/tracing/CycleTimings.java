@@ -4,8 +4,8 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.planning.Modes;
 import io.bumpless.manager.state.Deployment;
-import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.Mode;
+import io.bumpless.model.analysis.ResponseTimeAnalysis;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.CyclePath;
@@ -67,7 +67,8 @@ public final class CycleTimings {
                 CompletableFuture.supplyAsync(
                     () -> {
                       Mode mode = Modes.createMode(deployment, observation);
-                      return Admission.analyzeChange(context.topology(), mode, mode).criticalPath();
+                      return ResponseTimeAnalysis.traceSubstation(
+                          context.topology(), mode, measured.substation());
                     },
                     Runnable::run),
             admitted ->

@@ -31,7 +31,14 @@ public record Admission(
 
   /** Analyzes the old mode, the overlap and the new mode. */
   public static Admission analyzeChange(Topology topology, Mode oldMode, Mode newMode) {
-    if (newMode.tasks().stream().anyMatch(task -> task.hosts().isEmpty())) {
+    return analyzeChange(topology, oldMode, newMode, new AnalysisCache());
+  }
+
+  /** Like the other overload, with the same result, but reuses the work of earlier calls. */
+  public static Admission analyzeChange(
+      Topology topology, Mode oldMode, Mode newMode, AnalysisCache cache) {
+    ModeDifference difference = ModeDifference.compute(oldMode, newMode);
+    if (difference.newEntries().tasks().stream().anyMatch(task -> task.hosts().isEmpty())) {
       return new Admission(
           List.of(),
           List.of("no worker is up and undrained"),
@@ -42,9 +49,8 @@ public record Admission(
           new TreeMap<>(),
           null);
     }
-    ModeDifference difference = ModeDifference.compute(oldMode, newMode);
     ResponseTimeAnalysis.Phases phases =
-        ResponseTimeAnalysis.analyzeChange(new CostModel(topology), oldMode, newMode, difference);
+        ResponseTimeAnalysis.analyzeChange(topology, oldMode, newMode, difference, cache);
     ResponseTimes before = phases.before();
     ResponseTimes during = phases.during();
     ResponseTimes after = phases.after();
@@ -68,7 +74,9 @@ public record Admission(
       }
     }
     Diagnosis.describeSingleReplicas(newMode).ifPresent(warnings::add);
-    findUtilizationWarning(newMode).ifPresent(warnings::add);
+    if (after.getMaxLoadUs() > CostModel.getMaxLoadUs(newMode.timing())) {
+      findUtilizationWarning(newMode).ifPresent(warnings::add);
+    }
     return new Admission(
         refusals,
         MemoryAnalysis.findRefusals(topology, oldMode, difference),
@@ -126,9 +134,11 @@ public record Admission(
   /** The overlap may exceed only limits that were exceeded before, or that a move relieves. */
   private static boolean isOverlapAcceptable(
       ResponseTimes before, ResponseTimes during, ResponseTimes after) {
-    for (Map.Entry<String, Long> margin : during.marginsUs().entrySet()) {
-      long beforeUs = before.marginsUs().getOrDefault(margin.getKey(), Long.MAX_VALUE);
-      long afterUs = after.marginsUs().getOrDefault(margin.getKey(), Long.MAX_VALUE);
+    Map<String, Long> beforeMarginsUs = before.indexMarginsUs();
+    Map<String, Long> afterMarginsUs = after.indexMarginsUs();
+    for (Map.Entry<String, Long> margin : during.indexMarginsUs().entrySet()) {
+      long beforeUs = beforeMarginsUs.getOrDefault(margin.getKey(), Long.MAX_VALUE);
+      long afterUs = afterMarginsUs.getOrDefault(margin.getKey(), Long.MAX_VALUE);
       if (margin.getValue() < 0 && beforeUs >= 0 && afterUs <= beforeUs) {
         return false;
       }

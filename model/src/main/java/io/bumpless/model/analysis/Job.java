@@ -1,11 +1,7 @@
 package io.bumpless.model.analysis;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +30,19 @@ final class Job extends WorkerSchedule.Work {
 
   private @Nullable List<Job> localDependents;
 
+  /** The latest job whose search for its dependents has reached this one. */
+  private @Nullable Job searchRoot;
+
   Job(ReplicatedFragment fragment, WorkerSchedule worker, int replicaIndex, long sealedInputUs) {
-    super(fragment.priority, fragment.costUs, fragment.longestStepUs);
+    super(fragment.priority);
     this.fragment = fragment;
     this.worker = worker;
     this.replicaIndex = replicaIndex;
     this.sealedInputUs = sealedInputUs;
+  }
+
+  boolean hasVotedInputs() {
+    return !quorumSources.isEmpty();
   }
 
   /** Reads {@code producer} as a worker does: locally, from its own pipeline, or by a quorum. */
@@ -92,24 +95,39 @@ final class Job extends WorkerSchedule.Work {
 
   /** Returns the end of the slice that contains the last step. */
   long getSentUs() {
-    return finishUs + worker.getSliceRemainderUs(fragment.steps.getLast().wcetUs());
+    return finishUs + worker.getSliceRemainderUs(fragment.lastWcetUs);
   }
 
   /** Returns jobs on the same worker that cannot start before this one has finished. */
   List<Job> getLocalDependents() {
     if (localDependents == null) {
-      Set<Job> reached = new LinkedHashSet<>(List.of(this));
-      Queue<Job> frontier = new ArrayDeque<>(reached);
-      while (!frontier.isEmpty() && reached.size() < MAX_SEARCHED_JOB_COUNT) {
-        for (Dependency dependency : frontier.remove().dependencies) {
-          if (reached.containsAll(dependency.sources) && reached.add(dependency.consumer)) {
-            frontier.add(dependency.consumer);
+      localDependents = new ArrayList<>();
+      searchRoot = this;
+      List<Job> reached = new ArrayList<>(List.of(this));
+      for (int index = 0;
+          index < reached.size() && reached.size() < MAX_SEARCHED_JOB_COUNT;
+          index++) {
+        for (Dependency dependency : reached.get(index).dependencies) {
+          if (!equals(dependency.consumer.searchRoot) && hasReachedAll(dependency.sources)) {
+            dependency.consumer.searchRoot = this;
+            reached.add(dependency.consumer);
+            if (dependency.consumer.worker.equals(worker)) {
+              localDependents.add(dependency.consumer);
+            }
           }
         }
       }
-      localDependents = reached.stream().skip(1).filter(job -> job.worker.equals(worker)).toList();
     }
     return localDependents;
+  }
+
+  private boolean hasReachedAll(List<Job> jobs) {
+    for (int index = 0; index < jobs.size(); index++) {
+      if (!equals(jobs.get(index).searchRoot)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long getHopUs(CostModel costs, Job source) {

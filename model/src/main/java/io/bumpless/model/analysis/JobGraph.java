@@ -6,14 +6,16 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.plan.Fragments;
 import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The jobs that one tick of a mode gives each worker, with the fragments that workers run. */
@@ -23,16 +25,31 @@ final class JobGraph {
   /** The iteration gives up once a bound exceeds this many deadlines. */
   private static final int MAX_DEADLINE_MULTIPLE = 4;
 
-  final Map<String, WorkerSchedule> workers = new TreeMap<>();
-  final Map<String, ReplicatedFragment> fragmentsByComponent = new HashMap<>();
+  /** What decides the hosts of a task. Thousands of tasks share each value. */
+  private record HostsKey(List<String> hosts, List<String> otherHosts, int replicaCount) {}
+
+  /** The hosts of a task in both modes of a change, with the replica index of each. */
+  private record Hosts(
+      List<String> names,
+      Map<String, Integer> indexes,
+      Replication.Replicas replicas,
+      boolean survivesZoneLoss) {}
+
+  private record SealedInputKey(String zone, boolean isGatewayLost) {}
+
+  final Map<String, WorkerSchedule> workers = new LinkedHashMap<>();
+  private final Map<String, ReplicatedFragment> fragmentsByComponent = new HashMap<>();
 
   /** By descending priority, so every job follows its producers. */
-  private final SortedMap<Long, List<Job>> jobsByPriority =
-      new TreeMap<>(Comparator.reverseOrder());
+  private final List<List<Job>> batches = new ArrayList<>();
 
+  private final List<ReplicatedFragment> fragments = new ArrayList<>();
   private final CostModel costs;
   private final Timing timing;
   private final Map<String, Mode.Task> otherTasks;
+  private final Map<HostsKey, Hosts> hostsByKey = new HashMap<>();
+  private final Map<SealedInputKey, Long> sealedInputTimesUs = new HashMap<>();
+  private boolean hasVotedInputs;
 
   /** The hosts of {@code otherTasks}, which are of the other mode of a change, run the jobs too. */
   JobGraph(
@@ -44,6 +61,26 @@ final class JobGraph {
     this.timing = timing;
     this.otherTasks = otherTasks;
     regions.forEach(this::addRegion);
+    formBatches();
+  }
+
+  ReplicatedFragment getFragment(String component) {
+    return requireNonNull(fragmentsByComponent.get(component));
+  }
+
+  /** Returns true if a job waits for a quorum of an input, so that a lost worker can delay it. */
+  boolean hasVotedInputs() {
+    return hasVotedInputs;
+  }
+
+  /** Takes the step times of {@code tasks}, which otherwise equal those with their names. */
+  void updateStepTimes(List<Mode.Task> tasks) {
+    Map<String, Mode.Task> tasksByName = new HashMap<>();
+    tasks.forEach(task -> tasksByName.put(task.name(), task));
+    tasks.stream()
+        .map(task -> getFragment(task.name()))
+        .distinct()
+        .forEach(fragment -> fragment.replaceSteps(tasksByName));
   }
 
   /**
@@ -56,7 +93,7 @@ final class JobGraph {
 
     for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
       workers.values().forEach(WorkerSchedule::startPass);
-      for (List<Job> jobs : jobsByPriority.values()) {
+      for (List<Job> jobs : batches) {
         jobs.forEach(job -> job.updateRelease(costs, faultyZones));
         jobs.forEach(job -> job.worker.updateFinish(job));
       }
@@ -71,67 +108,91 @@ final class JobGraph {
   }
 
   private void addRegion(List<Mode.Task> tasks) {
-    Map<String, Map<String, Integer>> indexesByComponent = new HashMap<>();
-    Map<String, Mode.Task> tasksByName = new HashMap<>();
-    List<Replication.Replicas> replicas = new ArrayList<>();
-    List<Fragments.Step> steps = new ArrayList<>();
+    Map<String, Mode.Task> tasksByName = HashMap.newHashMap(tasks.size());
+    Set<Hosts> hostSets = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Fragments.Step> steps = new ArrayList<>(tasks.size());
     for (Mode.Task task : tasks) {
-      Map<String, Integer> indexes = task.indexReplicas(otherTasks.get(task.name()));
-      indexesByComponent.put(task.name(), indexes);
+      Hosts hosts = getHosts(task);
+      hostSets.add(hosts);
       tasksByName.put(task.name(), task);
-      replicas.add(
-          new Replication.Replicas(
-              Math.min(task.spec().replicas(), task.hosts().size()),
-              indexes.keySet(),
-              host -> requireNonNull(indexes.get(host))));
       steps.add(
-          new Fragments.Step(
-              task.name(), task.inputs(), List.copyOf(indexes.keySet()), task.plannedFinishUs()));
+          new Fragments.Step(task.name(), task.inputs(), hosts.names, task.plannedFinishUs()));
     }
-    boolean isPipelined = Replication.isPipelined(replicas);
+    boolean isPipelined = Replication.isPipelined(hostSets.stream().map(Hosts::replicas).toList());
     // A lost gateway delays only its own zone, which is no worse than the loss of that zone.
     boolean isGatewayLost =
-        costs.hasLinkDelays() && !tasks.stream().allMatch(this::survivesZoneLoss);
-    Map<String, Long> releasesUs = new HashMap<>();
+        costs.hasLinkDelays() && !hostSets.stream().allMatch(Hosts::survivesZoneLoss);
     for (Fragments.Fragment part : Fragments.partition(steps)) {
-      ReplicatedFragment fragment =
-          new ReplicatedFragment(
-              part.steps().stream()
-                  .map(step -> requireNonNull(tasksByName.get(step.name())))
-                  .toList(),
-              part.priority());
-      Set<ReplicatedFragment> producers = findProducers(part);
-      requireNonNull(indexesByComponent.get(part.steps().getFirst().name()))
-          .forEach(
-              (host, index) -> {
-                Job job =
-                    new Job(
-                        fragment,
-                        workers.computeIfAbsent(host, this::createWorker),
-                        index,
-                        releasesUs.computeIfAbsent(
-                            host, _ -> getSealedInputUs(host, isGatewayLost)));
-                producers.forEach(producer -> job.addInput(producer, isPipelined));
-                addJob(job);
-              });
-      part.steps().forEach(step -> fragmentsByComponent.put(step.name(), fragment));
+      List<Mode.Task> members = new ArrayList<>(part.steps().size());
+      part.steps().forEach(step -> members.add(requireNonNull(tasksByName.get(step.name()))));
+      addFragment(new ReplicatedFragment(members, part.priority()), isPipelined, isGatewayLost);
     }
   }
 
-  private void addJob(Job job) {
-    job.fragment.jobs.add(job);
-    job.worker.addJob(job);
-    jobsByPriority.computeIfAbsent(job.priority, _ -> new ArrayList<>()).add(job);
+  private Hosts getHosts(Mode.Task task) {
+    Mode.Task other = otherTasks.get(task.name());
+    return hostsByKey.computeIfAbsent(
+        new HostsKey(
+            task.hosts(), other == null ? List.of() : other.hosts(), task.spec().replicas()),
+        _ -> {
+          Map<String, Integer> indexes = task.indexReplicas(other);
+          return new Hosts(
+              List.copyOf(indexes.keySet()),
+              indexes,
+              new Replication.Replicas(
+                  Math.min(task.spec().replicas(), task.hosts().size()),
+                  indexes.keySet(),
+                  host -> requireNonNull(indexes.get(host))),
+              survivesZoneLoss(task));
+        });
   }
 
-  private long getSealedInputUs(String worker, boolean isGatewayLost) {
-    return costs.getSealedUs(timing)
-        + costs.getSealedInputHopUs(costs.getZone(worker), isGatewayLost);
+  private void addFragment(
+      ReplicatedFragment fragment, boolean isPipelined, boolean isGatewayLost) {
+    fragments.add(fragment);
+    fragment.producers.addAll(findProducers(fragment));
+    getHosts(fragment.steps.getFirst())
+        .indexes
+        .forEach(
+            (host, index) -> {
+              WorkerSchedule worker = workers.computeIfAbsent(host, this::createWorker);
+              Job job =
+                  new Job(fragment, worker, index, getSealedInputUs(worker.zone, isGatewayLost));
+              fragment.producers.forEach(producer -> job.addInput(producer, isPipelined));
+              hasVotedInputs |= job.hasVotedInputs();
+              fragment.jobs.add(job);
+              worker.addJob(job);
+            });
+    fragment.steps.forEach(step -> fragmentsByComponent.put(step.name(), fragment));
   }
 
-  private Set<ReplicatedFragment> findProducers(Fragments.Fragment fragment) {
+  /** A batch has fragments of one priority class, of which none reads another. */
+  private void formBatches() {
+    fragments.sort(Comparator.comparingLong(fragment -> -fragment.priority));
+    Set<ReplicatedFragment> members = new HashSet<>();
+    long priorityClass = 0;
+    for (ReplicatedFragment fragment : fragments) {
+      if (batches.isEmpty()
+          || WorkerSchedule.roundPriority(fragment.priority) != priorityClass
+          || !Collections.disjoint(members, fragment.producers)) {
+        batches.add(new ArrayList<>());
+        members = new HashSet<>();
+        priorityClass = WorkerSchedule.roundPriority(fragment.priority);
+      }
+      members.add(fragment);
+      batches.getLast().addAll(fragment.jobs);
+    }
+  }
+
+  private long getSealedInputUs(String zone, boolean isGatewayLost) {
+    return sealedInputTimesUs.computeIfAbsent(
+        new SealedInputKey(zone, isGatewayLost),
+        _ -> costs.getSealedUs(timing) + costs.getSealedInputHopUs(zone, isGatewayLost));
+  }
+
+  private Set<ReplicatedFragment> findProducers(ReplicatedFragment fragment) {
     Set<ReplicatedFragment> producers = new LinkedHashSet<>();
-    for (Fragments.Step step : fragment.steps()) {
+    for (Mode.Task step : fragment.steps) {
       for (String input : step.inputs()) {
         ReplicatedFragment producer = fragmentsByComponent.get(input);
         if (producer != null) {

@@ -14,16 +14,19 @@ final class MemoryAnalysis {
 
   /** Returns a refusal for each worker whose state grows and no longer fits its memory. */
   static List<String> findRefusals(Topology topology, Mode before, ModeDifference difference) {
-    Map<String, Long> currentBytes = new HashMap<>();
-    for (Mode.Task task : before.tasks()) {
-      task.hosts().forEach(host -> currentBytes.merge(host, task.stateBytes(), Long::sum));
-    }
     Map<String, Mode.Task> oldTasks = difference.oldEntries().indexTasks();
     Map<String, Long> addedBytes = new HashMap<>();
     for (Mode.Task task : difference.newEntries().tasks()) {
       for (String host : task.hosts()) {
         addedBytes.merge(host, getAddedBytes(oldTasks.get(task.name()), task, host), Long::sum);
       }
+    }
+    if (addedBytes.values().stream().allMatch(sizeBytes -> sizeBytes == 0)) {
+      return List.of();
+    }
+    Map<String, Long> currentBytes = new HashMap<>();
+    for (Mode.Task task : before.tasks()) {
+      task.hosts().forEach(host -> currentBytes.merge(host, task.stateBytes(), Long::sum));
     }
     List<String> refusals = new ArrayList<>();
     for (Topology.Node node : topology.nodes()) {

@@ -5,6 +5,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.Fragments;
+import io.bumpless.model.plan.ListDifference;
 import io.bumpless.model.plan.Regions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,6 +70,13 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
       return plannedFinishUs == other.plannedFinishUs && hosts.equals(other.hosts);
     }
 
+    /** Returns true if both have one name, replica count and list of inputs. */
+    boolean hasSameEdges(Task other) {
+      return name().equals(other.name())
+          && spec.replicas() == other.spec.replicas()
+          && inputs().equals(other.inputs());
+    }
+
     public Fragments.Step toStep() {
       return new Fragments.Step(name(), inputs(), hosts, plannedFinishUs);
     }
@@ -108,6 +116,11 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     return new Mode(timing, List.of(), List.of());
   }
 
+  /** Returns the tasks that {@code other} lacks, or has in another form. */
+  public List<Task> findTasksDifferingFrom(Mode other) {
+    return ModeDifference.compute(other, this).newEntries().tasks();
+  }
+
   public Map<String, Task> indexTasks() {
     Map<String, Task> tasksByName = HashMap.newHashMap(tasks.size());
     tasks.forEach(task -> tasksByName.put(task.name(), task));
@@ -140,17 +153,10 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
 
   private static <T> List<T> mergeEdits(
       List<T> entries, List<T> base, List<T> edited, Function<T, String> names) {
-    Map<String, T> merged = new LinkedHashMap<>();
-    entries.forEach(entry -> merged.put(names.apply(entry), entry));
-    Map<String, T> removed = new HashMap<>();
-    base.forEach(entry -> removed.put(names.apply(entry), entry));
-    for (T entry : edited) {
-      if (!entry.equals(removed.remove(names.apply(entry)))) {
-        merged.put(names.apply(entry), entry);
-      }
-    }
-    merged.keySet().removeAll(removed.keySet());
-    return List.copyOf(merged.values());
+    Map<String, ListDifference.Edit<T>> editsByName = new LinkedHashMap<>();
+    ListDifference.findEdits(base, edited, names)
+        .forEach(edit -> editsByName.put(edit.name(), edit));
+    return ListDifference.applyEdits(entries, names, editsByName, (edit, _) -> edit.after());
   }
 
   /** Returns the stepping time per tick of each worker that has a replica. */

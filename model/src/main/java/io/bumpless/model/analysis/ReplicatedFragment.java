@@ -4,7 +4,7 @@ import io.bumpless.model.plan.Replication;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -13,25 +13,46 @@ final class ReplicatedFragment {
 
   record Copy(Job source, long arrivalUs) {}
 
+  /** In execution order. */
   final List<Mode.Task> steps;
+
   final long priority;
-  final long costUs;
-  final long longestStepUs;
-  final long minWcetUs;
   final List<Job> jobs = new ArrayList<>(Replication.MIN_VOTING_REPLICA_COUNT);
+  final List<ReplicatedFragment> producers = new ArrayList<>(1);
+  long costUs;
+  long longestStepUs;
+  long minWcetUs;
+  long lastWcetUs;
   private final int quorum;
 
+  /** It owns {@code steps}. */
   ReplicatedFragment(List<Mode.Task> steps, long priority) {
     this.steps = steps;
     this.priority = priority;
-    quorum =
-        Replication.getQuorum(
-            steps.stream().mapToInt(step -> step.spec().replicas()).max().orElseThrow());
-    LongSummaryStatistics stepsUs =
-        steps.stream().mapToLong(step -> CostModel.getStepUs(step.wcetUs())).summaryStatistics();
-    costUs = CostModel.FRAGMENT_OVERHEAD_US + stepsUs.getSum();
-    longestStepUs = stepsUs.getMax();
-    minWcetUs = steps.stream().mapToLong(Mode.Task::wcetUs).min().orElseThrow();
+    int replicaCount = 0;
+    for (Mode.Task step : steps) {
+      replicaCount = Math.max(replicaCount, step.spec().replicas());
+    }
+    quorum = Replication.getQuorum(replicaCount);
+    computeCosts();
+  }
+
+  /** Replaces each step that {@code tasksByName} has with that version. */
+  void replaceSteps(Map<String, Mode.Task> tasksByName) {
+    steps.replaceAll(step -> tasksByName.getOrDefault(step.name(), step));
+    computeCosts();
+  }
+
+  private void computeCosts() {
+    costUs = CostModel.FRAGMENT_OVERHEAD_US;
+    longestStepUs = 0;
+    minWcetUs = Long.MAX_VALUE;
+    for (Mode.Task step : steps) {
+      lastWcetUs = step.wcetUs();
+      costUs += CostModel.getStepUs(lastWcetUs);
+      longestStepUs = Math.max(longestStepUs, CostModel.getStepUs(lastWcetUs));
+      minWcetUs = Math.min(minWcetUs, lastWcetUs);
+    }
   }
 
   /**

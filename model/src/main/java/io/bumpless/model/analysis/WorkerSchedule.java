@@ -17,17 +17,17 @@ final class WorkerSchedule {
 
   /**
    * Bounding each job separately takes quadratic time. Above this many jobs, releases are rounded
-   * up, and jobs with the same priority and release share one bound.
+   * up and priorities down, and jobs with the same of both share one bound.
    */
   private static final int MAX_EXACT_JOB_COUNT = 128;
 
-  private static final long RELEASE_QUANTUM_US = 100;
+  private static final long QUANTUM_US = 100;
 
   /** Work for the worker's thread. */
   static class Work {
     final long priority;
-    final long costUs;
-    final long longestStepUs;
+    long costUs;
+    long longestStepUs;
 
     /** By this time, it is ready or waits only for local producers. */
     long releaseUs;
@@ -35,10 +35,8 @@ final class WorkerSchedule {
     long finishUs;
     private boolean isExcluded;
 
-    Work(long priority, long costUs, long longestStepUs) {
+    Work(long priority) {
       this.priority = priority;
-      this.costUs = costUs;
-      this.longestStepUs = longestStepUs;
     }
   }
 
@@ -61,7 +59,8 @@ final class WorkerSchedule {
 
   private long sharedPriority;
   private long loadUs;
-  private long minWcetUs = Long.MAX_VALUE;
+  private long lastFinishUs;
+  private long minWcetUs;
   private boolean isSorted;
   private boolean hasChanged;
   private boolean hadChanged;
@@ -72,13 +71,24 @@ final class WorkerSchedule {
     this.periodUs = periodUs;
   }
 
+  static long roundPriority(long priority) {
+    return Math.floorDiv(priority, QUANTUM_US) * QUANTUM_US;
+  }
+
   /** Discards all bounds, so that the same jobs can be analyzed under {@code overlap}. */
   void resetBounds(Overlap overlap) {
     isPreparing = overlap.preparingWorkers().contains(name);
     addedStepUs = overlap.addedStepsUs().getOrDefault(name, 0L);
     hasChanged = true;
     long backlogEndUs = overlap.backlogEndsUs().getOrDefault(name, 0L);
+    loadUs = 0;
+    lastFinishUs = 0;
+    minWcetUs = Long.MAX_VALUE;
     for (Job job : jobs) {
+      job.costUs = job.fragment.costUs;
+      job.longestStepUs = job.fragment.longestStepUs;
+      loadUs += job.costUs;
+      minWcetUs = Math.min(minWcetUs, job.fragment.minWcetUs);
       job.releaseUs = Math.max(job.sealedInputUs, backlogEndUs);
       job.finishUs = 0;
       job.criticalSource = null;
@@ -87,8 +97,6 @@ final class WorkerSchedule {
 
   void addJob(Job job) {
     jobs.add(job);
-    loadUs += job.costUs;
-    minWcetUs = Math.min(minWcetUs, job.fragment.minWcetUs);
   }
 
   /** Returns the stepping time of one tick. */
@@ -103,7 +111,7 @@ final class WorkerSchedule {
   }
 
   long getLastFinishUs() {
-    return jobs.stream().mapToLong(job -> job.finishUs).max().orElse(0);
+    return lastFinishUs;
   }
 
   /** Returns true if a bound has grown since {@link #startPass}. */
@@ -130,8 +138,7 @@ final class WorkerSchedule {
 
   void raiseRelease(Job job, long releaseUs) {
     if (releaseUs > job.releaseUs) {
-      job.releaseUs =
-          isExact() ? releaseUs : Math.ceilDiv(releaseUs, RELEASE_QUANTUM_US) * RELEASE_QUANTUM_US;
+      job.releaseUs = isExact() ? releaseUs : Math.ceilDiv(releaseUs, QUANTUM_US) * QUANTUM_US;
       isSorted = false;
       hasChanged = true;
     }
@@ -141,9 +148,9 @@ final class WorkerSchedule {
     if (!hadChanged && !hasChanged) {
       return;
     }
-    if (!isSorted || job.priority != sharedPriority) {
+    if (!isSorted || roundPriority(job.priority) != sharedPriority) {
       sharedFinishesUs.clear();
-      sharedPriority = job.priority;
+      sharedPriority = roundPriority(job.priority);
     }
     if (!isSorted) {
       timeline.sort((first, second) -> Long.compare(first.releaseUs, second.releaseUs));
@@ -151,10 +158,12 @@ final class WorkerSchedule {
     }
     long finishUs =
         isExact()
-            ? boundFinish(job, job.getLocalDependents())
-            : sharedFinishesUs.computeIfAbsent(job.releaseUs, _ -> boundFinish(job, List.of()));
+            ? boundFinish(job, job.priority, job.getLocalDependents())
+            : sharedFinishesUs.computeIfAbsent(
+                job.releaseUs, _ -> boundFinish(job, sharedPriority, List.of()));
     if (finishUs > job.finishUs) {
       job.finishUs = finishUs;
+      lastFinishUs = Math.max(lastFinishUs, finishUs);
       hasChanged = true;
     }
   }
@@ -163,10 +172,10 @@ final class WorkerSchedule {
     return jobs.size() <= MAX_EXACT_JOB_COUNT;
   }
 
-  private long boundFinish(Job job, List<Job> dependents) {
+  private long boundFinish(Job job, long minPriority, List<Job> dependents) {
     setExcluded(dependents, true);
     long finishUs =
-        Math.min(boundBusyPeriod(job, job.priority), boundBusyPeriod(job, Long.MIN_VALUE));
+        Math.min(boundBusyPeriod(job, minPriority), boundBusyPeriod(job, Long.MIN_VALUE));
     setExcluded(dependents, false);
     return finishUs;
   }
@@ -219,7 +228,8 @@ final class WorkerSchedule {
    */
   private void addEarlierTicks(Work job, long firstReleaseUs) {
     for (long releaseUs = job.releaseUs; releaseUs >= firstReleaseUs; releaseUs -= periodUs) {
-      Work earlier = new Work(Long.MAX_VALUE, job.costUs, 0);
+      Work earlier = new Work(Long.MAX_VALUE);
+      earlier.costUs = job.costUs;
       earlier.releaseUs = releaseUs - periodUs;
       timeline.add(earlier);
     }

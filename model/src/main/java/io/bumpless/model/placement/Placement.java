@@ -3,6 +3,7 @@ package io.bumpless.model.placement;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Admission;
+import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.WorkerPool.Demand;
@@ -12,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,20 +38,27 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
   public static Result planInitialNetwork(Topology topology, Mode mode) {
     Set<String> names = mode.indexTasks().keySet();
     return new Placement(topology, Set.copyOf(topology.getNames(NodeRole.WORKER)))
-        .planChange(Mode.createEmpty(mode.timing()), mode, names, names);
+        .planChange(
+            Mode.createEmpty(mode.timing()), mode, names, names::contains, new AnalysisCache());
   }
 
   /**
-   * Places {@code placedNames} and analyzes the change. Only if that is refused are the regions of
-   * {@code movableNames} scheduled again: first on their hosts, and then with moves.
+   * Places {@code placedNames} and analyzes the change. Only if that is refused are the regions
+   * that {@code isInScope} accepts scheduled again: first on their hosts, and then with moves.
    */
   public Result planChange(
-      Mode oldMode, Mode newMode, Set<String> placedNames, Set<String> movableNames) {
-    Result placed = analyzeChange(oldMode, placeTasks(newMode, placedNames));
+      Mode oldMode,
+      Mode newMode,
+      Set<String> placedNames,
+      Predicate<String> isInScope,
+      AnalysisCache cache) {
+    Result placed = analyzeChange(oldMode, placeTasks(newMode, placedNames), cache);
     if (placed.admission.listRefusals().isEmpty()
-        || oldMode.tasks().stream().noneMatch(task -> movableNames.contains(task.name()))) {
+        || oldMode.tasks().stream().noneMatch(task -> isInScope.test(task.name()))) {
       return placed;
     }
+    Set<String> movableNames =
+        newMode.tasks().stream().map(Mode.Task::name).filter(isInScope).collect(Collectors.toSet());
     Result best = placed;
     Set<String> runningNames = oldMode.indexTasks().keySet();
     Mode start =
@@ -58,7 +68,8 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
                     ? task
                     : task.withHosts(List.of()));
     for (long maxStateBytes : listMovedStateLimits(placed.mode, movableNames)) {
-      Result next = analyzeChange(oldMode, rescheduleTasks(start, movableNames, maxStateBytes));
+      Result next =
+          analyzeChange(oldMode, rescheduleTasks(start, movableNames, maxStateBytes), cache);
       if (next.admission.listRefusals().isEmpty()) {
         return next;
       }
@@ -133,8 +144,8 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
         .rebalanceWorkers(mode);
   }
 
-  private Result analyzeChange(Mode oldMode, Mode newMode) {
-    return new Result(newMode, Admission.analyzeChange(topology, oldMode, newMode));
+  private Result analyzeChange(Mode oldMode, Mode newMode, AnalysisCache cache) {
+    return new Result(newMode, Admission.analyzeChange(topology, oldMode, newMode, cache));
   }
 
   /** Returns limits that let no task move, then those with small states, and then all. */

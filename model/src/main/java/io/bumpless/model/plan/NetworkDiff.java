@@ -61,6 +61,17 @@ public record NetworkDiff(
     return oldTiming.equals(newTiming) && components.isEmpty() && substations.isEmpty();
   }
 
+  /** Returns true if it adds and removes no entry, and changes no input, command or group. */
+  public boolean keepsEdges() {
+    return substations.isEmpty()
+        && components.stream()
+            .allMatch(
+                edit ->
+                    edit.before() != null
+                        && edit.after() != null
+                        && edit.before().hasSameInputs(edit.after()));
+  }
+
   /** Returns true if both edit the timing, or one component or substation. */
   public boolean editsSameEntry(NetworkDiff other) {
     return (!oldTiming.equals(newTiming) && !other.oldTiming.equals(other.newTiming))
@@ -239,16 +250,9 @@ public record NetworkDiff(
 
   private static <T, E> List<E> findEdits(
       List<T> before, List<T> after, Function<T, String> names, EditFactory<T, E> factory) {
-    Map<String, T> removed = indexByName(before, names);
-    List<E> edits = new ArrayList<>();
-    for (T entry : after) {
-      T previous = removed.remove(names.apply(entry));
-      if (!entry.equals(previous)) {
-        edits.add(factory.create(names.apply(entry), previous, entry));
-      }
-    }
-    removed.forEach((name, entry) -> edits.add(factory.create(name, entry, null)));
-    return edits;
+    return ListDifference.findEdits(before, after, names).stream()
+        .map(edit -> factory.create(edit.name(), edit.before(), edit.after()))
+        .toList();
   }
 
   static <T> Map<String, T> indexByName(List<T> entries, Function<T, String> names) {

@@ -63,23 +63,24 @@ public final class NetworkMerge {
       NetworkDiff edits,
       Network running,
       Function<Versions<List<String>>, List<String>> inputMerger) {
-    Map<String, ComponentSpec> components =
-        NetworkDiff.indexByName(running.components(), ComponentSpec::name);
-    for (NetworkDiff.ComponentEdit edit : edits.components()) {
-      components.compute(
-          edit.name(),
-          (_, current) ->
-              mergeEntry(
-                  edit.before(), edit.after(), current, spec -> mergeComponent(spec, inputMerger)));
-    }
-    Map<String, SubstationSpec> substations =
-        NetworkDiff.indexByName(running.substations(), SubstationSpec::name);
-    for (NetworkDiff.SubstationEdit edit : edits.substations()) {
-      substations.compute(
-          edit.name(),
-          (_, current) ->
-              mergeEntry(edit.before(), edit.after(), current, NetworkMerge::mergeSubstation));
-    }
+    List<ComponentSpec> components =
+        ListDifference.applyEdits(
+            running.components(),
+            ComponentSpec::name,
+            NetworkDiff.indexByName(edits.components(), NetworkDiff.ComponentEdit::name),
+            (edit, current) ->
+                mergeEntry(
+                    edit.before(),
+                    edit.after(),
+                    current,
+                    spec -> mergeComponent(spec, inputMerger)));
+    List<SubstationSpec> substations =
+        ListDifference.applyEdits(
+            running.substations(),
+            SubstationSpec::name,
+            NetworkDiff.indexByName(edits.substations(), NetworkDiff.SubstationEdit::name),
+            (edit, current) ->
+                mergeEntry(edit.before(), edit.after(), current, NetworkMerge::mergeSubstation));
     Versions<Timing> timing =
         new Versions<>(edits.oldTiming(), edits.newTiming(), running.timing());
     return new Network(
@@ -87,8 +88,8 @@ public final class NetworkMerge {
             timing.mergeField(Timing::rateHz),
             timing.mergeField(Timing::deadlineUs),
             timing.mergeField(Timing::inputWaitUs)),
-        List.copyOf(substations.values()),
-        List.copyOf(components.values()));
+        substations,
+        components);
   }
 
   /** Returns a conflict for each field, or one for a whole entry that either side removes. */

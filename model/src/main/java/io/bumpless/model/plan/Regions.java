@@ -1,7 +1,5 @@
 package io.bumpless.model.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
@@ -56,9 +54,13 @@ public final class Regions {
     }
   }
 
-  /** Returns a key that is equal for exactly the components and substations of one region. */
+  /**
+   * Returns a key that is equal for exactly the components and substations of one region. A name
+   * without edges is its own key.
+   */
   public String getKey(String name) {
-    return requireNonNull(nodesByName.get(name), name).findRoot().name;
+    Node node = nodesByName.get(name);
+    return node == null ? name : node.findRoot().name;
   }
 
   /** Puts two names into one region. */

@@ -5,6 +5,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.validation.NetworkError.Section;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,21 @@ public final class NetworkValidator {
     return findErrors(network).stream().map(error -> error.describe(network)).toList();
   }
 
+  /** Like {@link #validate}, for the result of {@code edits} in a valid network. */
+  public static List<String> validateEdited(Network network, NetworkDiff edits) {
+    if (!edits.keepsEdges()) {
+      return validate(network);
+    }
+    NetworkValidator validator = new NetworkValidator(network);
+    validator.checkTiming(network.timing());
+    for (ComponentSpec component : edits.createNewEntries().components()) {
+      validator.checkFields(component.definition());
+      validator.checkPlacement(component);
+    }
+    // Only the whole check knows the position of an entry.
+    return validator.errors.isEmpty() ? List.of() : validate(network);
+  }
+
   public static List<NetworkError> findErrors(Network network) {
     NetworkValidator validator = new NetworkValidator(network);
     validator.checkNetwork();
@@ -52,8 +68,7 @@ public final class NetworkValidator {
 
   private void checkNetwork() {
     List<ComponentSpec> components = network.components();
-    checkRange("rate_hz", network.timing().rateHz(), NetworkLimits.MAX_RATE_HZ);
-    checkTimeLimits(network.timing());
+    checkTiming(network.timing());
     checkCount("substations", network.substations().size(), NetworkLimits.MAX_SUBSTATIONS);
     checkCount("components", components.size(), NetworkLimits.MAX_COMPONENTS);
     for (int i = 0; i < components.size(); i++) {
@@ -71,7 +86,8 @@ public final class NetworkValidator {
     checkLoops(components);
   }
 
-  private void checkTimeLimits(Timing timing) {
+  private void checkTiming(Timing timing) {
+    checkRange("rate_hz", timing.rateHz(), NetworkLimits.MAX_RATE_HZ);
     if (timing.inputWaitUs() < 0) {
       addError("input_wait_ms", "must not be negative");
     }
@@ -100,13 +116,7 @@ public final class NetworkValidator {
     if (substationNames.contains(name) || componentIndexes.getOrDefault(name, index) != index) {
       addError("name", "duplicate name " + name);
     }
-    checkName("type", definition.type());
-    checkName("version", definition.version());
-    checkRange("wcet_us", definition.wcetUs(), NetworkLimits.MAX_DURATION_US);
-    String sha256 = definition.artifactSha256();
-    if (sha256 != null && !sha256.matches("[0-9a-f]{64}")) {
-      addError("artifact", "the SHA-256 must be 64 lowercase hexadecimal digits");
-    }
+    checkFields(definition);
     if (definition.inputs().isEmpty()) {
       addError("inputs", "a component needs at least one input");
     }
@@ -120,6 +130,17 @@ public final class NetworkValidator {
     definition.delayedInputs().forEach(input -> checkComponentExists("delayed_inputs", input));
     checkDistinct("inputs", definition.inputs());
     checkDistinct("delayed_inputs", definition.delayedInputs());
+  }
+
+  /** Checks the fields that name no other entry. */
+  private void checkFields(ComponentDefinition definition) {
+    checkName("type", definition.type());
+    checkName("version", definition.version());
+    checkRange("wcet_us", definition.wcetUs(), NetworkLimits.MAX_DURATION_US);
+    String sha256 = definition.artifactSha256();
+    if (sha256 != null && !sha256.matches("[0-9a-f]{64}")) {
+      addError("artifact", "the SHA-256 must be 64 lowercase hexadecimal digits");
+    }
   }
 
   private void checkPlacement(ComponentSpec component) {

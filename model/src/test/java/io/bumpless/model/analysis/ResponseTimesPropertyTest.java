@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Networks;
 import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -18,16 +19,14 @@ class ResponseTimesPropertyTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
       int workerCount = random.nextInt(1, 10);
-      CostModel costs =
-          new CostModel(Networks.createTopology(workerCount, 2_000L * random.nextInt(3)));
+      Topology topology = Networks.createTopology(workerCount, 2_000L * random.nextInt(3));
+      CostModel costs = new CostModel(topology);
       int rateHz = RATES_HZ[random.nextInt(RATES_HZ.length)];
       Timing timing = new Timing(rateHz, 100_000, random.nextLong(1_200_000 / rateHz));
       Mode mode =
           new RandomModes(random, workerCount)
               .createGraph(timing, workerCount >= 6 && seed % 2 == 0);
-      ResponseTimes bounds =
-          ResponseTimeAnalysis.analyzeChange(costs, mode, mode, ModeDifference.compute(mode, mode))
-              .during();
+      ResponseTimes bounds = new ModeAnalysis(topology, mode).computeSteadyTimes();
       if (!bounds.isConverged() || bounds.getMaxLoadUs() > CostModel.getPeriodUs(timing)) {
         continue;
       }
@@ -39,7 +38,7 @@ class ResponseTimesPropertyTest {
           assertThat(marginsUs).hasSameSizeAs(mode.substations());
         }
         for (Map.Entry<String, Long> margin : marginsUs.entrySet()) {
-          assertThat(bounds.marginsUs().get(margin.getKey()))
+          assertThat(bounds.indexMarginsUs().get(margin.getKey()))
               .as("seed %d, substation %s", seed, margin.getKey())
               .isLessThanOrEqualTo(margin.getValue());
         }

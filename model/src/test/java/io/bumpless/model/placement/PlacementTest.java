@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.Mode;
 import java.util.List;
 import java.util.Set;
@@ -154,10 +155,13 @@ class PlacementTest {
   @Test
   void componentsMoveOnlyIfAChangeDoesNotFitTheirHosts() {
     Mode running = createPair(20_000);
-    Set<String> names = running.indexTasks().keySet();
 
-    Placement.Result fitting = ALL_WORKERS.planChange(running, createPair(21_000), Set.of(), names);
-    Placement.Result growing = ALL_WORKERS.planChange(running, createPair(30_000), Set.of(), names);
+    Placement.Result fitting =
+        ALL_WORKERS.planChange(
+            running, createPair(21_000), Set.of(), _ -> true, new AnalysisCache());
+    Placement.Result growing =
+        ALL_WORKERS.planChange(
+            running, createPair(30_000), Set.of(), _ -> true, new AnalysisCache());
 
     assertThat(fitting.mode()).isEqualTo(createPair(21_000));
     assertThat(growing.admission().marginAfterUs()).isPositive();
