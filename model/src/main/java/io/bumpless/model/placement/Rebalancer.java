@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class Rebalancer {
   /** After a move, the receiver has at most this share of the load that the donor had before. */
   private static final int MAX_RECEIVER_LOAD_PERCENT = 90;
 
-  /** The components of one region that have the same hosts. They move together. */
+  /** The components of one region or pool that have the same hosts. They move together. */
   private static final class Group {
     final List<Mode.Task> tasks;
     final Demand demand;
@@ -61,7 +62,7 @@ final class Rebalancer {
     if (receivers.isEmpty()) {
       return mode;
     }
-    mode.splitIntoRegions().forEach(this::addRegion);
+    poolSpreadRegions(mode.splitIntoRegions()).forEach(this::addGroups);
     while (!receivers.isEmpty()) {
       String receiver = Collections.min(receivers, Comparator.comparingLong(pool::getLoadUs));
       movableReplicas.stream()
@@ -76,8 +77,32 @@ final class Rebalancer {
         task -> task.withHosts(hostsByName.getOrDefault(task.name(), task.hosts())));
   }
 
+  /**
+   * Joins the regions that use several host lists, and all others on those lists. Each list then
+   * moves as a whole, because splitting it would take the spare workers and undo its schedule.
+   */
+  private static List<List<Mode.Task>> poolSpreadRegions(List<List<Mode.Task>> regions) {
+    Set<List<String>> spreadLists = new HashSet<>();
+    for (List<Mode.Task> region : regions) {
+      Set<List<String>> lists = region.stream().map(Mode.Task::hosts).collect(Collectors.toSet());
+      if (lists.size() > 1) {
+        spreadLists.addAll(lists);
+      }
+    }
+    List<Mode.Task> pooled = new ArrayList<>();
+    List<List<Mode.Task>> pools = new ArrayList<>(List.of(pooled));
+    for (List<Mode.Task> region : regions) {
+      if (spreadLists.contains(region.getFirst().hosts())) {
+        pooled.addAll(region);
+      } else {
+        pools.add(region);
+      }
+    }
+    return pools;
+  }
+
   /** A group with a pinned component stays, because moving the rest would split its fragments. */
-  private void addRegion(List<Mode.Task> region) {
+  private void addGroups(List<Mode.Task> region) {
     Pipelines pipelines = new Pipelines(pool, region);
     Map<List<String>, List<Mode.Task>> tasksByHosts =
         region.stream()

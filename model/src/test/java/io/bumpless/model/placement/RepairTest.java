@@ -10,6 +10,7 @@ import static io.bumpless.model.PlacedNetworks.partitionRegion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.Mode;
 import java.util.Collections;
 import java.util.List;
@@ -102,6 +103,29 @@ class RepairTest {
     Mode mode = Placement.planInitialNetwork(topology, createGrid(1, 500)).mode();
 
     assertThat(planRepair(topology, mode).tasksByName()).isEmpty();
+  }
+
+  @Test
+  void leavesSpareWorkersEmptyBesideRegionsThatShareWorkers() {
+    Topology topology = createTopology(60, 5_000);
+    Mode mode = Placement.planInitialNetwork(topology, createGrid(4, 500)).mode();
+
+    assertThat(mode.computeLoadsUs()).hasSizeLessThan(60);
+    assertThat(planRepair(topology, mode).tasksByName()).isEmpty();
+  }
+
+  @Test
+  void plansTheFinishesOfComponentsFromAnEarlierRelease() {
+    Topology topology = createTopology(15, 5_000);
+    Mode planned = Placement.planInitialNetwork(topology, createGrid(1, 500)).mode();
+    Mode unplanned = planned.mapTasks(task -> task.withSchedule(task.hosts(), 0));
+
+    Mode upgraded = unplanned.withSchedulesOf(planRepair(topology, unplanned).tasksByName());
+
+    assertThat(upgraded.tasks()).allMatch(task -> task.plannedFinishUs() > 0);
+    assertThat(upgraded.mapTasks(task -> task.withSchedule(task.hosts(), 0))).isEqualTo(unplanned);
+    assertThat(Admission.analyzeChange(topology, upgraded, upgraded).marginAfterUs()).isPositive();
+    assertThat(planRepair(topology, upgraded).tasksByName()).isEmpty();
   }
 
   private static Repair.Result planRepair(Topology topology, Mode mode, String... lostWorkers) {
