@@ -251,6 +251,17 @@ public final class Instance {
     }
   }
 
+  /**
+   * Loads the objects that a step on {@code state} reads into the processor's cache. Each refers to
+   * the next, so a step waits for one cache miss after another. Call this for a few dozen instances
+   * in a row before their steps, and their misses overlap.
+   *
+   * @return a value without meaning, which the caller must store so that the reads are not removed
+   */
+  public long prefetch(State state) {
+    return component.touchObjects() + state.getTables().touchObjects();
+  }
+
   /** Returns true if the last step failed only because one of its inputs had failed. */
   public boolean hasFailedInput() {
     return hasFailedInput;
@@ -280,7 +291,7 @@ public final class Instance {
     TableSet tables = state.getTables();
     Throwable failure;
     boolean isCommitted = false;
-    tables.beginStep();
+    tables.beginStep(context.getUndoLog());
     try {
       failure = component.tryStep(context, tables, tick, inputs, output);
       isCommitted = failure == null;
@@ -302,7 +313,7 @@ public final class Instance {
   private void runSkippedStep(
       StepContext context, TableSet tables, long tick, Value[] inputs, Value output) {
     boolean isCommitted = false;
-    tables.beginStep();
+    tables.beginStep(context.getUndoLog());
     try {
       isCommitted = component.trySkippedStep(context, tables, tick, inputs, output) == null;
     } finally {

@@ -21,6 +21,7 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Parameters;
 import io.bumpless.sdk.Predecessor;
+import io.bumpless.sdk.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,11 +59,13 @@ public final class BoundComponent {
   private Component component;
   private volatile Declarations declarations;
   private LeakDetector leakDetector = new LeakDetector();
+  private long bytesUntilLeakCheck = leakDetector.drawIntervalBytes();
   private @Nullable SpareObjects spareObjects;
   private boolean hasReportedLeak;
   private @Nullable TableSet boundTables;
   private long stepTick;
   private @Nullable ComponentLog log;
+  private @Nullable Table firstTable;
   private @Nullable String alarm;
 
   /**
@@ -96,6 +99,7 @@ public final class BoundComponent {
     pooledClasses = PooledClasses.findClasses(ownType);
     component = callWithSetupBudget("", ownType, () -> ownType.create(declarations));
     layout = callWithSetupBudget("", ownType, declarations::finish);
+    firstTable = declarations.getFirstTable();
     requiredLayout = declarations.getRequiredLayout(layout);
     assignJvmHashes(ownType, component, declarations);
   }
@@ -207,6 +211,13 @@ public final class BoundComponent {
     Value value = new Value();
     sample.exposeAs(value);
     return value;
+  }
+
+  /** Reads the objects that a step reads, to prefetch them. The result has no meaning. */
+  public long touchObjects() {
+    // Testing its class is the only way to read an arbitrary component.
+    long sum = wcetUs + (component instanceof Record ? 1 : 0) + (log == null ? 1 : 0);
+    return firstTable == null ? sum : sum + firstTable.getRecordBytes();
   }
 
   /** Returns the marker that replaces a step with {@code inputs}, or PRESENT if the step runs. */
@@ -340,8 +351,9 @@ public final class BoundComponent {
       Value output,
       boolean isSkipped,
       boolean hasAllowance) {
-    if (leakDetector.isCheckDue()) {
+    if (bytesUntilLeakCheck < 0) {
       releaseLeak();
+      bytesUntilLeakCheck = leakDetector.drawIntervalBytes();
     }
     context.reset(tick, inputs, inputCount, log);
     boundTables = tables;
@@ -353,7 +365,7 @@ public final class BoundComponent {
         return failure;
       }
     } finally {
-      leakDetector.addAllocation(ExecutionBudget.disarm());
+      bytesUntilLeakCheck -= ExecutionBudget.disarm();
       boundTables = null;
     }
     tables.restartStep();
@@ -437,6 +449,7 @@ public final class BoundComponent {
     type = object.type();
     component = object.component();
     declarations = object.declarations();
+    firstTable = declarations.getFirstTable();
     leakDetector = object.leakDetector();
     pooledClasses = PooledClasses.findClasses(type);
   }

@@ -44,6 +44,7 @@ final class Declarations implements Setup {
   private String stateFormat = "";
   private String outputType = "";
   private @Nullable Runnable skippedStepAction;
+  private @Nullable Table firstTable;
   private boolean hasOptionalTable;
   private boolean isFinished;
 
@@ -87,6 +88,10 @@ final class Declarations implements Setup {
         layout.toString(),
         outputType,
         List.of(inputTypes));
+  }
+
+  @Nullable Table getFirstTable() {
+    return firstTable;
   }
 
   @Nullable RecordInitializer getInitializer(String tableName) {
@@ -235,7 +240,9 @@ final class Declarations implements Setup {
       throw new IllegalArgumentException("table " + layout.name() + " follows an optional table");
     }
     tables.add(layout);
-    return new TableHandle(owner, tables.size() - 1, layout);
+    Table table = new TableHandle(owner, tables.size() - 1, layout);
+    firstTable = firstTable == null ? table : firstTable;
+    return table;
   }
 
   private void checkNotFinished() {

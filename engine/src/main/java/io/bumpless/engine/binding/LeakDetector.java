@@ -27,16 +27,15 @@ final class LeakDetector {
   private static final long NOT_MEASURED = -1;
 
   private long intervalBytes = MIN_INTERVAL_BYTES;
-  private long remainingBytes = drawInterval(MIN_INTERVAL_BYTES);
   private long baselineStaticBytes = NOT_MEASURED;
   private long baselineInstanceBytes;
 
-  void addAllocation(long allocatedBytes) {
-    remainingBytes -= allocatedBytes;
-  }
-
-  boolean isCheckDue() {
-    return remainingBytes < 0;
+  /**
+   * Returns how many bytes steps may allocate before the next measurement. Replicas measure at
+   * different ticks, so that the vote hides the delay.
+   */
+  long drawIntervalBytes() {
+    return ThreadLocalRandom.current().nextLong(intervalBytes / 2, intervalBytes);
   }
 
   /**
@@ -54,7 +53,6 @@ final class LeakDetector {
     long maxIntervalBytes =
         MAX_INTERVAL_BYTES + INTERVAL_BYTES_PER_OBJECT * memory.getObjectCount();
     intervalBytes = Math.min(2 * intervalBytes, maxIntervalBytes);
-    remainingBytes = drawInterval(intervalBytes);
     if (isLeak(staticBytes, baselineStaticBytes)) {
       return Leak.STATIC_FIELDS;
     }
@@ -63,10 +61,5 @@ final class LeakDetector {
 
   private static boolean isLeak(long retainedBytes, long baselineBytes) {
     return retainedBytes - baselineBytes > Math.max(MIN_LEAK_BYTES, baselineBytes);
-  }
-
-  /** Replicas measure at different ticks, so that the vote hides the delay. */
-  private static long drawInterval(long maxBytes) {
-    return ThreadLocalRandom.current().nextLong(maxBytes / 2, maxBytes);
   }
 }

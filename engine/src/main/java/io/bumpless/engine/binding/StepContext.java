@@ -2,6 +2,7 @@ package io.bumpless.engine.binding;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.state.UndoLog;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Input;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StepContext implements Step {
   private final OutputBuffer output = new OutputBuffer();
+  private final UndoLog undoLog = new UndoLog();
   private ByteView[] inputs = {};
   private int inputCount;
   private long tick;
@@ -46,6 +48,10 @@ public final class StepContext implements Step {
       }
     }
     output.clear();
+  }
+
+  public UndoLog getUndoLog() {
+    return undoLog;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.bumpless.engine.state;
 
+import io.bumpless.engine.memory.NativeWords;
 import io.bumpless.engine.memory.ReferenceCounted;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +25,10 @@ public final class TableSet extends ReferenceCounted {
   /** Null if no table is growable. */
   private final long @Nullable [] recordCountsBeforeStep;
 
-  private final UndoLog undoLog = new UndoLog();
+  private final UndoLog ownUndoLog = new UndoLog();
   private final ArrayList<FrozenTables> snapshots = new ArrayList<>();
   private final ArrayList<WriteObserver> observers = new ArrayList<>();
+  private UndoLog undoLog = ownUndoLog;
   private long stepCount;
 
   /** False if there is no snapshot and no observer, so that most steps read neither list. */
@@ -62,13 +64,22 @@ public final class TableSet extends ReferenceCounted {
     return sizeBytes;
   }
 
-  /** Returns the writes of the last step, also if they were undone. */
+  /** Returns the writes of the running or last observed step, also if they were undone. */
   public UndoLog getUndoLog() {
     return undoLog;
   }
 
   public long getStepCount() {
     return stepCount;
+  }
+
+  /** Reads the objects that a step reads, to prefetch them. The result has no meaning. */
+  public long touchObjects() {
+    long sum = stepCount + (undoLog == ownUndoLog ? 1 : 0);
+    for (StoredTable table : tables) {
+      sum += table.getRecordCount() + (table.getWords() instanceof NativeWords ? 1 : 0);
+    }
+    return sum;
   }
 
   public void addObserver(WriteObserver observer) {
@@ -90,11 +101,21 @@ public final class TableSet extends ReferenceCounted {
     return snapshot;
   }
 
+  /** Begins a step whose {@linkplain #getUndoLog writes} stay readable until the next one. */
   public void beginStep() {
+    beginStep(ownUndoLog);
+  }
+
+  /**
+   * Begins a step that logs its writes in {@code threadUndoLog}, unless an observer reads them
+   * later. The steps of all states on a thread can share that log, which then stays in the cache.
+   */
+  public void beginStep(UndoLog threadUndoLog) {
     addReference();
     if (isShared) {
       beginSharedStep();
     }
+    undoLog = isShared && !observers.isEmpty() ? ownUndoLog : threadUndoLog;
     if (recordCountsBeforeStep != null) {
       copyRecordCounts(recordCountsBeforeStep);
     }
@@ -113,7 +134,7 @@ public final class TableSet extends ReferenceCounted {
   /** Undoes the writes of the running step, so that it can run again. */
   public void restartStep() {
     endStep(false);
-    beginStep();
+    beginStep(undoLog);
   }
 
   public void endStep(boolean isCommitted) {
