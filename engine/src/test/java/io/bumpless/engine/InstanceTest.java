@@ -18,7 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.binding.StepContext;
-import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.loader.support.Meter;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentProfile;

@@ -1,5 +1,8 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.instrument.InstrumentedCode;
+import io.bumpless.engine.loader.support.ExecutionBudget;
 import io.bumpless.model.SemanticsVersion;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

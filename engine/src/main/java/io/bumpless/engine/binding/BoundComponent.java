@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
-import io.bumpless.engine.loader.CorruptClassesError;
-import io.bumpless.engine.loader.ExecutionBudget;
-import io.bumpless.engine.loader.LargeStack;
 import io.bumpless.engine.loader.PooledClasses;
 import io.bumpless.engine.loader.RetainedMemory;
-import io.bumpless.engine.loader.SemanticsChange;
+import io.bumpless.engine.loader.instrument.SemanticsChange;
+import io.bumpless.engine.loader.support.CorruptClassesError;
+import io.bumpless.engine.loader.support.ExecutionBudget;
+import io.bumpless.engine.loader.support.LargeStack;
 import io.bumpless.engine.state.StateLayout;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.ComponentDefinition;

@@ -1,6 +1,6 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.loader.support.Meter;
 import io.bumpless.sdk.Input;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,7 +1,7 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.engine.loader.ExecutionBudget;
-import io.bumpless.engine.loader.LargeStack;
+import io.bumpless.engine.loader.support.ExecutionBudget;
+import io.bumpless.engine.loader.support.LargeStack;
 import io.bumpless.engine.state.RecordSource;
 import io.bumpless.engine.state.TableLayout;
 import io.bumpless.sdk.RecordConverter;

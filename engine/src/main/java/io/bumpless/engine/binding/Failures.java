@@ -2,12 +2,12 @@ package io.bumpless.engine.binding;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
-import io.bumpless.engine.loader.ComponentAbortedError;
-import io.bumpless.engine.loader.ExecutionBudget;
-import io.bumpless.engine.loader.InitializerFailedError;
-import io.bumpless.engine.loader.MachineErrors;
-import io.bumpless.engine.loader.Meter;
-import io.bumpless.engine.loader.RegexOverflowError;
+import io.bumpless.engine.loader.ComponentCode;
+import io.bumpless.engine.loader.support.ComponentAbortedError;
+import io.bumpless.engine.loader.support.ExecutionBudget;
+import io.bumpless.engine.loader.support.InitializerFailedError;
+import io.bumpless.engine.loader.support.MachineErrors;
+import io.bumpless.engine.loader.support.RegexOverflowError;
 import org.jspecify.annotations.Nullable;
 
 /** Describes what component code threw, for an operator. */
@@ -87,7 +87,7 @@ public final class Failures {
       if (frameCount == MAX_FRAME_COUNT || (isCaller && frameCount > 0)) {
         return;
       }
-      if (!isCaller && !className.startsWith(Meter.class.getPackageName())) {
+      if (!isCaller && !className.startsWith(ComponentCode.class.getPackageName())) {
         text.append("\n  at ").append(className).append('.').append(frame.getMethodName());
         text.append('(').append(frame.getFileName()).append(':').append(frame.getLineNumber());
         text.append(')');

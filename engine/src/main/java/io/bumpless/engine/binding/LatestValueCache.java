@@ -1,7 +1,7 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.engine.loader.CacheScope;
-import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.loader.support.CacheScope;
+import io.bumpless.engine.loader.support.Meter;
 import io.bumpless.sdk.DerivedCache;
 import java.util.Arrays;
 import java.util.List;

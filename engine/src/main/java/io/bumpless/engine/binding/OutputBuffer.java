@@ -1,6 +1,6 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.loader.support.Meter;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Output;

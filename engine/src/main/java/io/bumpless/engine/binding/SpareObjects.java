@@ -1,7 +1,7 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.engine.loader.HeapGuard;
 import io.bumpless.engine.loader.PooledClasses;
+import io.bumpless.engine.loader.support.HeapGuard;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.bumpless.engine.binding;
 
-import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.loader.support.Meter;
 import io.bumpless.engine.memory.GrowthGuard;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.StoredTable;

@@ -1,5 +1,7 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.instrument.SemanticsChange;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.SemanticsVersion;
 import io.bumpless.sdk.ComponentType;
@@ -92,7 +94,7 @@ public final class ComponentCode {
   }
 
   /**
-   * Returns true if the classes of {@code type} must be replaced; see {@link CorruptClassesError}.
+   * Returns true if the classes of {@code type} must be replaced; see {@code CorruptClassesError}.
    */
   public static boolean isCorrupt(ComponentType type) {
     return type.getClass().getClassLoader() instanceof InstrumentingClassLoader loader

@@ -1,5 +1,6 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.support.CorruptClassesError;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;

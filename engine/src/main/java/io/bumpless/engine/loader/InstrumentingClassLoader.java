@@ -1,5 +1,9 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.bytecode.CallPolicy;
+import io.bumpless.engine.loader.instrument.InstrumentedCode;
+import io.bumpless.engine.loader.support.ClassInitializers;
+import io.bumpless.engine.loader.support.Meter;
 import java.io.InputStream;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

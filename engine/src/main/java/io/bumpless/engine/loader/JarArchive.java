@@ -1,5 +1,6 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.bytecode.CodeArchive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

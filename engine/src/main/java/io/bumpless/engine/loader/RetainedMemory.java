@@ -1,5 +1,7 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.support.JdkFields;
+import io.bumpless.engine.loader.support.OperandSizes;
 import java.lang.classfile.TypeKind;
 import java.lang.ref.Reference;
 import java.lang.reflect.Array;

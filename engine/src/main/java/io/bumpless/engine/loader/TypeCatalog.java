@@ -1,5 +1,12 @@
 package io.bumpless.engine.loader;
 
+import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ReachableCode;
+import io.bumpless.engine.loader.instrument.InstrumentedCode;
+import io.bumpless.engine.loader.sharing.ClassSharing;
+import io.bumpless.engine.loader.support.ComponentAbortedError;
+import io.bumpless.engine.loader.support.ExecutionBudget;
+import io.bumpless.engine.loader.support.MachineErrors;
 import io.bumpless.sdk.ComponentType;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;

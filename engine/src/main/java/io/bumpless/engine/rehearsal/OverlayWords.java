@@ -1,6 +1,6 @@
 package io.bumpless.engine.rehearsal;
 
-import io.bumpless.engine.loader.ExecutionBudget;
+import io.bumpless.engine.loader.support.ExecutionBudget;
 import io.bumpless.engine.memory.NativeWords;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.RecordSource;

@@ -2,6 +2,8 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.engine.loader.support.ExecutionBudget;
+import io.bumpless.engine.loader.support.HeapGuard;
 import io.bumpless.model.SemanticsVersion;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

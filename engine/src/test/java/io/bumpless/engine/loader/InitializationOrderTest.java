@@ -2,6 +2,8 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.engine.loader.bytecode.ReachableCode;
+import io.bumpless.engine.loader.sharing.ClassSharing;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;

@@ -3,6 +3,9 @@ package io.bumpless.engine.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.loader.bytecode.ReachableCode;
+import io.bumpless.engine.loader.support.ComponentAbortedError;
+import io.bumpless.engine.loader.support.ExecutionBudget;
 import io.bumpless.model.SemanticsVersion;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

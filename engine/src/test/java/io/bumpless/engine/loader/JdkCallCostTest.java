@@ -3,6 +3,12 @@ package io.bumpless.engine.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.loader.bytecode.CallPolicy;
+import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.instrument.ClassInstrumenter;
+import io.bumpless.engine.loader.instrument.JdkSubstitutions;
+import io.bumpless.engine.loader.support.ComponentAbortedError;
+import io.bumpless.engine.loader.support.ExecutionBudget;
 import io.bumpless.model.SemanticsVersion;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;

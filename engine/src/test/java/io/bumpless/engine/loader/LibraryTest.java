@@ -3,6 +3,7 @@ package io.bumpless.engine.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Instance;
+import io.bumpless.engine.loader.bytecode.MethodReference;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;

@@ -2,6 +2,9 @@ package io.bumpless.engine.loader;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ReachableCode;
+import io.bumpless.engine.loader.instrument.InstrumentedCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.SemanticsVersion;
 import io.bumpless.model.Value;

@@ -2,6 +2,8 @@ package io.bumpless.engine.loader;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.engine.loader.support.ComponentAbortedError;
+import io.bumpless.engine.loader.support.ExecutionBudget;
 import io.bumpless.model.SemanticsVersion;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package io.bumpless.worker.code;
 
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
-import io.bumpless.engine.loader.HeapGuard;
+import io.bumpless.engine.loader.support.HeapGuard;
 import java.util.function.Supplier;
 
 /**

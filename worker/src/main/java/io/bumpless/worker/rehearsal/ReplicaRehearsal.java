@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Rehearsal;
-import io.bumpless.engine.loader.HeapGuard;
+import io.bumpless.engine.loader.support.HeapGuard;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerReport;

@@ -2,8 +2,8 @@ package io.bumpless.worker.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bumpless.engine.loader.ExecutionBudget;
-import io.bumpless.engine.loader.Meter;
+import io.bumpless.engine.loader.support.ExecutionBudget;
+import io.bumpless.engine.loader.support.Meter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,24 @@
+package io.bumpless.engine.loader.bytecode;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The class files and resources of component code. */
+@FunctionalInterface
+public interface CodeArchive {
+  /** Returns the content of the entry at {@code path}, or null if there is none. */
+  byte @Nullable [] readEntry(String path);
+
+  /** Returns a view of the runtime's own class path. */
+  static CodeArchive openClassPath() {
+    return path -> {
+      try (InputStream input = CodeArchive.class.getResourceAsStream("/" + path)) {
+        return input == null ? null : input.readAllBytes();
+      } catch (IOException e) {
+        // A failure of this machine, which must not become a deterministic step failure.
+        throw new InternalError("cannot read " + path + " from the class path", e);
+      }
+    };
+  }
+}
