@@ -1,7 +1,6 @@
 package io.bumpless.gateway;
 
 import io.bumpless.gateway.delivery.Delivery;
-import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.gateway.sealing.GroupSealer;
 import io.bumpless.gateway.sealing.SealingCounters;
 import io.bumpless.protocol.Codec;
@@ -12,6 +11,7 @@ import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
@@ -38,25 +38,22 @@ public final class Gateway implements Role {
   private final Environment environment;
   private final GatewaySettings settings;
   private final StreamHub hub;
-  private final EpochBarriers barriers;
   private final GroupSealer sealer;
   private final Delivery delivery;
-  private final FenceReporter fences;
   private final HistoryRetention retention;
   private final AssignmentStore<GatewayAssignment> assignments;
   private List<GatewayAssignment.GroupPlan> groups = List.of();
   private @Nullable String manager;
   private long pollSequence;
+  private boolean hasFencedStreams;
   private volatile boolean isPauseMasked = true;
 
   public Gateway(Environment environment, GatewaySettings settings) {
     this.environment = environment;
     this.settings = settings;
     hub = new StreamHub(environment, null);
-    barriers = new EpochBarriers(environment, hub);
-    sealer = new GroupSealer(environment, hub, barriers, settings);
-    delivery = new Delivery(environment, hub, barriers, sealer, settings.resultRetention());
-    fences = new FenceReporter(sealer, delivery);
+    sealer = new GroupSealer(environment, hub, settings);
+    delivery = new Delivery(environment, hub, sealer, settings.resultRetention());
     retention =
         new HistoryRetention(
             environment,
@@ -138,10 +135,9 @@ public final class Gateway implements Role {
   private void applyAssignment(GatewayAssignment assignment) {
     groups = assignment.groups();
     hub.setRoutes(new RouteIndex(assignment.routes()));
-    barriers.applyAssignment(assignment);
     sealer.applyAssignment(assignment);
     delivery.applyAssignment(assignment, assignments.getAppliedVersion());
-    fences.applyAssignment(assignment);
+    hasFencedStreams = assignment.routes().stream().anyMatch(route -> route.publishers().isEmpty());
     sendStatus();
   }
 
@@ -168,10 +164,25 @@ public final class Gateway implements Role {
                 sealer.getRetainedBytes(),
                 settings.sealLogLimitBytes(),
                 hub.getDivergenceCount(),
-                fences.addFencedEnds(hub.getReport()),
+                createStreamReport(),
                 environment.transport().getClusterRevision(),
                 retention.getStatus(),
                 delivery.countMissingHistoryTicks(),
                 sealer.getIncarnation()));
+  }
+
+  private StreamReport createStreamReport() {
+    StreamReport report = hub.getReport();
+    List<StreamReport.Position> disputes = new ArrayList<>(report.disputes());
+    List<StreamReport.Delivery> deliveries = new ArrayList<>();
+    for (GatewayAssignment.GroupPlan group : groups) {
+      disputes.addAll(delivery.listForks(group.groupId()));
+      if (hasFencedStreams) {
+        deliveries.addAll(delivery.listDeliveries(group.groupId()));
+        deliveries.addAll(sealer.listDeliveries(group.groupId()));
+      }
+    }
+    deliveries.removeIf(last -> !hub.getRoute(last.streamId()).publishers().isEmpty());
+    return new StreamReport(disputes, deliveries, report.suspects(), report.silentPublishers());
   }
 }

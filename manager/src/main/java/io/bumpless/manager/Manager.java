@@ -5,6 +5,7 @@ import io.bumpless.manager.artifact.ArtifactReplica;
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.health.UtilizationCheck;
 import io.bumpless.manager.maintenance.RepairCache;
+import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.operator.ManagerOperatorService;
 import io.bumpless.manager.operator.StateRelay;
 import io.bumpless.manager.operator.StateWatchers;
@@ -123,8 +124,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
 
   @Override
   public void applyEntry(long index, byte[] entry) {
-    LogEntry decoded = VersionedCodec.ENTRY.decode(entry);
-    state.applyEntry(index, decoded);
+    LogEntry decoded = LogMigration.applyEntry(state, index, entry);
     LOGGER
         .atLevel(decoded instanceof LogEntry.Maintain ? Level.DEBUG : Level.INFO)
         .log("Log entry {}: {}", index, decoded.getClass().getSimpleName());
@@ -142,7 +142,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
 
   @Override
   public void restoreSnapshot(long index, byte[] snapshot) {
-    state = new ClusterState(VersionedCodec.SNAPSHOT.decode(snapshot));
+    state = LogMigration.loadSnapshot(snapshot);
   }
 
   @Override
@@ -159,13 +159,12 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
 
   @Override
   public LogLineage readLineage(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
-    ClusterState stored =
-        new ClusterState(
-            snapshot == null
-                ? ClusterState.Snapshot.EMPTY
-                : VersionedCodec.SNAPSHOT.decode(snapshot));
-    entries.forEach((index, entry) -> stored.applyEntry(index, VersionedCodec.ENTRY.decode(entry)));
-    return LogLineage.fromState(stored);
+    return LogLineage.fromState(LogMigration.replayLog(snapshot, entries));
+  }
+
+  @Override
+  public void checkStoredLog(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
+    LogMigration.checkStoredLog(snapshot, entries);
   }
 
   /** Adopts added and replaced nodes. */

@@ -41,6 +41,12 @@ public interface ReplicatedLog {
     default LogLineage readLineage(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
       return LogLineage.EMPTY;
     }
+
+    /**
+     * Throws if this node must not start on a stored log. It is called off the event loop, before
+     * any write.
+     */
+    default void checkStoredLog(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {}
   }
 
   /** Starts replication. The node catches up with its peers before it votes. */

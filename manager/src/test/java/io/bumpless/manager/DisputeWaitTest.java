@@ -3,6 +3,8 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.manager.dispute.Dispute;
+import io.bumpless.manager.dispute.DisputeRecord;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.protocol.StepStatistics.ProblemKind;
@@ -11,6 +13,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class DisputeWaitTest {
@@ -21,8 +24,7 @@ class DisputeWaitTest {
     // No resolution of the leader ends the dispute.
     cluster.log.isLost =
         entry -> entry instanceof LogEntry.Resolve resolve && !resolve.descriptions().isEmpty();
-    var dispute = new ComponentTrust.Dispute(cluster.getTick(), false, 0);
-    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, dispute));
+    logDispute(new Dispute.Comparing(cluster.getTick()));
     cluster.network.getComponent("control-1").inputs = List.of("filter-1", "filter-0");
 
     cluster.submitChange("connect");
@@ -40,8 +42,7 @@ class DisputeWaitTest {
         entry -> entry instanceof LogEntry.Resolve resolve && !resolve.descriptions().isEmpty();
     cluster.network.getComponent("control-1").version = "held";
     cluster.holdChange("held");
-    var dispute = new ComponentTrust.Dispute(cluster.getTick(), false, 0);
-    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, dispute));
+    logDispute(new Dispute.Comparing(cluster.getTick()));
     cluster.network.getComponent("control-1").inputs = List.of("filter-1", "filter-0");
     cluster.submitChange("connect");
     cluster.runSeconds(100);
@@ -77,8 +78,7 @@ class DisputeWaitTest {
     cluster.takeCheckpoint();
     cluster.log.isLost =
         entry -> entry instanceof LogEntry.Resolve resolve && !resolve.descriptions().isEmpty();
-    var dispute = new ComponentTrust.Dispute(cluster.getTick(), false, 0);
-    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, dispute));
+    logDispute(new Dispute.Comparing(cluster.getTick()));
 
     cluster.reportProblem("control-1", ProblemKind.FAILING, 2);
     cluster.runSeconds(10);
@@ -90,8 +90,14 @@ class DisputeWaitTest {
     assertThatThrownBy(() -> cluster.getChange("split-revert-2"))
         .hasMessageContaining("split-revert-2");
 
-    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withDispute(1, null));
+    logDispute(null);
     cluster.runSeconds(2);
     cluster.awaitState("split-revert-2", ChangeState.APPLIED);
+  }
+
+  private void logDispute(@Nullable Dispute dispute) {
+    cluster.logTrust(
+        "filter-0",
+        ComponentTrust.INITIAL.withDisputes(new DisputeRecord(dispute, 0, 0, 0, List.of())));
   }
 }

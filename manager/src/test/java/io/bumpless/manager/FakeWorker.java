@@ -41,7 +41,7 @@ final class FakeWorker implements Role {
   long checkpointTick;
   long clusterRevision;
   StepStatistics steps = StepStatistics.EMPTY;
-  List<StreamReport.Position> crashes = List.of();
+  List<ReplicaReport.Crash> crashes = List.of();
   long rehearsalDigest;
   long assignedUnixUs;
   WorkerAssignment assignment;
@@ -128,7 +128,6 @@ final class FakeWorker implements Role {
             new int[0],
             new int[0],
             crashes,
-            List.of(),
             List.of(),
             StreamReport.EMPTY,
             Map.of(),

@@ -2,20 +2,16 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.migration.FormatTwoStateLosses;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.SavedStates;
-import io.bumpless.manager.state.VersionedCodec;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,11 +27,12 @@ class FormatTwoStateLossTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
   private final ClusterState state = new ClusterState(cluster.log.readState());
   private final DeployedComponent component = cluster.getComponent("filter-0");
-  private final ForcedFailure failure = new ForcedFailure(1, component.creationEpoch());
+  private final ForcedFailure failure =
+      new ForcedFailure(1, component.creationEpoch(), ForcedFailure.Cause.NONDETERMINISM);
 
   @Test
   void replayedLogKeepsTheLossThroughACutAndALaterResolution() {
-    logResolution(component.trust().withFailure(failure, true), "");
+    logResolution(createTrust(failure, true), "");
     var cut =
         new LogEntry.Cut(
             cluster.getTick(),
@@ -45,11 +42,11 @@ class FormatTwoStateLossTest {
             0,
             true);
     long version = state.getDesired().version();
-    state.applyEntry(
-        version + 1, new LogEntry.Maintain(version, Map.of(), List.of(cut), List.of()));
+    FormatTwoStateLosses.applyEntry(
+        state, version + 1, new LogEntry.Maintain(version, Map.of(), List.of(cut), List.of()));
     assertThat(hasPlaceholderState(state.createSnapshot())).isTrue();
 
-    logResolution(component.trust().withFailure(failure, false), "");
+    logResolution(createTrust(failure, false), "");
 
     assertThat(hasPlaceholderState(state.createSnapshot())).isTrue();
   }
@@ -63,8 +60,8 @@ class FormatTwoStateLossTest {
         "no worker has the state of filter-01; every step | false",
         "the replicas of filter-0 differ again; every step from tick 5 | false"
       })
-  void snapshotTakesTheLossFromItsAuditRecord(String line, boolean isLost) throws IOException {
-    logResolution(component.trust().withFailure(failure, false), line + REMEDY);
+  void snapshotTakesTheLossFromItsAuditRecord(String line, boolean isLost) {
+    logResolution(createTrust(failure, false), line + REMEDY);
 
     assertThat(hasPlaceholderState(migrateSnapshot(state))).isEqualTo(isLost);
   }
@@ -75,7 +72,7 @@ class FormatTwoStateLossTest {
     replaceFilter("second");
     ClusterState replayed = new ClusterState(cluster.log.readState());
     logMaintenance(replayed, List.of(), List.of(getImage(replayed, "second").withDigest(null)));
-    logResolution(replayed, component.trust().withFailure(failure, isLost), "", 0);
+    logResolution(replayed, createTrust(failure, isLost), "", 0);
     var cut =
         new LogEntry.Cut(
             cluster.getChange("second").activationTick() + 1,
@@ -92,15 +89,15 @@ class FormatTwoStateLossTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"second", "third"})
-  void snapshotDiscardsOnlyTheRestorePointsThatFollowTheCutBeforeTheLoss(String changeId)
-      throws IOException {
+  void snapshotDiscardsOnlyTheRestorePointsThatFollowTheCutBeforeTheLoss(String changeId) {
     List<String> changeIds = List.of("second", "third");
     changeIds.forEach(this::replaceFilter);
     ClusterState stored = new ClusterState(cluster.log.readState());
     Change.Result change = stored.getChanges().find(changeId).result();
-    var loss = new ForcedFailure(change.epoch().activationTick(), change.epoch().number());
-    logResolution(
-        stored, component.trust().withFailure(loss, false), LOSS_LINE, change.finishedUs() + 1);
+    var loss =
+        new ForcedFailure(
+            change.epoch().activationTick(), change.epoch().number(), failure.cause());
+    logResolution(stored, createTrust(loss, false), LOSS_LINE, change.finishedUs() + 1);
 
     ClusterState migrated = new ClusterState(migrateSnapshot(stored));
 
@@ -110,7 +107,7 @@ class FormatTwoStateLossTest {
   }
 
   @Test
-  void snapshotKeepsTheRestorePointOfAVersionThatStartedAfterTheLoss() throws IOException {
+  void snapshotKeepsTheRestorePointOfAVersionThatStartedAfterTheLoss() {
     List<String> changeIds = List.of("second", "third");
     changeIds.forEach(this::replaceFilter);
     ClusterState stored = new ClusterState(cluster.log.readState());
@@ -127,7 +124,7 @@ class FormatTwoStateLossTest {
   }
 
   @Test
-  void snapshotDiscardsTheRestorePointOfALossJustAfterItsChange() throws IOException {
+  void snapshotDiscardsTheRestorePointOfALossJustAfterItsChange() {
     replaceFilter("second");
     ClusterState stored = new ClusterState(cluster.log.readState());
     logResolution(
@@ -158,16 +155,26 @@ class FormatTwoStateLossTest {
   private static void logMaintenance(
       ClusterState target, List<LogEntry.Cut> cuts, List<SavedStates.Image> images) {
     long version = target.getDesired().version();
-    target.applyEntry(version + 1, new LogEntry.Maintain(version, Map.of(), cuts, images));
+    FormatTwoStateLosses.applyEntry(
+        target, version + 1, new LogEntry.Maintain(version, Map.of(), cuts, images));
   }
 
-  private static ClusterState.Snapshot migrateSnapshot(ClusterState source) throws IOException {
-    ByteArrayOutputStream stored = new ByteArrayOutputStream();
-    stored.write(2);
-    try (DeflaterOutputStream compressed = new DeflaterOutputStream(stored)) {
-      compressed.write(Codec.of(ClusterState.Snapshot.class, 2).encode(source.createSnapshot()));
-    }
-    return VersionedCodec.SNAPSHOT.decode(stored.toByteArray());
+  private static ClusterState.Snapshot migrateSnapshot(ClusterState source) {
+    ClusterState migrated = new ClusterState(source.createSnapshot());
+    FormatTwoStateLosses.completeSnapshot(migrated);
+    return migrated.createSnapshot();
+  }
+
+  /** Format 2 has no cause in a failure, but only a flag for the lost state. */
+  private ComponentTrust createTrust(ForcedFailure added, boolean isStateLost) {
+    ComponentTrust trust = component.trust();
+    return new ComponentTrust(
+        trust.cutDigest(),
+        trust.cutStateBytes(),
+        trust.wasPipelined(),
+        isStateLost,
+        List.of(added),
+        trust.disputes());
   }
 
   private void logResolution(ComponentTrust trust, String line) {
@@ -176,7 +183,8 @@ class FormatTwoStateLossTest {
 
   private void logResolution(ClusterState target, ComponentTrust trust, String line, long unixUs) {
     long version = target.getDesired().version();
-    target.applyEntry(
+    FormatTwoStateLosses.applyEntry(
+        target,
         version + 1,
         new LogEntry.Resolve(
             version,
@@ -184,7 +192,8 @@ class FormatTwoStateLossTest {
             Map.of(component.streamId(), trust),
             List.of(line),
             new LogEntry.Origin(LogEntry.Origin.MANAGER, unixUs),
-            List.of()));
+            List.of(),
+            Map.of()));
   }
 
   private boolean hasPlaceholderState(ClusterState.Snapshot snapshot) {

@@ -18,8 +18,6 @@ class LoweredQuorumTest {
         new StreamReport(
             List.of(),
             List.of(),
-            List.of(),
-            List.of(),
             isOutvoted ? List.of("worker-0") : List.of(),
             List.of("worker-1", "worker-2"));
     fixture.gateways.forEach(gateway -> gateway.streams = report);

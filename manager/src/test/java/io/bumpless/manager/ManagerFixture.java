@@ -143,7 +143,8 @@ final class ManagerFixture {
                 Map.of(getComponent(name).streamId(), trust),
                 List.of(),
                 new LogEntry.Origin(LogEntry.Origin.MANAGER, simulation.getUnixUs()),
-                List.of())));
+                List.of(),
+                Map.of())));
     runSeconds(1);
     assertThat(getComponent(name).trust()).isEqualTo(trust);
   }

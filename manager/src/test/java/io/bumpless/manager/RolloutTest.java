@@ -274,8 +274,10 @@ class RolloutTest {
               cluster.network.getComponent("filter-" + region).version = "1";
               cluster.network.getComponent("control-" + region).version = "2";
             });
-    var failure = new WorkerAssignment.ForcedFailure(cluster.getTick(), 1, null);
-    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withFailure(failure, false));
+    var failure =
+        new WorkerAssignment.ForcedFailure(
+            cluster.getTick(), 1, WorkerAssignment.ForcedFailure.Cause.NONDETERMINISM);
+    cluster.logTrust("filter-0", ComponentTrust.INITIAL.withFailure(failure));
 
     startRollout(List.of(), List.of("group-sub-0"));
     cluster.runSeconds(40);

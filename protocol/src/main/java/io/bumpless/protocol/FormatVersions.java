@@ -27,9 +27,6 @@ public final class FormatVersions {
   /** The index of a worker's checkpoint file. */
   public static final int CHECKPOINT = 1;
 
-  /** A worker's journal of recorded outputs, which has an encoding of its own. */
-  public static final int OUTPUT_JOURNAL = 1;
-
   /** The file that names the cluster and node of a data directory. */
   public static final int DIRECTORY_OWNER = 1;
 

@@ -12,9 +12,8 @@ import java.util.stream.Stream;
  * @param groups the input groups that this gateway hosts
  * @param endedGroups the latest groups that this gateway hosted until their retirement or rollback
  * @param directory every input group of the cluster
- * @param routes the publishers of every command and delayed input of the hosted groups, and of the
- *     predecessors in {@code barriers}
- * @param barriers those of the hosted groups
+ * @param routes the publishers of every command and delayed input of the hosted groups
+ * @param gaps those of the hosted groups
  */
 public record GatewayAssignment(
     long latestEpoch,
@@ -22,17 +21,14 @@ public record GatewayAssignment(
     List<EndedGroup> endedGroups,
     List<GroupLocation> directory,
     List<StreamRoute> routes,
-    @Since(3) List<EpochBarrier> barriers) {
-
-  /** A group that reads a component's output, as a command or as a delayed input. */
-  public record StreamReader(int groupId, int streamId, boolean isDelayedLink) {}
+    List<CommandGap> gaps) {
 
   /**
-   * {@code reader} passes on no value from {@code epoch} on until its {@code predecessors} have
-   * accepted all earlier ticks. Until then a resolution may fail one of those, which changes the
-   * states from which the value was computed.
+   * A resolution has selected a state after {@code lastTick}, so no worker computes the stream up
+   * to that tick again. The group's commands from {@code firstTick} on had no quorum, and are
+   * absent.
    */
-  public record EpochBarrier(StreamReader reader, Epoch epoch, List<StreamReader> predecessors) {}
+  public record CommandGap(int groupId, int streamId, long firstTick, long lastTick) {}
 
   /**
    * A group that seals no more, but whose results clients may still read.

@@ -2,7 +2,7 @@ package io.bumpless.protocol;
 
 import java.util.List;
 
-/** Between gateways: repair of the result log, cycle counts and epoch barriers. */
+/** Between gateways: repair of the result log, and cycle counts. */
 public sealed interface ResultPeerMessage extends Message {
 
   /** Asks for the oldest results of a group from {@code firstTick} until before {@code endTick}. */
@@ -44,15 +44,4 @@ public sealed interface ResultPeerMessage extends Message {
 
   /** The sender's counts for the groups that it shares with the receiver. */
   record CycleCounts(List<GroupCounts> groups) implements ResultPeerMessage {}
-
-  /** Asks whether {@code reader} has accepted the ticks before {@code endTick}. */
-  record BarrierQuery(GatewayAssignment.StreamReader reader, long endTick)
-      implements ResultPeerMessage {}
-
-  /**
-   * Confirms {@code query}. A gateway that cannot confirm it sends nothing.
-   *
-   * @param generation that of the stream's route at the sender; -1 if a peer supplied the results
-   */
-  record BarrierAnswer(BarrierQuery query, long generation) implements ResultPeerMessage {}
 }

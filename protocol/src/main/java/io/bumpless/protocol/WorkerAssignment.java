@@ -30,24 +30,16 @@ public record WorkerAssignment(
    * The part of one region that a worker runs or stores.
    *
    * @param regionId the identifier of the region's first input group
-   * @param haltTick while a resolution recomputes the region, the last tick to step; else {@link
-   *     Long#MAX_VALUE}
-   * @param collectedStreamIds the components whose recorded outputs a resolution needs
+   * @param comparedTick a disputed tick whose history hashes the managers need, or 0
    */
   public record RegionPlan(
       int regionId,
       CheckpointSchedule checkpoints,
-      long haltTick,
-      List<Integer> collectedStreamIds,
+      long comparedTick,
       List<ComponentPlan> components,
       List<FragmentPlan> fragments,
       List<Preparation> preparations,
-      List<DelayedCheck> delayedChecks) {
-    /** The halt tick may come from the schedule of a region that has since been merged. */
-    public boolean isSnapshotTick(long tick) {
-      return tick == haltTick || checkpoints.getLastTick(tick) == tick;
-    }
-  }
+      List<DelayedCheck> delayedChecks) {}
 
   /**
    * Replicas write snapshots after the ticks whose remainder by {@code intervalTicks} is {@code
@@ -73,6 +65,9 @@ public record WorkerAssignment(
    * @param cutTick the last complete cut, or 0
    * @param baseImage the state from which a replay starts: that of the cut, or the saved state with
    *     which a younger component begins; null for the initial state
+   * @param restartGeneration rises when a resolution invalidates everything that was computed since
+   *     the cut
+   * @param halt set while a dispute affects the component
    */
   public record ComponentPlan(
       int streamId,
@@ -83,15 +78,16 @@ public record WorkerAssignment(
       List<Revision> revisions,
       long cutTick,
       TransferMessage.@Nullable Selector baseImage,
-      List<ForcedFailure> failures) {
+      List<ForcedFailure> failures,
+      long restartGeneration,
+      @Nullable Halt halt) {
     public boolean startsFromSavedState() {
       return baseImage != null && SavedStateId.isReserved(baseImage.streamId());
     }
 
-    /** Returns true if a resolution has failed a step, or fixed an output, after the cut. */
-    public boolean hasResolvedTicks() {
-      return failures.stream()
-          .anyMatch(failure -> failure.firstTick() > cutTick || failure.outputs() != null);
+    /** Returns the last tick that the replicas may step. */
+    public long getHaltTick() {
+      return halt == null ? Long.MAX_VALUE : halt.tick();
     }
 
     /** Returns the hosts, then the archives. */
@@ -111,41 +107,54 @@ public record WorkerAssignment(
       long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {}
 
   /**
+   * What a dispute asks of the replicas of one component. They step no tick after {@code tick}, and
+   * copy no running peer.
+   *
+   * @param firstReportedTick they report their history from this tick on, once they have a snapshot
+   *     after {@code tick}; with 0, they write none and report only their position
+   * @param candidateTick the snapshot after this tick may be selected, so neither a restart nor a
+   *     recomputation replaces it
+   * @param selectedImage every holder stores it
+   */
+  public record Halt(
+      long tick,
+      long firstReportedTick,
+      long candidateTick,
+      TransferMessage.@Nullable Selector selectedImage) {
+    /** Returns a halt that asks for nothing else. */
+    public static Halt stopAfter(long tick) {
+      return new Halt(tick, 0, 0, null);
+    }
+
+    public boolean needsSnapshot() {
+      return firstReportedTick != 0;
+    }
+  }
+
+  /**
    * A resolution: from {@code firstTick} on, every step of the revisions up to {@code lastEpoch}
    * fails.
-   *
-   * @param outputs those that gateways may have delivered or depended on. They stay the component's
-   *     outputs, whatever its steps compute in a replay
-   * @param hasPlaceholderState true if the state of those revisions may only replace a lost one
    */
-  public record ForcedFailure(
-      long firstTick,
-      long lastEpoch,
-      @Since(3) @Nullable RecordedOutputs outputs,
-      @Since(3) boolean hasPlaceholderState) {
-    public ForcedFailure(long firstTick, long lastEpoch, @Nullable RecordedOutputs outputs) {
-      this(firstTick, lastEpoch, outputs, false);
+  public record ForcedFailure(long firstTick, long lastEpoch, Cause cause) {
+    /** Why the steps fail. */
+    public enum Cause {
+      /** The replicas compute different outputs or states from equal inputs. */
+      NONDETERMINISM,
+      /**
+       * Like {@link #NONDETERMINISM}, and no replica has kept a state that follows from the
+       * delivered outputs.
+       */
+      LOST_HISTORY,
+      /** The step exhausts its workers. */
+      CRASH,
+      /** No host can load the code. */
+      UNLOADABLE_CODE,
+      /** No copy of the state is left, so the replicas hold a placeholder. */
+      LOST_STATE
     }
 
-    public ForcedFailure(long firstTick, long lastEpoch) {
-      this(firstTick, lastEpoch, null);
-    }
-
-    /** Returns one that only fixes {@code outputs}. No revision has epoch 0, so no step fails. */
-    public static ForcedFailure ofOutputs(RecordedOutputs outputs) {
-      return new ForcedFailure(0, 0, outputs);
-    }
-
-    /** Returns the first tick from which consumers see only failed steps. */
-    public long getFirstVisibleTick() {
-      return outputs == null ? firstTick : Math.max(firstTick, outputs.getEndTick());
-    }
-
-    /** Drops the outputs once no replay from {@code cutTick} needs them. */
-    public ForcedFailure withCut(long cutTick) {
-      return outputs == null || outputs.getEndTick() > cutTick + 1
-          ? this
-          : new ForcedFailure(firstTick, lastEpoch, null, hasPlaceholderState);
+    public boolean hasPlaceholderState() {
+      return cause == Cause.LOST_STATE;
     }
   }
 

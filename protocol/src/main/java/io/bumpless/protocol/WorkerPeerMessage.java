@@ -2,15 +2,9 @@ package io.bumpless.protocol;
 
 import java.util.List;
 
-/**
- * Between workers: snapshots of component state, the outputs of rehearsals, and recorded outputs.
- */
+/** Between workers: snapshots of component state, and the outputs of rehearsals. */
 public sealed interface WorkerPeerMessage extends Message
-    permits TransferMessage,
-        WorkerPeerMessage.FetchRehearsal,
-        WorkerPeerMessage.RehearsalOutputs,
-        WorkerPeerMessage.FetchOutput,
-        WorkerPeerMessage.FetchedOutput {
+    permits TransferMessage, WorkerPeerMessage.FetchRehearsal, WorkerPeerMessage.RehearsalOutputs {
 
   /** Asks for {@link RehearsalOutputs}, now or when the rehearsal has finished. */
   record FetchRehearsal(long epoch, int streamId) implements WorkerPeerMessage {}
@@ -23,11 +17,4 @@ public sealed interface WorkerPeerMessage extends Message
   record RehearsalOutputs(
       long epoch, int streamId, List<byte[]> payloads, List<byte[]> controlPayloads)
       implements WorkerPeerMessage {}
-
-  /** Asks for the recorded payload that has the digest of {@code reference}. */
-  record FetchOutput(int streamId, long tick, RecordedOutputs.Output reference)
-      implements WorkerPeerMessage {}
-
-  /** The answer to a {@link FetchOutput}. The payload is empty if the worker lacks it. */
-  record FetchedOutput(int streamId, long tick, byte[] payload) implements WorkerPeerMessage {}
 }

@@ -63,7 +63,7 @@ final class DefectScenario {
     this.testbed = testbed;
     random = testbed.simulation.splitRandom();
     faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
-    checker = new HistoryChecker(testbed.feed);
+    checker = new HistoryChecker(testbed);
     probes =
         new RegionalNetwork(2, 2, 0)
             .createNetwork(
@@ -90,14 +90,11 @@ final class DefectScenario {
     testbed.simulation.runFor(Duration.ofSeconds(1));
     testbed.waitUntilHealthy();
 
-    // Every defect must look like a version that throws from some tick on.
-    long failureTick =
-        defect == Defect.DIVERGE_IN_STATE
-            ? findFirstFailedTick().orElse(Long.MAX_VALUE)
-            : defectTick;
+    // A crashing step must look like one that throws.
+    Defect visibleDefect = defect == Defect.CRASH ? Defect.THROW : defect;
     checker.checkHistory(
         List.of(
-            initial, new Activation(createNetwork(2, Defect.THROW, failureTick), upgrade), repair));
+            initial, new Activation(createNetwork(2, visibleDefect, defectTick), upgrade), repair));
     testbed.checkDeadlines(
         result ->
             !result.substation().startsWith(REGION)

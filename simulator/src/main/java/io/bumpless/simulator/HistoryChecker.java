@@ -26,11 +26,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryChecker {
   private final SubstationFeed feed;
+  private final @Nullable SelectionMonitor selections;
   private final Map<Long, String> resetComponentsByTick = new HashMap<>();
   private final Map<String, Long> expectedEpochs = new HashMap<>();
 
+  /** Accepts no selected state and no absent command. */
   HistoryChecker(SubstationFeed feed) {
     this.feed = feed;
+    selections = null;
+  }
+
+  /** For a run with a nondeterministic component or a lost state. */
+  HistoryChecker(Testbed testbed) {
+    feed = testbed.feed;
+    selections = testbed.selections;
   }
 
   /** Expects {@code component} to start from its initial state at {@code tick}. */
@@ -46,14 +55,15 @@ final class HistoryChecker {
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();
     Set<CycleId> uncheckedCycles = new LinkedHashSet<>(feed.getSentPayloads().keySet());
-    try (Interpreter interpreter = new Interpreter(DefectiveArtifact::findCode)) {
+    try (ReferenceRun reference =
+        new ReferenceRun(selections != null && selections.hasSelections())) {
       for (long next = activations.getFirst().status().activationTick();
           next <= feed.getLastTick();
           next++) {
         long tick = next;
         while (!remaining.isEmpty() && remaining.getFirst().status().activationTick() == tick) {
           Activation activation = remaining.removeFirst();
-          interpreter.switchNetwork(activation.network());
+          reference.switchNetwork(activation.network());
           substations = activation.network().substations();
           activation
               .status()
@@ -62,17 +72,25 @@ final class HistoryChecker {
         }
         String reset = resetComponentsByTick.get(tick);
         if (reset != null) {
-          interpreter.replaceState(
-              reset, interpreter.getInstance(reset).createState().runToCompletion());
+          reference.forEachRun(
+              interpreter ->
+                  interpreter.replaceState(
+                      reset, interpreter.getInstance(reset).createState().runToCompletion()));
         }
-        interpreter.runTick(
-            tick,
-            substation -> getAcceptedPayload(new CycleId(substation, tick)),
-            (producer, consumer) -> absentLinks.contains(new AbsentLink(tick, producer, consumer)));
+        reference.forEachRun(
+            interpreter ->
+                interpreter.runTick(
+                    tick,
+                    substation -> getAcceptedPayload(new CycleId(substation, tick)),
+                    (producer, consumer) ->
+                        absentLinks.contains(new AbsentLink(tick, producer, consumer))));
         for (SubstationSpec substation : substations) {
           CycleId id = new CycleId(substation.name(), tick);
           uncheckedCycles.remove(id);
-          checkCycle(id, interpreter.getCommand(substation.name()));
+          checkCycle(id, reference.getCommand(substation.name()));
+        }
+        if (selections != null) {
+          selections.getSelections(tick).forEach(reference::adoptSelection);
         }
       }
     }
@@ -102,6 +120,12 @@ final class HistoryChecker {
         result.input() == InputAnswer.ACCEPTED || result.input() == InputAnswer.REFUSED;
     checkThat(isAnswered == isSent, id, "P4: exactly the sent inputs must be accepted or refused");
     checkThat(result.conflictCount() == 0, id, "P6: copies of the result differ");
+    if (selections != null
+        && result.command() == null
+        && !result.hasFailed()
+        && selections.isInGap(id)) {
+      return;
+    }
     boolean isFailureExpected = expected.kind() == ValueKind.FAILED;
     checkThat(isFailureExpected || !result.hasFailed(), id, "P6: a correct component failed");
     checkThat(

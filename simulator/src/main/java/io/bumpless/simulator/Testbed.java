@@ -29,6 +29,7 @@ final class Testbed {
   final SimulatedCluster cluster;
   final SubstationFeed feed;
   final SimulatedOperator operator;
+  final SelectionMonitor selections;
 
   Testbed(Simulation simulation, Topology topology) {
     this(simulation, topology, NetworkGenerator.TIMING);
@@ -47,6 +48,8 @@ final class Testbed {
     this.simulation = simulation;
     log = new RunLog(simulation);
     simulation.getNetwork().addFilter(new SealingMonitor(simulation));
+    selections = new SelectionMonitor(simulation);
+    simulation.getNetwork().addFilter(selections::inspectMessage);
     cluster = new SimulatedCluster(simulation, topology, managerSettings);
     feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY), timing);
     operator = new SimulatedOperator(simulation, cluster, feed, log);

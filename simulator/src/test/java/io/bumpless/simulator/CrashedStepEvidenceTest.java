@@ -11,6 +11,7 @@ import io.bumpless.model.Sha256;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
+import io.bumpless.worker.replica.RecoveryPath;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A crashing step is repeated if, and only if, gateways have passed on a value that needed it. */
+/** A crashing step is repeated if a quorum may have passed it before. */
 class CrashedStepEvidenceTest {
   private static final byte[] JAR = DefectiveArtifact.createJar(ReplayCrashType.class);
 
@@ -114,7 +115,7 @@ class CrashedStepEvidenceTest {
   private void checkRecovery() {
     fixture.runSeconds(60);
 
-    assertThat(fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED)).isPositive();
+    assertThat(fixture.simulation.getPathCount(RecoveryPath.STEP_CRASHED)).isPositive();
     assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED)).isZero();
     testbed.waitUntilHealthy();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.manager.maintenance.Resolution;
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
@@ -56,19 +57,20 @@ class DefectiveVersionTest {
     long recoveredTick = testbed.getCurrentTick();
     fixture.runSeconds(1);
 
-    // To a substation, the defect is a version that throws from the same tick on.
-    fixture.activations.set(
-        1,
-        new Activation(
-            createRegions(2, Defect.THROW, defectTick), fixture.activations.get(1).status()));
-    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+    if (defect == Defect.CRASH) {
+      fixture.activations.set(
+          1,
+          new Activation(
+              createRegions(2, Defect.THROW, defectTick), fixture.activations.get(1).status()));
+    }
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
     testbed.checkDeadlines(
         result -> result.substation().equals("b") || result.tick() >= recoveredTick);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 5, 8})
-  void changeDuringADisputeDeliversNoCommandFromFailedSteps(int leadTicks) {
+  void changeDuringADisputeDeliversNoCommandFromUnselectedSteps(int leadTicks) {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
     fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
@@ -77,11 +79,7 @@ class DefectiveVersionTest {
     fixture.applyNetwork(createRegions(2, Defect.NONE, 0));
     fixture.runSeconds(5);
 
-    fixture.activations.set(
-        0,
-        new Activation(
-            createRegions(1, Defect.THROW, defectTick), fixture.activations.getFirst().status()));
-    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
   }
 
   @Test
@@ -95,11 +93,27 @@ class DefectiveVersionTest {
     fixture.applyNetwork(createChain(2, Defect.NONE, 0));
     fixture.runSeconds(1);
 
-    fixture.activations.set(
-        0,
-        new Activation(
-            createChain(1, Defect.THROW, defectTick), fixture.activations.getFirst().status()));
-    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DIVERGE_IN_OUTPUT", "DIVERGE_IN_STATE"})
+  void disputeDelaysOnlyTheConsumersOfTheDifferingComponent(Defect defect) {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
+    ComponentDefinition relay =
+        DefectiveArtifact.createDefinition(
+            createProbe("a-relay", 1, "filter").definition(), 1, defect, defectTick);
+    fixture.applyNetwork(
+        createNetwork(
+            createProbe("filter", 1, "b"),
+            new ComponentSpec(relay, 3, List.of()),
+            createProbe("b-relay", 1, "filter")));
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.waitForCutAfter(testbed.getCurrentTick());
+    assertThat(testbed.fetchStatus().regions()).hasSize(1);
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
+    testbed.checkDeadlines(result -> result.substation().equals("b"));
   }
 
   @Test
@@ -110,11 +124,16 @@ class DefectiveVersionTest {
     Network connected = createConnectedRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick);
     ChangeRequest request = new ChangeRequest("connect", connected, null, true, "");
 
-    ChangeStatus status = testbed.awaitChange(service -> service.submitChange("operator", request));
+    Supplier<ChangeStatus> status =
+        () -> testbed.callLeader(service -> service.submitChange("operator", request));
+    testbed.waitUntil(
+        () -> status.get().state() == ChangeState.HELD, () -> "the change is " + status.get());
+    assertThat(testbed.getCurrentTick()).isLessThan(defectTick);
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
     fixture.runSeconds(3);
     testbed.feed.drainCycles();
 
-    assertThat(status.reason()).contains("replicas disagree");
+    assertThat(status.get().state()).isEqualTo(ChangeState.HELD);
     testbed.checkDeadlines(result -> result.substation().equals("b"));
   }
 
@@ -151,9 +170,11 @@ class DefectiveVersionTest {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 2 * DEFECT_DELAY_TICKS;
     fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_OUTPUT, defectTick));
-    // The resolution waits for a gateway that is down, until that is lost.
+    // The resolution waits for the vote of a replica that is down.
     testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick - 20, () -> "time has stopped");
-    fixture.simulation.getNode("gateway-2").crash();
+    fixture.simulation.getNode("worker-2").crash();
+    fixture.simulation.schedule(
+        Duration.ofSeconds(6).toNanos(), fixture.simulation.getNode("worker-2")::start);
     testbed.waitUntil(
         () -> fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED) > 0,
         () -> "there is no dispute");

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,7 +33,6 @@ class DeliveredResultTest {
   private final FaultFixture fixture =
       new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), ManagerSettings.DEFAULT);
   private final Testbed testbed = fixture.testbed;
-  private Consumer<List<String>> restartWorkers = fixture::restartNodes;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -63,14 +61,14 @@ class DeliveredResultTest {
       worker.setStorage(new MemoryStorage());
       worker.start();
     }
-    restartWorkers.accept(earlyWorkers);
-    waitForProblem(Problem.Kind.COMPONENT_FAILED);
-    restartWorkers.accept(lateWorkers);
+    fixture.restartNodes(earlyWorkers);
+    fixture.waitForResolution(Resolution.Kind.SELECTION_LOGGED);
+    fixture.restartNodes(lateWorkers);
     fixture.runSeconds(2);
     fixture.applyNetwork(createNetwork(2, Defect.NONE, 0));
     fixture.runSeconds(1);
 
-    HistoryChecker checker = new HistoryChecker(testbed.feed);
+    HistoryChecker checker = new HistoryChecker(testbed);
     checker.expectReset("source", fixture.activations.getLast().status().activationTick());
     checker.checkHistory(
         List.of(
@@ -173,14 +171,8 @@ class DeliveredResultTest {
 
   @Test
   @ExpectedToFail(
-      "Bug 3: recorded outputs do not survive a power loss of all consumers before the resolution")
+      "Bug 3: only the running consumers have the effect of a lost state's last outputs")
   void restartedConsumersOfALostStateKeepTheDeliveredTicks() {
-    checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
-  }
-
-  @Test
-  void restartedProcessesOfALostStatesConsumersKeepTheDeliveredTicks() {
-    restartWorkers = fixture::restartProcesses;
     checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.ManagerSettings;
+import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
@@ -119,6 +120,18 @@ final class FaultFixture {
         Duration.of(
             NetworkGenerator.TIMING.getStartUs(tick) - 2000 - simulation.getUnixUs(),
             ChronoUnit.MICROS));
+  }
+
+  void waitForResolution(Resolution.Kind kind) {
+    if (!simulation.runUntil(() -> simulation.getPathCount(kind) > 0, Duration.ofMinutes(2))) {
+      throw new AssertionError("there is no resolution of kind " + kind);
+    }
+  }
+
+  List<Problem> listProblems(Problem.Kind kind) {
+    return testbed.fetchStatus().problems().stream()
+        .filter(problem -> problem.kind() == kind)
+        .toList();
   }
 
   void waitForProblem(Problem.Kind kind) {

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Restarted gateways report every sealed tick as possibly delivered, also the disputed ones. */
+/** A gateway restarts during a dispute, and forgets what it has delivered. */
 class GatewayRestartInDisputeTest {
   private final FaultFixture fixture = new FaultFixture(1, 4);
   private final Testbed testbed = fixture.testbed;
@@ -25,7 +25,7 @@ class GatewayRestartInDisputeTest {
     "DIVERGE_IN_FIELD, 20",
     "DIVERGE_IN_FIELD, 40"
   })
-  void failsTheVersionFromItsFirstUndeliveredStep(Defect defect, int restartDelayTicks) {
+  void failsTheVersionAndKeepsItsDeliveredSteps(Defect defect, int restartDelayTicks) {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 150;
     fixture.applyNetwork(createNetwork(1, defect, defectTick));
@@ -40,11 +40,11 @@ class GatewayRestartInDisputeTest {
     fixture.applyNetwork(createNetwork(2, Defect.NONE, 0));
     fixture.runSeconds(3);
 
-    new HistoryChecker(testbed.feed)
+    new HistoryChecker(testbed)
         .checkHistory(
             List.of(
                 new Activation(
-                    createNetwork(1, Defect.THROW, defectTick),
+                    createNetwork(1, defect == Defect.CRASH ? Defect.THROW : defect, defectTick),
                     fixture.activations.getFirst().status()),
                 fixture.activations.getLast()));
   }

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
-/** A failed component's delivered outputs stay final, although they exceed a worker's memory. */
+/**
+ * A failed component's delivered outputs stay final, although they exceed what a worker retains.
+ */
 class LargeOutputTest {
   private static final List<String> HOSTS = List.of("worker-0", "worker-1", "worker-2");
   private static final int OUTPUT_BYTES = 96 << 10;
@@ -29,7 +31,6 @@ class LargeOutputTest {
       new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), ManagerSettings.DEFAULT);
   private final Testbed testbed = fixture.testbed;
 
-  /** Three sources exceed the limit of one resolution too. */
   @Test
   void consumersOfDivergingSourcesKeepTheDeliveredTicks() {
     checkDivergence(3, List.of());
@@ -53,25 +54,17 @@ class LargeOutputTest {
 
     checkDivergence(1, List.of());
 
-    assertThat(sizes.getMax()).isBetween((long) OUTPUT_BYTES, 300_000L);
+    assertThat(sizes.getMax()).isLessThan(OUTPUT_BYTES);
   }
 
   @Test
-  void restartedHostsThatReproduceTheOutputsNeedNoRecording() {
+  void hostsThatRestartAfterTheResolutionKeepTheDeliveredTicks() {
     checkDivergence(1, HOSTS);
   }
 
   @Test
   void consumerOfALostStateKeepsTheDeliveredTicksThroughAReplay() {
-    checkLostState(List.of());
-  }
 
-  @Test
-  void processesThatRestartBeforeTheResolutionKeepTheirSpilledOutputs() {
-    checkLostState(HOSTS);
-  }
-
-  private void checkLostState(List<String> restartedProcesses) {
     List<String> sourceHosts = List.of("worker-3", "worker-4");
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(createNetwork(1, sourceHosts, 1, Defect.NONE, 0));
@@ -79,7 +72,6 @@ class LargeOutputTest {
     long lossTick = fixture.fetchCutTick() + DEFECT_DELAY_TICKS;
     fixture.runUntilJustBefore(lossTick);
     sourceHosts.forEach(fixture::replaceDisk);
-    fixture.restartProcesses(restartedProcesses);
     waitForFailure();
 
     fixture.restartNodes(HOSTS.subList(0, 2));
@@ -87,7 +79,7 @@ class LargeOutputTest {
     fixture.applyNetwork(createNetwork(1, sourceHosts, 2, Defect.NONE, 0));
     fixture.runSeconds(1);
 
-    HistoryChecker checker = new HistoryChecker(testbed.feed);
+    HistoryChecker checker = new HistoryChecker(testbed);
     checker.expectReset("source-0", fixture.activations.getLast().status().activationTick());
     expectNetwork(0, createNetwork(1, sourceHosts, 1, Defect.THROW, lossTick));
     checker.checkHistory(fixture.activations);
@@ -108,12 +100,7 @@ class LargeOutputTest {
     fixture.applyNetwork(createNetwork(sourceCount, HOSTS, 3, Defect.NONE, 0));
     fixture.waitForCutAfter(testbed.getCurrentTick());
 
-    expectNetwork(1, createNetwork(sourceCount, HOSTS, 2, Defect.THROW, defectTick));
-    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
-    for (String worker : HOSTS) {
-      assertThat(fixture.simulation.getNode(worker).getStorage().list("spilled-"))
-          .hasSizeLessThan(4 * sourceCount);
-    }
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
   }
 
   private void expectNetwork(int index, Network network) {

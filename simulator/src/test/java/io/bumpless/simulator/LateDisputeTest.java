@@ -27,7 +27,7 @@ class LateDisputeTest {
   @ValueSource(ints = {2, 3})
   void resolutionDoesNotFailTheCorrectSuccessor(int sourceReplicaCount) {
     replicaCount = sourceReplicaCount;
-    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE, Resolution.Kind.COMPONENT_FAILED);
+    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE);
 
     assertThat(listSourceFailures()).isEmpty();
   }
@@ -36,34 +36,32 @@ class LateDisputeTest {
   @ValueSource(ints = {2, 3})
   void resolutionFailsANondeterministicSuccessor(int sourceReplicaCount) {
     replicaCount = sourceReplicaCount;
-    replaceSource(
-        Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT, Resolution.Kind.COMPONENT_FAILED);
+    replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT);
 
     assertThat(listSourceFailures()).isNotEmpty();
   }
 
   @Test
   void resolutionDoesNotFailTheSuccessorOfADifferingState() {
-    replaceSource(Defect.DIVERGE_IN_STATE, Defect.NONE, Resolution.Kind.RECOMPUTATION_AGREED);
+    replaceSource(Defect.DIVERGE_IN_STATE, Defect.NONE);
 
     assertThat(listSourceFailures()).isEmpty();
   }
 
-  private void replaceSource(
-      Defect firstDefect, Defect successorDefect, Resolution.Kind expectedKind) {
+  private void replaceSource(Defect firstDefect, Defect successorDefect) {
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + 360;
     ComponentSpec relay = createProbe("a-relay", 1, "a");
     fixture.applyNetwork(
         createRegion(createComponent("source", 1, "a", firstDefect, defectTick), relay));
     testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick, () -> "time has stopped");
-    long resolutionCount = fixture.simulation.getPathCount(expectedKind);
 
     fixture.applyNetwork(
         createRegion(createComponent("source", 2, "a", successorDefect, defectTick + 10), relay));
-    fixture.runSeconds(10);
+    // A successor is failed only in a second dispute, at the following snapshots.
+    fixture.runSeconds(20);
 
-    assertThat(fixture.simulation.getPathCount(expectedKind)).isGreaterThan(resolutionCount);
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.SELECTION_LOGGED)).isPositive();
     assertThat(fixture.fetchCutTick()).isGreaterThan(defectTick + 10);
   }
 

@@ -7,12 +7,14 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dispute in which {@code worker-2} cannot vote, and no other worker can replace it. */
 class MissingVoteTest {
@@ -34,16 +36,17 @@ class MissingVoteTest {
 
     assertThat(fixture.simulation.getPathCount(Resolution.Kind.COMPONENT_FAILED)).isZero();
     fixture.waitForCutAfter(testbed.getCurrentTick());
-    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
   }
 
   @Test
-  void nondeterministicProbeIsFailedWithoutTheThirdVote() {
+  void nondeterministicProbeWaitsForTheThirdVote() {
     String onsetTick = Long.toString(testbed.getCurrentTick() + 200);
     Map<String, String> params = Map.of("fault", "nondeterministic", "onset_tick", onsetTick);
     fixture.applyNetwork(Probes.createNetwork(Probes.createRelay("a", "1", 200, params)));
-
     fixture.simulation.getNode("worker-2").crash();
+    checkWaitIsReported();
+    fixture.simulation.getNode("worker-2").start();
 
     fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
   }
@@ -83,17 +86,56 @@ class MissingVoteTest {
     fixture.waitForCutAfter(testbed.getCurrentTick());
   }
 
-  @Test
-  void nondeterministicVersionIsFailedWhileAWorkerIsCutOffFromTheGateways() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertEndsTheWaitOfANondeterministicVersion(boolean isWorkerUp) {
     DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));
     long defectTick = testbed.getCurrentTick() + 200;
     fixture.applyNetwork(
-        Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.DIVERGE_IN_FIELD, defectTick)));
+        Probes.createNetwork(Probes.createDefectiveRelay(2, Defect.DIVERGE_IN_FIELD, defectTick)));
     fixture.runUntilJustBefore(defectTick - 40);
+    if (isWorkerUp) {
+      cutOffFromGateways();
+    } else {
+      fixture.simulation.getNode("worker-2").crash();
+    }
+    checkWaitIsReported();
+    fixture.revertLastChange();
+    fixture.runSeconds(5);
+    long recoveredTick = testbed.getCurrentTick();
+    fixture.runSeconds(2);
 
-    cutOffFromGateways();
+    assertThat(testbed.callLeader(OperatorService::getAdministration).actions())
+        .anyMatch(action -> action.description().contains("may be those of a faulty worker"));
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
+    testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+  }
 
-    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+  @Test
+  void spareWorkerCastsTheThirdVote() {
+    FaultFixture spare = new FaultFixture(1, 4);
+    DefectiveArtifact.uploadJar(spare.testbed);
+    long defectTick = spare.testbed.getCurrentTick() + 200;
+    ComponentSpec relay = Probes.createDefectiveRelay(1, Defect.DIVERGE_IN_FIELD, defectTick);
+    spare.applyNetwork(
+        Probes.createNetwork(
+            new ComponentSpec(relay.definition(), 3, List.of("worker-0", "worker-1", "worker-2"))));
+    spare.runUntilJustBefore(defectTick - 5);
+    spare.simulation.getNode("worker-2").crash();
+    spare.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    new HistoryChecker(spare.testbed).checkHistory(spare.activations);
+  }
+
+  private void checkWaitIsReported() {
+    fixture.waitForResolution(Resolution.Kind.VOTE_AWAITED);
+    fixture.runSeconds(20);
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.STATE_SELECTED)).isZero();
+    assertThat(fixture.listProblems(Problem.Kind.DISPUTE))
+        .singleElement()
+        .extracting(Problem::description)
+        .asString()
+        .contains("a-relay keep differing", "start or add a worker, or revert");
   }
 
   @Test
@@ -111,13 +153,10 @@ class MissingVoteTest {
     fixture.runSeconds(10);
 
     assertThat(fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_AGREED)).isPositive();
-    new HistoryChecker(testbed.feed).checkHistory(fixture.activations);
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 266: a difference after the delivered outputs looks like nondeterminism",
-      withExceptions = AssertionError.class)
   void correctJarIsNotFailedForAnUndeliveredDifference() {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(Probes.createNetwork(Probes.createDefectiveRelay(1, Defect.NONE, 0)));
@@ -131,9 +170,6 @@ class MissingVoteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 265: repair does not replace a worker that reaches no gateway",
-      withExceptions = AssertionError.class)
   void completesACutWhileOneOfTwoReplicasHasNoInputs() {
     ComponentSpec relay = Probes.createProbe("a-relay", 1, "a");
     fixture.applyNetwork(

@@ -8,7 +8,6 @@ import io.bumpless.worker.replica.RecoveryPath;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** worker-0 is outvoted and takes its peers' state. Then both of its peers crash. */
 class OutvotedReplicaTest {
@@ -60,9 +59,6 @@ class OutvotedReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 272: only a later output ends the suspicion of a replica",
-      withExceptions = AssertionError.class)
   void countsAloneLongAfterTheRepairOfAnIdleComponent() {
     fixture.corruptInput("worker-0");
     testbed.feed.setSubstations(List.of());

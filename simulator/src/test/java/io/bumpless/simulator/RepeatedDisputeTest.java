@@ -140,7 +140,8 @@ class RepeatedDisputeTest {
     long endNs = delayEndNsByWorker.getOrDefault(receiver, Long.MIN_VALUE);
     if (message instanceof WorkerCommand.Assign assign
         && Codec.of(WorkerAssignment.class).decode(assign.assignment()).regions().stream()
-            .anyMatch(region -> region.haltTick() != Long.MAX_VALUE)
+            .flatMap(region -> region.components().stream())
+            .anyMatch(plan -> plan.getHaltTick() != Long.MAX_VALUE && plan.restartGeneration() != 0)
         && !receiver.equals(WRONG_WORKER)
         && nowNs > endNs + SNAPSHOT_DELAY_NS) {
       delayEndNsByWorker.put(receiver, nowNs + SNAPSHOT_DELAY_NS);

@@ -4,7 +4,6 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a power loss of all nodes, the workers lack the memory for a delivered step. */
 class ReplayCrashAfterPowerLossTest {
@@ -19,9 +18,6 @@ class ReplayCrashAfterPowerLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 249: no gateway knows of a delivery that it has not synced",
-      withExceptions = AssertionError.class)
   void repeatsAStepWhoseResultNoGatewayHasSynced() {
     checkStepIsRepeated(1);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
+import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -55,7 +56,7 @@ class SkippedDisputeTest {
   }
 
   @Test
-  void failureKeepsTheStepsWhoseOutputsNoWorkerHasRecorded() {
+  void failureKeepsTheStepsThatAllWorkersReplay() {
     onDefect = () -> fixture.crashNodes(NodeRole.MANAGER);
     skipDisputedTicks("a-relay", testbed.getNames(NodeRole.GATEWAY));
     fixture.runSeconds(2);
@@ -68,12 +69,11 @@ class SkippedDisputeTest {
 
   @Test
   void powerLossOfAllWorkersLeavesNoFailedStepInTheState() {
-    failureKeepsTheStepsWhoseOutputsNoWorkerHasRecorded();
+    failureKeepsTheStepsThatAllWorkersReplay();
 
-    checkLastCommandCountsAllCommands();
+    checkLastCommandCountsAllUnfailedInputs();
   }
 
-  /** A restarted gateway reports a fenced end beyond the ticks that the replicas have stepped. */
   @ParameterizedTest
   @ValueSource(ints = {5, 10, 20, 40})
   void gatewayRestartLeavesNoFailedStepInTheState(int downtimeTicks) {
@@ -85,13 +85,21 @@ class SkippedDisputeTest {
     fixture.simulation.getNode(gateways.getFirst()).start();
 
     checkStepCounts("a-relay");
-    checkLastCommandCountsAllCommands();
+    checkLastCommandCountsAllUnfailedInputs();
   }
 
-  private void checkLastCommandCountsAllCommands() {
+  private void checkLastCommandCountsAllUnfailedInputs() {
     testbed.feed.drainCycles();
     List<Long> counts = listCommandValues("a");
-    assertThat(counts.getLast()).isEqualTo(counts.size());
+    assertThat(counts.getLast())
+        .isEqualTo(
+            testbed.feed.getResults().values().stream()
+                .filter(
+                    result ->
+                        result.substation().equals("a")
+                            && result.input() == InputAnswer.ACCEPTED
+                            && !result.hasFailed())
+                .count());
   }
 
   private void skipDisputedTicks(String producer, List<String> gateways) {

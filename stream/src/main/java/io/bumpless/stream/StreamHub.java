@@ -82,14 +82,7 @@ public final class StreamHub {
    */
   public void setRoutes(RouteIndex newRoutes) {
     routes = newRoutes;
-    report =
-        new StreamReport(
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            report.suspects(),
-            report.silentPublishers());
+    report = new StreamReport(List.of(), List.of(), report.suspects(), report.silentPublishers());
     for (Peer peer : peers.values()) {
       peer.subscribers.values().forEach(subscriber -> subscriber.updateRoute(this));
     }
@@ -318,14 +311,7 @@ public final class StreamHub {
     boolean isRenewalDue = ++checkCount % CHECKS_PER_RENEWAL == 0;
     activeCheckCount += hasReceivedFrames ? 1 : 0;
     long totalBytes = 0;
-    report =
-        new StreamReport(
-            new ArrayList<>(),
-            List.of(),
-            List.of(),
-            List.of(),
-            new ArrayList<>(),
-            new ArrayList<>());
+    report = new StreamReport(new ArrayList<>(), List.of(), new ArrayList<>(), new ArrayList<>());
     for (Subscription subscription : subscriptions.values()) {
       subscription.checkTimeouts(nowNs, isRenewalDue);
       subscription.addToReport(report, nowNs);

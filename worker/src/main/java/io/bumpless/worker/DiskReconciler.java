@@ -32,10 +32,8 @@ final class DiskReconciler {
   private final SnapshotRepair repair;
   private final ArchiveRepair archiveRepair;
 
-  private final DeferredReplacements deferredReplacements = new DeferredReplacements();
   private @Nullable WorkerAssignment assignment;
   private Map<Integer, Long> cutTicksByStream = Map.of();
-  private boolean isUpgrade;
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
     this.archiveRepair = archiveRepair;
@@ -50,18 +48,8 @@ final class DiskReconciler {
             () -> services.countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK));
   }
 
-  /**
-   * Makes the first assignment revoke the earlier release's snapshots after the cut. The replicas
-   * step those ticks again, and this release may compute other states.
-   */
-  void markUpgrade() {
-    isUpgrade = true;
-  }
-
   void applyAssignment(WorkerAssignment newAssignment) {
     assignment = newAssignment;
-    deferredReplacements.applyAssignment(
-        newAssignment, services.hub(), services.environment().nodeName());
     store.getArchive().setRateHz(newAssignment.timing().rateHz());
     IntHashSet streamIds = new IntHashSet();
     Map<Integer, Long> previousCutTicks = cutTicksByStream;
@@ -69,7 +57,6 @@ final class DiskReconciler {
     long newestGeneration = 0;
     for (WorkerAssignment.RegionPlan region : newAssignment.regions()) {
       for (WorkerAssignment.ComponentPlan plan : region.components()) {
-        long generation = services.hub().getRoute(plan.streamId()).generation();
         streamIds.add(plan.streamId());
         cutTicksByStream.put(plan.streamId(), plan.cutTick());
         long previousCutTick = previousCutTicks.getOrDefault(plan.streamId(), 0L);
@@ -81,18 +68,12 @@ final class DiskReconciler {
                     previousCutTick, plan.cutTick(), store.getTicks(plan.streamId()))) {
           archiveRepair.schedulePass(plan.getHolders());
         }
-        newestGeneration = Math.max(newestGeneration, generation);
-        if (generation > store.getGeneration()) {
-          services.writer().discardPendingImages(plan.streamId());
-          store.revokeRange(plan.streamId(), plan.cutTick() + 1, Long.MAX_VALUE);
-          services.savedStates().revokeVotes(plan.streamId());
-        } else if (isUpgrade
-            && (plan.cutTick() == 0 || store.getTicks(plan.streamId()).contains(plan.cutTick()))) {
-          store.revokeRange(plan.streamId(), plan.cutTick() + 1, Long.MAX_VALUE);
+        newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
+        if (plan.restartGeneration() > store.getGeneration()) {
+          revokeSnapshotsAfterCut(plan);
         }
       }
     }
-    isUpgrade = false;
     store.raiseGeneration(newestGeneration);
     store.retainComponents(streamIds::contains);
     archiveRepair.setAssignedStreams(streamIds);
@@ -118,7 +99,13 @@ final class DiskReconciler {
             && !copyingIds.contains(plan.streamId())) {
           images.add(new WorkerAssignment.StoredImage(base, plan.getHolders()));
         }
-        findNewerImage(plan).ifPresent(images::add);
+        TransferMessage.Selector selected =
+            plan.halt() == null ? null : plan.halt().selectedImage();
+        if (selected == null) {
+          findNewerImage(plan).ifPresent(images::add);
+        } else if (store.findImage(selected) == null) {
+          images.add(new WorkerAssignment.StoredImage(selected, plan.getHolders()));
+        }
       }
       missing.add(images);
     }
@@ -143,9 +130,7 @@ final class DiskReconciler {
     if (selector.digest() != null && store.rejectIfDifferent(streamId, tick, selector.digest())) {
       services.countPath(RecoveryPath.WRONG_SNAPSHOT_REVOKED);
       services.writer().discardPendingImages(streamId);
-      if (!deferredReplacements.isDeferred(streamId, tick)) {
-        replicas.markDiverged(streamId, tick);
-      }
+      replicas.markDiverged(streamId, tick);
     }
     boolean isStored =
         selector.digest() == null
@@ -169,5 +154,21 @@ final class DiskReconciler {
         new WorkerAssignment.StoredImage(
             new TransferMessage.Selector(plan.streamId(), minTick, Long.MAX_VALUE, null),
             List.of(source)));
+  }
+
+  private void revokeSnapshotsAfterCut(WorkerAssignment.ComponentPlan plan) {
+    int streamId = plan.streamId();
+    long candidateTick = plan.halt() == null ? 0 : plan.halt().candidateTick();
+    services.writer().discardPendingImages(streamId);
+    for (long tick : List.copyOf(store.getTicks(streamId).tailSet(plan.cutTick(), false))) {
+      if (tick != candidateTick) {
+        store.revokeRange(streamId, tick, tick + 1);
+      }
+    }
+    // No replay saves the restore points from before the cut again.
+    services
+        .savedStates()
+        .revokeVotes(
+            streamId, epoch -> services.epochs().getActivationTick(epoch) > plan.cutTick());
   }
 }

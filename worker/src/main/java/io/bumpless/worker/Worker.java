@@ -6,7 +6,6 @@ import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.ArtifactMessage;
-import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.TransferMessage;
@@ -19,6 +18,7 @@ import io.bumpless.runtime.storage.AssignmentStore;
 import io.bumpless.worker.code.ArtifactStore;
 import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.code.Inspector;
+import io.bumpless.worker.migration.DataUpgrade;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.shadow.ShadowRuns;
@@ -53,6 +53,7 @@ public final class Worker implements Role {
   private final ReplicaServices services;
   private final ImageServer imageServer;
   private final StateOperations stateOperations;
+  private final DataUpgrade upgrade;
   private final DiskReconciler disk;
   private final ArchiveRepair archiveRepair;
   private final ShadowRuns shadows;
@@ -87,6 +88,7 @@ public final class Worker implements Role {
             topology.getNames(NodeRole.WORKER),
             services.store().getArchive(),
             services.imageClient());
+    upgrade = new DataUpgrade(environment, services.store());
     disk = new DiskReconciler(replicas, archiveRepair);
     assignments = new AssignmentStore<>(environment, this::decodeAssignment, this::applyAssignment);
     reporter =
@@ -98,7 +100,6 @@ public final class Worker implements Role {
     Scheduler scheduler = services.environment().scheduler();
     artifacts.start();
     services.store().load();
-    services.outputRecorder().loadRecordings();
     services.store().verifySnapshots(services.pacer());
     services.hub().start();
     services.pacer().start();
@@ -108,11 +109,7 @@ public final class Worker implements Role {
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
     scheduleCheck(ARCHIVE_CHECK_INTERVAL_NS, archiveRepair::startPeriodicPass);
-    if (AssignmentStore.readOutdated(
-            services.environment().storage(), FormatVersions.ASSIGNMENT - 1)
-        .isPresent()) {
-      disk.markUpgrade();
-    }
+    upgrade.detectEarlierRelease();
     assignments.load();
     archiveRepair.start();
   }
@@ -128,10 +125,6 @@ public final class Worker implements Role {
       case WorkerPeerMessage.FetchRehearsal request ->
           replicas.getExchange().handleFetch(sender, request);
       case WorkerPeerMessage.RehearsalOutputs outputs -> replicas.getExchange().addOutputs(outputs);
-      case WorkerPeerMessage.FetchOutput request ->
-          services.outputRecorder().handleFetch(sender, request);
-      case WorkerPeerMessage.FetchedOutput reply ->
-          services.outputFetcher().handleReply(sender, reply);
       default ->
           LOGGER.warn(
               "Ignoring {} from {}: it is not for a worker", message.getClass().getName(), sender);
@@ -142,11 +135,7 @@ public final class Worker implements Role {
   public boolean finishTurn() {
     services.jobs().runSlice();
     services.imageClient().flush();
-    boolean hasWork = services.hub().flush() || services.jobs().hasWork();
-    if (!hasWork) {
-      services.outputRecorder().flush();
-    }
-    return hasWork;
+    return services.hub().flush() || services.jobs().hasWork();
   }
 
   @Override
@@ -190,6 +179,7 @@ public final class Worker implements Role {
 
   private void applyAssignment(DecodedAssignment decoded) {
     replicas.applyAssignment(decoded.assignment(), decoded.routes());
+    upgrade.convertFiles(decoded.assignment());
     disk.applyAssignment(decoded.assignment());
     scheduleReport();
   }
@@ -209,7 +199,6 @@ public final class Worker implements Role {
   private void checkTimeouts() {
     long nowNs = services.environment().clock().getMonotonicNs();
     replicas.checkTimeouts();
-    services.outputRecorder().flush();
     imageServer.checkTimeouts(nowNs);
     shadows.checkTimeouts(nowNs);
     services.imageClient().checkTimeouts(nowNs);

@@ -77,7 +77,7 @@ class SplitFragmentTest {
         List.of(createRevision(streamId, 1, oldInputIds), createRevision(streamId, 2, newInputIds));
     components.add(
         new ComponentPlan(
-            streamId, HOSTS, List.of(), null, isExported, revisions, 0, null, List.of()));
+            streamId, HOSTS, List.of(), null, isExported, revisions, 0, null, List.of(), 0, null));
   }
 
   private static Revision createRevision(int streamId, long epoch, List<Integer> inputIds) {
@@ -101,8 +101,7 @@ class SplitFragmentTest {
         new WorkerAssignment.RegionPlan(
             GROUP,
             WorkerFixture.CHECKPOINTS,
-            Long.MAX_VALUE,
-            List.of(),
+            0,
             components,
             List.of(fragments),
             List.of(),

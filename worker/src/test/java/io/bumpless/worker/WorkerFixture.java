@@ -184,7 +184,9 @@ final class WorkerFixture {
         revisions,
         cutTick,
         baseImage,
-        List.of());
+        List.of(),
+        0,
+        null);
   }
 
   private static WorkerAssignment.RegionPlan createRegionPlan(
@@ -207,14 +209,7 @@ final class WorkerFixture {
                         epoch.number(), List.of(ScriptedEdge.GROUP), List.of()))
             .toList();
     return new WorkerAssignment.RegionPlan(
-        ScriptedEdge.GROUP,
-        CHECKPOINTS,
-        Long.MAX_VALUE,
-        List.of(),
-        plans,
-        fragments,
-        preparations,
-        List.of());
+        ScriptedEdge.GROUP, CHECKPOINTS, 0, plans, fragments, preparations, List.of());
   }
 
   void runTicks(int count) {

@@ -1,6 +1,7 @@
 package io.bumpless.cli.backup;
 
 import io.bumpless.cli.Text;
+import io.bumpless.manager.migration.FormatTwoStateLosses;
 import io.bumpless.manager.state.AuditRecord;
 import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.ComponentSpec;
@@ -90,7 +91,7 @@ record BackupManifest(
     AuditRecord record = VersionedCodec.AUDIT_RECORD.decode(auditRecord);
     return network.components().stream()
         .map(ComponentSpec::name)
-        .filter(name -> record.findFailure(name) == failure)
+        .filter(name -> FormatTwoStateLosses.findFailure(name, record) == failure)
         .toList();
   }
 

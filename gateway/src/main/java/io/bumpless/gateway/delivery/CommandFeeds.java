@@ -1,30 +1,26 @@
 package io.bumpless.gateway.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.stream.Frame;
-import io.bumpless.stream.StreamHub;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions to the command streams of one revision of a group. They open when the revision
  * is prepared, so that its first tick costs no round trip.
- *
- * <p>A substation's commands are withheld until the {@link EpochBarriers} release them.
  */
 final class CommandFeeds {
   /** The group that the commands are for. */
@@ -42,31 +38,16 @@ final class CommandFeeds {
      */
     long handleCommand(int index, long tick);
 
-    /** Returns false while a failed command of {@code tick} must be withheld. */
-    boolean confirmFailure(long tick);
-
     /** Reports that a subscription has gained frames. */
     void requestTurn();
   }
 
-  /**
-   * Where one substation's commands are, from the tick on at which its {@code previous} source
-   * ends.
-   */
-  private record Source(Subscription subscription, int slot, @Nullable Source previous) {}
-
   final long epoch;
-
-  private final StreamHub hub;
-  private final EpochBarriers barriers;
+  private final DeliveryContext context;
   private final int groupId;
-  private final Runnable retry;
-  private final Int2IntHashMap indexesByStream = new Int2IntHashMap(-1);
-  private final BitSet withheldIndexes = new BitSet();
   private final Receiver receiver;
-  private final List<Integer> streamIds;
-  private final Source[] sources;
-  private final long[] nextTicks;
+  private final CommandFeed[] feeds;
+  private final Int2IntHashMap indexesByStream = new Int2IntHashMap(-1);
   private final Frame frame = new Frame();
   private final Value value = new Value();
   private SubscriptionSet subscriptions;
@@ -76,33 +57,26 @@ final class CommandFeeds {
 
   private long endTick;
 
-  /** The first tick that was admitted, which {@link #firstTick} moves on from. */
-  private long startTick;
-
-  private List<Long> generations;
+  /** No feed needs a frame before this tick from the subscription with the same index. */
+  private long[] resumeTicks = {};
 
   CommandFeeds(
       DeliveryContext context,
       int groupId,
       GatewayAssignment.GroupRevision revision,
       Receiver receiver) {
-    hub = context.hub();
-    barriers = context.barriers();
+    this.context = context;
     this.groupId = groupId;
-    retry = receiver::requestTurn;
     this.receiver = receiver;
     epoch = revision.epoch().number();
-    streamIds =
+    feeds =
         revision.substations().stream()
-            .map(GatewayAssignment.SubstationPlan::commandStreamId)
-            .toList();
-    sources = new Source[streamIds.size()];
-    nextTicks = new long[streamIds.size()];
-    withheldIndexes.set(0, sources.length);
-    for (int index = 0; index < sources.length; index++) {
-      indexesByStream.put((int) streamIds.get(index), index);
+            .map(substation -> new CommandFeed(substation.commandStreamId()))
+            .toArray(CommandFeed[]::new);
+    for (int index = 0; index < feeds.length; index++) {
+      indexesByStream.put(feeds[index].streamId, index);
+      applyResolutions(feeds[index]);
     }
-    generations = listGenerations();
     subscriptions = subscribe(null);
   }
 
@@ -110,59 +84,39 @@ final class CommandFeeds {
     return endTick > firstTick;
   }
 
-  /**
-   * Returns the tick after the last accepted command of each substation, on whichever route it
-   * came, or 0.
-   */
-  List<StreamReport.Position> listAcceptedEnds() {
-    List<StreamReport.Position> ends = new ArrayList<>();
-    for (int index = withheldIndexes.nextClearBit(0);
-        index < sources.length;
-        index = withheldIndexes.nextClearBit(index + 1)) {
-      long acceptedEndTick = nextTicks[index];
-      for (Source source = sources[index]; source != null; source = source.previous()) {
-        Subscription subscription = source.subscription();
-        if (subscription.getEndTick() > subscription.getFirstTick()) {
-          acceptedEndTick = Math.max(acceptedEndTick, subscription.getEndTick());
-        }
-      }
-      ends.add(new StreamReport.Position(streamIds.get(index), acceptedEndTick));
-    }
-    return ends;
+  /** Returns the last command of each substation that came from the workers. */
+  List<StreamReport.Delivery> listDeliveries() {
+    return Arrays.stream(feeds)
+        .filter(feed -> feed.getHashedTick() != 0)
+        .map(
+            feed ->
+                new StreamReport.Delivery(
+                    groupId, feed.streamId, feed.getHashedTick(), feed.getHistoryHash()))
+        .toList();
   }
 
   /**
-   * Follows the hub's routes. A command of an earlier route stays as it is, unless it is withheld.
+   * Returns the first pending tick of each feed whose frames do not continue the delivered ones.
    */
+  List<StreamReport.Position> listForks() {
+    return Arrays.stream(feeds)
+        .filter(CommandFeed::isForked)
+        .map(feed -> new StreamReport.Position(feed.streamId, Math.max(feed.nextTick, firstTick)))
+        .toList();
+  }
+
+  /** Follows the hub's routes and the gaps. A delivered command stays as it is. */
   void updateRoutes() {
-    if (!subscriptions.hasCurrentRoutes(StreamRoute.NO_PIPELINE)) {
-      subscriptions = subscribe(subscriptions);
-      if (!generations.equals(listGenerations())) {
-        generations = listGenerations();
-        discardCommands(withheldIndexes);
+    boolean isOutdated = !subscriptions.hasCurrentRoutes(StreamRoute.NO_PIPELINE);
+    for (CommandFeed feed : feeds) {
+      if (applyResolutions(feed)) {
+        subscriptions.closeSubscription(feed.streamId);
+        isOutdated = true;
       }
+    }
+    if (isOutdated) {
+      subscriptions = subscribe(subscriptions);
       releaseLoggedTicks();
-      handleFrames();
-    }
-  }
-
-  /** Starts to deliver the commands of the substations whose barriers are passed. */
-  void releaseWithheldCommands() {
-    if (withheldIndexes.isEmpty() || !isStarted()) {
-      return;
-    }
-    BitSet releasedIndexes = new BitSet();
-    BitSet staleIndexes = new BitSet();
-    for (int index : withheldIndexes.stream().toArray()) {
-      StreamReader reader = new StreamReader(groupId, streamIds.get(index), false);
-      EpochBarriers.Verdict verdict =
-          barriers.checkBarriers(reader, epoch, epoch, startTick, retry);
-      releasedIndexes.set(index, verdict != EpochBarriers.Verdict.PENDING);
-      staleIndexes.set(index, verdict == EpochBarriers.Verdict.FINAL_AFTER_RESUBSCRIBE);
-    }
-    if (!releasedIndexes.isEmpty()) {
-      discardCommands(staleIndexes);
-      withheldIndexes.andNot(releasedIndexes);
       handleFrames();
     }
   }
@@ -171,7 +125,7 @@ final class CommandFeeds {
   boolean isDeliveredBefore(int streamId, long tick) {
     int index = indexesByStream.get(streamId);
     long pendingTick = Math.max(firstTick, receiver.getFirstPendingTick());
-    return index < 0 || Math.max(pendingTick, nextTicks[index]) >= Math.min(endTick, tick);
+    return index < 0 || Math.max(pendingTick, feeds[index].nextTick) >= Math.min(endTick, tick);
   }
 
   boolean containsTick(long tick) {
@@ -186,8 +140,8 @@ final class CommandFeeds {
 
   /** Returns true if every substation has been sent its command of {@code tick}. */
   boolean isDelivered(long tick) {
-    for (long nextTick : nextTicks) {
-      if (nextTick <= tick) {
+    for (CommandFeed feed : feeds) {
+      if (feed.nextTick <= tick) {
         return false;
       }
     }
@@ -197,7 +151,6 @@ final class CommandFeeds {
   /** Lets the commands of a range of ticks through, now that it is sealed. */
   void admitTicks(long tick, long rangeEndTick) {
     if (!isStarted()) {
-      startTick = tick;
       firstTick = tick;
     }
     endTick = rangeEndTick;
@@ -206,27 +159,48 @@ final class CommandFeeds {
   }
 
   /**
-   * Adds a pending tick's command to {@code target}, if it has arrived and is not withheld.
+   * Adds a pending tick's command to {@code target}, if it is delivered.
    *
-   * @return the end of the ticks that have this command; {@code tick} if it has not arrived
+   * @return the end of the ticks that have this command; {@code tick} if it is not delivered
    */
   long readCommand(int index, long tick, CycleRecord target) {
-    Source source = withheldIndexes.get(index) ? null : findSource(sources[index], tick);
-    if (source != null && (tick < nextTicks[index] || !isFailure(source))) {
+    CommandFeed feed = feeds[index];
+    if (tick >= feed.nextTick) {
+      return tick;
+    }
+    CommandFeed.Source source = feed.readFrame(tick, frame);
+    if (source != null) {
       frame.readValue(source.slot(), value);
       target.setCommand(frame.getEpoch(), frame.getProvenance(source.slot()), value);
-      return Math.clamp(source.subscription().getEndTick(), tick + 1, frame.getEndTick());
+      return Math.clamp(
+          Math.min(source.subscription().getEndTick(), source.endTick()),
+          tick + 1,
+          frame.getEndTick());
     }
-    return tick;
+    long gapEndTick = feed.findGapEndTick(tick);
+    if (gapEndTick > tick) {
+      value.setMarker(ValueKind.ABSENT);
+      target.setCommand(epoch, 0, value);
+    }
+    return gapEndTick;
   }
 
-  /** Asks for the recomputation of the commands at {@code tick} that too few publishers retain. */
+  /**
+   * Asks for the recomputation of the commands at {@code tick} that too few publishers retain. No
+   * peer has its result, so those that no worker can compute again become absent.
+   */
   void requestReplay(long tick) {
     for (Subscription subscription : subscriptions.getSubscriptions()) {
       if (subscription.getEndTick() <= tick && subscription.isExpired()) {
         subscription.requestReplay();
       }
     }
+    for (CommandFeed feed : feeds) {
+      if (feed.nextTick <= tick) {
+        feed.abandonTicks(tick);
+      }
+    }
+    handleFrames();
   }
 
   void unsubscribeAll() {
@@ -243,95 +217,95 @@ final class CommandFeeds {
     }
     firstTick = Math.max(firstTick, Math.min(receiver.getFirstPendingTick(), endTick));
     long retainedTick = Math.min(receiver.getFirstRetainedTick(), endTick);
-    if (retainedTick <= firstTick) {
-      for (Subscription subscription : subscriptions.getSubscriptions()) {
-        subscription.seek(firstTick);
-      }
-      return;
+    long[] keptTicks =
+        retainedTick <= firstTick
+            ? resumeTicks
+            : findMinTicks(
+                subscriptions,
+                feed -> Math.max(feed.getResumeTick(), Math.min(feed.nextTick, retainedTick)));
+    for (int index = 0; index < keptTicks.length; index++) {
+      subscriptions.getSubscriptions().get(index).seek(Math.max(firstTick, keptTicks[index]));
     }
-    Map<Subscription, Long> keptTicks = new LinkedHashMap<>();
-    for (int index = 0; index < sources.length; index++) {
-      keptTicks.merge(
-          sources[index].subscription(),
-          Math.clamp(nextTicks[index], firstTick, retainedTick),
-          Math::min);
-    }
-    keptTicks.forEach(Subscription::seek);
+  }
+
+  private boolean applyResolutions(CommandFeed feed) {
+    return feed.applyResolutions(
+        context.hub().getRoute(feed.streamId).generation(),
+        context.gaps().listGaps(groupId, feed.streamId));
   }
 
   private SubscriptionSet subscribe(@Nullable SubscriptionSet previous) {
     Subscription.Start start =
         new Subscription.Start(isStarted() ? firstTick : StreamMessage.NEWEST_TICK, epoch, false);
+    List<Integer> streamIds = Arrays.stream(feeds).map(feed -> feed.streamId).toList();
     SubscriptionSet set =
         new SubscriptionSet(
-            hub, streamIds, start, StreamRoute.NO_PIPELINE, this::handleFrames, previous);
-    for (int index = 0; index < sources.length; index++) {
-      SubscriptionSet.Location location = set.locateStream(streamIds.get(index));
-      Subscription subscription = set.getSubscriptions().get(location.subscriptionIndex());
-      if (previous == null || sources[index].subscription() != subscription) {
-        sources[index] =
-            new Source(
-                subscription,
-                location.slot(),
-                nextTicks[index] > firstTick ? sources[index] : null);
-      }
+            context.hub(), streamIds, start, StreamRoute.NO_PIPELINE, this::handleFrames, previous);
+    for (CommandFeed feed : feeds) {
+      SubscriptionSet.Location location = set.locateStream(feed.streamId);
+      feed.setSource(
+          set.getSubscriptions().get(location.subscriptionIndex()), location.slot(), firstTick);
     }
+    resumeTicks = findMinTicks(set, CommandFeed::getResumeTick);
     return set;
   }
 
-  /** Requests withheld commands again, because a resolution may have invalidated them. */
-  private void discardCommands(BitSet indexes) {
-    if (!indexes.isEmpty()) {
-      indexes.stream().forEach(index -> subscriptions.closeSubscription(streamIds.get(index)));
-      subscriptions = subscribe(subscriptions);
+  /** Returns the lowest tick among the feeds of each subscription of {@code set}. */
+  private long[] findMinTicks(SubscriptionSet set, ToLongFunction<CommandFeed> getTick) {
+    long[] ticks = new long[set.getSubscriptions().size()];
+    Arrays.fill(ticks, Long.MAX_VALUE);
+    for (CommandFeed feed : feeds) {
+      int index = set.locateStream(feed.streamId).subscriptionIndex();
+      ticks[index] = Math.min(ticks[index], getTick.applyAsLong(feed));
     }
+    return ticks;
   }
 
-  /** Delivers the commands that have arrived and are no longer withheld. */
-  void handleFrames() {
+  private void handleFrames() {
     if (isStarted()) {
       deliverCommands();
       receiver.requestTurn();
     }
   }
 
-  private List<Long> listGenerations() {
-    return streamIds.stream().map(streamId -> hub.getRoute(streamId).generation()).toList();
-  }
-
   private void deliverCommands() {
     long pendingTick = Math.max(firstTick, receiver.getFirstPendingTick());
-    for (int index = withheldIndexes.nextClearBit(0);
-        index < sources.length;
-        index = withheldIndexes.nextClearBit(index + 1)) {
-      long availableEndTick = Math.min(endTick, sources[index].subscription().getEndTick());
+    for (int index = 0; index < feeds.length; index++) {
+      CommandFeed feed = feeds[index];
+      long availableEndTick =
+          Math.min(
+              endTick,
+              Math.max(
+                  feed.getResumeTick(),
+                  requireNonNull(feed.getSource()).subscription().getEndTick()));
       long evictedEndTick = Math.min(availableEndTick, receiver.getFirstRetainedTick());
-      if (evictedEndTick > Math.max(nextTicks[index], pendingTick)) {
+      if (evictedEndTick > Math.max(feed.nextTick, pendingTick)) {
         // Clients read these from the result log.
-        nextTicks[index] = evictedEndTick;
+        feed.nextTick = evictedEndTick;
       }
-      for (long tick = Math.max(nextTicks[index], pendingTick);
-          tick < availableEndTick;
-          tick = nextTicks[index]) {
-        Source source = findSource(sources[index], tick);
-        if (source != null && isFailure(source) && !receiver.confirmFailure(tick)) {
-          break;
-        }
-        // This lets the receiver read a failure.
-        nextTicks[index] = tick + 1;
-        nextTicks[index] = receiver.handleCommand(index, tick);
+      long tick = Math.max(feed.nextTick, pendingTick);
+      while (tick < availableEndTick && deliverCommand(index, tick)) {
+        tick = feed.nextTick;
       }
     }
   }
 
-  /** {@code source} must be the last result of {@link #findSource}. */
-  private boolean isFailure(Source source) {
-    return frame.getKind(source.slot()) == ValueKind.FAILED;
-  }
-
-  /** Returns the oldest source that has {@code tick}, and reads its frame. */
-  private @Nullable Source findSource(Source source, long tick) {
-    Source older = source.previous() == null ? null : findSource(source.previous(), tick);
-    return older != null ? older : source.subscription().readFrame(tick, frame) ? source : null;
+  /** Returns false if the command must come from a peer or a resolution. */
+  private boolean deliverCommand(int index, long tick) {
+    CommandFeed feed = feeds[index];
+    CommandFeed.Source source = feed.readFrame(tick, frame);
+    if (source == null
+        ? feed.findGapEndTick(tick) == tick
+        : !feed.checkContinuity(frame, source.slot())) {
+      return false;
+    }
+    long historyHash = source == null ? 0 : frame.getHistoryHash(source.slot());
+    // This lets the receiver read the command.
+    feed.nextTick = tick + 1;
+    feed.nextTick = receiver.handleCommand(index, tick);
+    if (source != null) {
+      feed.recordDelivery(feed.nextTick - 1, historyHash);
+    }
+    return true;
   }
 }

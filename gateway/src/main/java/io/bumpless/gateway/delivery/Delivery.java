@@ -45,18 +45,14 @@ public final class Delivery {
   private long checkCount;
 
   public Delivery(
-      Environment environment,
-      StreamHub hub,
-      EpochBarriers barriers,
-      Sealer sealer,
-      ResultRetention retention) {
+      Environment environment, StreamHub hub, Sealer sealer, ResultRetention retention) {
     SessionTable sessions = new SessionTable(environment.transport(), environment);
     ResultLog log = new ResultLog(environment, retention, sealer.getInputHistory()::runWhenDurable);
     this.context =
         new DeliveryContext(
             environment,
             hub,
-            barriers,
+            new CommandGaps(),
             sealer,
             sessions,
             log,
@@ -65,7 +61,6 @@ public final class Delivery {
             new WindowBudget(),
             new ArrayDeque<>());
     this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
-    barriers.setCommandReaders(this::checkCommandTicks);
   }
 
   /** Opens the result log and starts the timers. Call it before the first assignment. */
@@ -83,6 +78,7 @@ public final class Delivery {
    * Takes a new assignment, whose routes the stream hub and whose groups the sealer already have.
    */
   public void applyAssignment(GatewayAssignment assignment, long assignmentVersion) {
+    context.gaps().setGaps(assignment.gaps());
     context.repairs().applyAssignment(assignment);
     context.counts().setGroups(assignment.groups());
     Set<Integer> retiredGroupIds = new TreeSet<>(groupsById.keySet());
@@ -120,15 +116,13 @@ public final class Delivery {
     switch (message) {
       case ResultPeerMessage.FetchHistory request -> context.repairs().serveHistory(peer, request);
       case ResultPeerMessage.FetchedHistory page -> context.repairs().handleHistory(peer, page);
-      case ResultPeerMessage.BarrierQuery query -> context.barriers().handleQuery(peer, query);
-      case ResultPeerMessage.BarrierAnswer answer -> context.barriers().handleAnswer(answer);
       case ResultPeerMessage.CycleCounts counts -> context.counts().mergePeerCounts(counts);
       case ResultPeerMessage.FetchResults request -> context.repairs().serveRequest(peer, request);
       case ResultPeerMessage.FetchedResults results -> {
         context.repairs().handleReply(peer, results);
         GroupDelivery group = groupsById.get(results.groupId());
         if (group != null) {
-          group.handlePeerResults(results);
+          group.skipLoggedTicks();
         }
       }
     }
@@ -154,11 +148,17 @@ public final class Delivery {
     return requireNonNull(groupsById.get(groupId)).getResultTick();
   }
 
+  /** Returns the last command of each stream of a hosted group that this process has delivered. */
+  public List<StreamReport.Delivery> listDeliveries(int groupId) {
+    return requireNonNull(groupsById.get(groupId)).listDeliveries();
+  }
+
   /**
-   * Returns, for each command stream of a hosted group, the end of what this process has accepted.
+   * Returns the commands of a hosted group that are withheld, because they do not continue the
+   * delivered ones.
    */
-  public List<StreamReport.Position> listAcceptedEnds(int groupId) {
-    return requireNonNull(groupsById.get(groupId)).listAcceptedEnds();
+  public List<StreamReport.Position> listForks(int groupId) {
+    return requireNonNull(groupsById.get(groupId)).listForks();
   }
 
   /** Returns the statistics of a hosted group. */
@@ -173,14 +173,6 @@ public final class Delivery {
 
   public ResultLog getResultLog() {
     return context.log();
-  }
-
-  private EpochBarriers.Verdict checkCommandTicks(
-      GatewayAssignment.StreamReader reader, long endTick) {
-    GroupDelivery group = groupsById.get(reader.groupId());
-    return group == null
-        ? EpochBarriers.Verdict.PENDING
-        : group.window.checkTicks(reader.streamId(), endTick);
   }
 
   private boolean hasPendingTicks() {

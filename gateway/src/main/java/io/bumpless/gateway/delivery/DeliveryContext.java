@@ -15,7 +15,7 @@ import java.util.Queue;
 record DeliveryContext(
     Environment environment,
     StreamHub hub,
-    EpochBarriers barriers,
+    CommandGaps gaps,
     Sealer sealer,
     SessionTable sessions,
     ResultLog log,

@@ -5,7 +5,6 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayReport;
-import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.InputHasher;
@@ -97,9 +96,12 @@ final class GroupDelivery {
         Math.max(countBacklogTicks(), window.getExcessTickCount()));
   }
 
-  /** Returns, for each command stream, the end of what this process has accepted. */
-  List<StreamReport.Position> listAcceptedEnds() {
-    return streamWindows().flatMap(each -> each.feeds.listAcceptedEnds().stream()).toList();
+  List<StreamReport.Delivery> listDeliveries() {
+    return streamWindows().flatMap(each -> each.feeds.listDeliveries().stream()).toList();
+  }
+
+  List<StreamReport.Position> listForks() {
+    return streamWindows().flatMap(each -> each.feeds.listForks().stream()).toList();
   }
 
   void requestTurn() {
@@ -111,10 +113,6 @@ final class GroupDelivery {
 
   void runTurn() {
     isReady = false;
-    window.feeds.releaseWithheldCommands();
-    if (backfill != null) {
-      backfill.feeds.releaseWithheldCommands();
-    }
     for (int step = 0;
         !isClosed && (logNextTick() || admitNextTick() || answerNextTick() || backfillNextTick());
         step++) {
@@ -130,7 +128,6 @@ final class GroupDelivery {
 
   void checkTimeouts() {
     window.acknowledgeInputs();
-    streamWindows().forEach(PendingWindow::retryOverdueFailures);
     context.sealer().setStalledSubstations(groupId, window.listStalledInputStreamIds());
     context.sealer().setPunctualSubstations(groupId, window.listPunctualInputStreamIds());
     if (!hasLoggedSinceCheck) {
@@ -155,12 +152,6 @@ final class GroupDelivery {
   void close() {
     isClosed = true;
     streamWindows().forEach(PendingWindow::close);
-  }
-
-  /** Takes a peer's {@code reply}, whose blocks the result log already has. */
-  void handlePeerResults(ResultPeerMessage.FetchedResults reply) {
-    skipLoggedTicks();
-    streamWindows().forEach(each -> each.handlePeerResults(reply));
   }
 
   /** Results up to the cut are on a majority of gateways, so they are fetched in the background. */

@@ -7,7 +7,6 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
-import io.bumpless.protocol.ResultPeerMessage.FetchedResults;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
@@ -43,7 +42,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
   final RevisionFeeds feeds;
 
   private final DeliveryContext context;
-  private final OverdueFailures overdueFailures;
   private final int groupId;
   private final CycleCounters counters;
   private final RecentActivity activity;
@@ -70,9 +68,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
   /** The tick after the newest command of any substation. */
   private long deliveredEndTick;
 
-  /** The end of the newest results that came from the result log instead of the workers. */
-  private long skippedEndTick;
-
   /** This window's part of the {@link WindowBudget}. */
   private long excessBytes;
 
@@ -87,7 +82,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
     this.counters = counters;
     this.activity = activity;
     this.onCommands = onCommands;
-    overdueFailures = new OverdueFailures(context, groupId);
     feeds = new RevisionFeeds(context, groupId, this);
   }
 
@@ -222,13 +216,11 @@ final class PendingWindow implements CommandFeeds.Receiver {
     endTick = pending.endTick;
     updateBudget();
     feeds.getFeeds(pending.revision).admitTicks(pending.tick, pending.endTick);
-    feeds.releaseWithheldCommands();
   }
 
   /** Drops the ticks before {@code tick}, whose results come from elsewhere. */
   void skipTo(long tick) {
     if (tick > pendingTick) {
-      skippedEndTick = tick;
       removeTicksBefore(tick);
       releaseLoggedTicks();
     }
@@ -237,16 +229,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
   /** Moves an empty window to {@code tick}, over ticks in which the group has no revision. */
   void skipVacantTicks(long tick) {
     removeTicksBefore(tick);
-  }
-
-  /** Judges whether all commands of {@code streamId} before {@code tick} have arrived. */
-  EpochBarriers.Verdict checkTicks(int streamId, long tick) {
-    if (tick > pendingTick && (tick > endTick || !feeds.isDeliveredBefore(streamId, tick))) {
-      return EpochBarriers.Verdict.PENDING;
-    }
-    return tick <= skippedEndTick
-        ? EpochBarriers.Verdict.FINAL_AFTER_RESUBSCRIBE
-        : EpochBarriers.Verdict.FINAL;
   }
 
   /** Frees the commands before the first tick. */
@@ -291,14 +273,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
       recordArrival(pending, index, kind);
     }
     return commandEndTick;
-  }
-
-  @Override
-  public boolean confirmFailure(long tick) {
-    Timing timing = getTick(tick).revision.timing();
-    return context.environment().clock().getUnixUs() - timing.getStartUs(tick)
-            <= OverdueFailures.MIN_AGE_US
-        || overdueFailures.confirmFailure(tick, pendingTick, endTick);
   }
 
   @Override
@@ -388,20 +362,6 @@ final class PendingWindow implements CommandFeeds.Receiver {
     CommandFeeds first = feeds.findFeeds(pendingTick);
     if (first != null) {
       first.requestReplay(pendingTick);
-    }
-  }
-
-  /** Takes a peer's {@code reply}, after the ticks that it has supplied are skipped. */
-  void handlePeerResults(FetchedResults reply) {
-    if (overdueFailures.handleReply(reply)) {
-      feeds.handleFrames();
-    }
-  }
-
-  /** Asks the peers again about the failed commands that are withheld. */
-  void retryOverdueFailures() {
-    if (overdueFailures.cancelRequest()) {
-      feeds.handleFrames();
     }
   }
 

@@ -13,7 +13,7 @@ final class RevisionFeeds {
   private final int groupId;
   private final CommandFeeds.Receiver receiver;
   private final List<CommandFeeds> openFeeds = new ArrayList<>();
-  private final List<StreamReport.Position> closedFeedEnds = new ArrayList<>();
+  private final List<StreamReport.Delivery> closedDeliveries = new ArrayList<>();
 
   /** The revisions before this epoch have all their ticks in the result log. */
   private long firstEpoch;
@@ -26,7 +26,7 @@ final class RevisionFeeds {
 
   /** Subscribes for new revisions, and unsubscribes for those that were rolled back. */
   void applyPlan(GroupPlan plan) {
-    closedFeedEnds.removeIf(end -> end.tick() <= plan.cutTick() + 1);
+    closedDeliveries.removeIf(last -> last.tick() <= plan.cutTick());
     List<CommandFeeds> unplanned = new ArrayList<>(openFeeds);
     for (GroupRevision revision : plan.revisions()) {
       if (revision.epoch().number() >= firstEpoch) {
@@ -70,20 +70,6 @@ final class RevisionFeeds {
     return openFeeds.getLast();
   }
 
-  /** See {@link CommandFeeds#releaseWithheldCommands}. */
-  void releaseWithheldCommands() {
-    for (int index = 0; index < openFeeds.size(); index++) {
-      openFeeds.get(index).releaseWithheldCommands();
-    }
-  }
-
-  /** See {@link CommandFeeds#handleFrames}. */
-  void handleFrames() {
-    for (int index = 0; index < openFeeds.size(); index++) {
-      openFeeds.get(index).handleFrames();
-    }
-  }
-
   /** Returns true if no pending tick before {@code tick} lacks the command of {@code streamId}. */
   boolean isDeliveredBefore(int streamId, long tick) {
     return openFeeds.stream().allMatch(feeds -> feeds.isDeliveredBefore(streamId, tick));
@@ -98,15 +84,19 @@ final class RevisionFeeds {
     }
   }
 
-  /** Returns the ends of the commands that were accepted after the cut. */
-  List<StreamReport.Position> listAcceptedEnds() {
-    List<StreamReport.Position> ends = new ArrayList<>(closedFeedEnds);
-    openFeeds.forEach(feeds -> ends.addAll(feeds.listAcceptedEnds()));
-    return ends;
+  /** Returns the last delivered command of each stream and revision. */
+  List<StreamReport.Delivery> listDeliveries() {
+    List<StreamReport.Delivery> deliveries = new ArrayList<>(closedDeliveries);
+    openFeeds.forEach(feeds -> deliveries.addAll(feeds.listDeliveries()));
+    return deliveries;
+  }
+
+  List<StreamReport.Position> listForks() {
+    return openFeeds.stream().flatMap(feeds -> feeds.listForks().stream()).toList();
   }
 
   private void closeFeeds(CommandFeeds feeds) {
-    closedFeedEnds.addAll(feeds.listAcceptedEnds());
+    closedDeliveries.addAll(feeds.listDeliveries());
     feeds.unsubscribeAll();
     openFeeds.remove(feeds);
   }

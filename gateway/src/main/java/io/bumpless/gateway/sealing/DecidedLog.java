@@ -52,7 +52,6 @@ final class DecidedLog {
 
   private final GroupConfigurations configurations;
   private final RecordIndex records = new RecordIndex();
-  private final LastInputTicks lastInputTicks;
   private ActivationState state = ActivationState.INITIAL;
   private int emptyRunLength;
   private long loadedBytes;
@@ -84,11 +83,6 @@ final class DecidedLog {
 
   long getEndTick() {
     return records.getEndTick();
-  }
-
-  /** See {@link LastInputTicks#getTick}. */
-  long getLastInputTick(int streamId) {
-    return lastInputTicks.getTick(streamId);
   }
 
   int getRecordCount() {
@@ -185,7 +179,6 @@ final class DecidedLog {
     recentRecords[Math.floorMod(sealed.tick(), RECENT_RECORD_COUNT)] = sealed;
     context.sealLog().append(new SealLogEntry.Chosen(groupId, sealed.tick(), position));
     applyRecord(sealed, position, RecordIndex.estimateBytes(sealed));
-    lastInputTicks.addRecord(sealed);
     emptyRunLength = sealed.isEmpty() ? Math.min(emptyRunLength + 1, records.getCount()) : 0;
     if (emptyRunLength == MAX_EMPTY_RUN_LENGTH) {
       mergeEmptyRun();

@@ -2,9 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.model.Value;
-import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.StreamReader;
@@ -31,7 +29,6 @@ final class DelayedInputs {
 
   private final int groupId;
   private final StreamHub hub;
-  private final EpochBarriers barriers;
   private final Tracer tracer;
   private final InputCollector collector;
   private final Runnable onInput;
@@ -43,7 +40,6 @@ final class DelayedInputs {
     this.groupId = groupId;
     hub = context.hub();
     tracer = context.environment().tracer();
-    barriers = context.barriers();
     this.collector = collector;
     this.onInput = onInput;
   }
@@ -75,39 +71,23 @@ final class DelayedInputs {
     return requireNonNull(readersBySealedStream.get(link.sealedStreamId())).nextTick != 0;
   }
 
-  /** Returns true if a link has had a quorum for the producer's tick before {@code endTick}. */
-  boolean hasAccepted(int producerStreamId, long endTick) {
+  /** Returns the last offered output of each link's producer. */
+  List<StreamReport.Delivery> listDeliveries() {
     return readersBySealedStream.values().stream()
-        .anyMatch(
-            reader ->
-                reader.link.producerStreamId() == producerStreamId
-                    && reader.subscription.getEndTick() >= endTick);
-  }
-
-  /** Returns the tick after the last offered output of each link's producer, or 0. */
-  List<StreamReport.Position> listAcceptedEnds() {
-    return readersBySealedStream.values().stream()
-        .map(reader -> new StreamReport.Position(reader.link.producerStreamId(), reader.nextTick))
-        .toList();
-  }
-
-  /** Unlike the accepted ends, these include what other members and earlier processes offered. */
-  List<StreamReport.Position> listLinkEnds(DecidedLog decided) {
-    return readersBySealedStream.values().stream()
+        .filter(reader -> reader.nextTick != 0)
         .map(
             reader ->
-                new StreamReport.Position(
+                new StreamReport.Delivery(
+                    StreamReport.Delivery.DELAYED_INPUT,
                     reader.link.producerStreamId(),
-                    Math.max(
-                        reader.presentEndTick,
-                        decided.getLastInputTick(reader.link.sealedStreamId()))))
+                    reader.nextTick - 1,
+                    reader.historyHash))
         .toList();
   }
 
   private final class LinkReader {
     final DelayedLink link;
-    private final Runnable retry = this::handleFrames;
-    Subscription subscription;
+    final Subscription subscription;
     long nextTick;
     long sender;
 
@@ -128,7 +108,8 @@ final class DelayedInputs {
 
     LinkReader(DelayedLink link) {
       this.link = link;
-      subscription = hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, retry);
+      subscription =
+          hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, this::handleFrames);
     }
 
     void updateRoute() {
@@ -149,43 +130,15 @@ final class DelayedInputs {
     private void handleFrames() {
       // Of a range of absent outputs, only the last can still be in time.
       while (!isClosed
-          && subscription.readFrame(Math.max(nextTick, subscription.getFirstTick()), frame)
-          && (frame.getEpoch() <= releasedEpoch || passBarriers())) {
+          && subscription.readFrame(Math.max(nextTick, subscription.getFirstTick()), frame)) {
         nextTick = frame.getEndTick();
         frame.readValue(0, value);
-        presentEndTick = value.kind() == ValueKind.PRESENT ? nextTick : presentEndTick;
+        historyHash = (int) frame.getHistoryHash(0);
         tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, groupId, nextTick, link.producer());
         collector.addInput(nextTick, link.sealedStreamId(), sender, value);
       }
       subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));
       onInput.run();
-    }
-
-    /** Returns true if the frame, whose epoch is not released yet, may be offered. */
-    private boolean passBarriers() {
-      if (frame.getEpoch() != withheldEpoch) {
-        withheldEpoch = frame.getEpoch();
-        withheldTick = frame.getTick();
-      }
-      EpochBarriers.Verdict verdict =
-          barriers.checkBarriers(
-              new StreamReader(groupId, link.producerStreamId(), true),
-              releasedEpoch + 1,
-              frame.getEpoch(),
-              withheldTick,
-              retry);
-      if (verdict != EpochBarriers.Verdict.PENDING) {
-        releasedEpoch = frame.getEpoch();
-      }
-      if (verdict == EpochBarriers.Verdict.FINAL_AFTER_RESUBSCRIBE) {
-        discardWithheldFrames();
-      }
-      return verdict == EpochBarriers.Verdict.FINAL;
-    }
-
-    private void discardWithheldFrames() {
-      subscription.close();
-      subscription = hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, retry);
     }
   }
 }

@@ -10,7 +10,6 @@ import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
-import io.bumpless.protocol.StreamReport;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
@@ -259,18 +258,6 @@ final class GroupMember {
   /** See {@link GatewayReport.GroupStatus#membershipVersion}. */
   long getDurableMembershipVersion() {
     return durableMembershipVersion;
-  }
-
-  /** See {@link GroupSealer#listAcceptedEnds}. */
-  List<StreamReport.Position> listAcceptedEnds() {
-    List<StreamReport.Position> ends = new ArrayList<>(delayedInputs.listAcceptedEnds());
-    long recoveredEndTick = recovery.getRecoveredEndTick();
-    for (GroupRevision revision : timeline.getPlan().revisions()) {
-      revision
-          .getSubscribedStreamIds()
-          .forEach(streamId -> ends.add(new StreamReport.Position(streamId, recoveredEndTick)));
-    }
-    return ends;
   }
 
   DecidedLog getDecidedLog() {

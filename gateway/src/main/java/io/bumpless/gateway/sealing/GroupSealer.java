@@ -3,7 +3,6 @@ package io.bumpless.gateway.sealing;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.GatewaySettings;
-import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.gateway.delivery.Sealer;
 import io.bumpless.model.Value;
@@ -50,14 +49,12 @@ public final class GroupSealer implements Sealer {
   private long nextHeartbeatNs;
   private boolean hasStatusChange;
 
-  public GroupSealer(
-      Environment environment, StreamHub hub, EpochBarriers barriers, GatewaySettings settings) {
+  public GroupSealer(Environment environment, StreamHub hub, GatewaySettings settings) {
     SealLog sealLog = new SealLog(environment, settings);
     context =
         new SealingContext(
             environment,
             hub,
-            barriers,
             new PeerLinks(environment, new PeerReceiver()),
             sealLog,
             new LogSpace(environment.scheduler(), sealLog, settings),
@@ -66,7 +63,6 @@ public final class GroupSealer implements Sealer {
             new HashMap<>(),
             new SealingCounters(),
             () -> hasStatusChange = true);
-    barriers.setLinkReaders(this::checkLinkTicks);
   }
 
   /** Replays the seal log. Blocks on storage. */
@@ -180,18 +176,10 @@ public final class GroupSealer implements Sealer {
   }
 
   /**
-   * Returns the ends of the delayed inputs that this process has accepted for a hosted group, and
-   * of all values that an earlier process may have. Values are passed on before they are fsynced,
-   * so the latter is the end of the ticks that were sealed by then.
+   * Returns the last value that this gateway has offered to each delayed input of a hosted group.
    */
-  public List<StreamReport.Position> listAcceptedEnds(int groupId) {
-    return getGroup(groupId).listAcceptedEnds();
-  }
-
-  /** Returns the {@link StreamReport#linkEnds} of a hosted group. */
-  public List<StreamReport.Position> listLinkEnds(int groupId) {
-    GroupMember group = getGroup(groupId);
-    return group.getDelayedInputs().listLinkEnds(group.getDecidedLog());
+  public List<StreamReport.Delivery> listDeliveries(int groupId) {
+    return getGroup(groupId).getDelayedInputs().listDeliveries();
   }
 
   public long getIncarnation() {
@@ -291,14 +279,6 @@ public final class GroupSealer implements Sealer {
       }
     }
     scheduleWake(nextWakeNs, nowNs);
-  }
-
-  private EpochBarriers.Verdict checkLinkTicks(
-      GatewayAssignment.StreamReader reader, long endTick) {
-    GroupMember group = groups.get(reader.groupId());
-    return group != null && group.getDelayedInputs().hasAccepted(reader.streamId(), endTick)
-        ? EpochBarriers.Verdict.FINAL
-        : EpochBarriers.Verdict.PENDING;
   }
 
   private GroupMember getGroup(int groupId) {

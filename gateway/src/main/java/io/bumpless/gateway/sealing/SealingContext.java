@@ -1,6 +1,5 @@
 package io.bumpless.gateway.sealing;
 
-import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.runtime.Environment;
 import io.bumpless.stream.StreamHub;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Map;
 record SealingContext(
     Environment environment,
     StreamHub hub,
-    EpochBarriers barriers,
     PeerLinks links,
     SealLog sealLog,
     LogSpace logSpace,

@@ -57,8 +57,7 @@ final class DeliveryFixture implements SubstationListener {
   private final List<SubstationRole> clients = new ArrayList<>();
   private final List<CycleResult> results = new ArrayList<>();
   private final List<GatewayAssignment.EndedGroup> endedGroups = new ArrayList<>();
-  final List<GatewayAssignment.EpochBarrier> barriers = new ArrayList<>();
-  private final Map<String, EpochBarriers> barriersByGateway = new TreeMap<>();
+
   long version = 1;
   private int sentCount;
   long cutTick;
@@ -155,12 +154,7 @@ final class DeliveryFixture implements SubstationListener {
         (name, delivery) ->
             simulation
                 .getNode(name)
-                .execute(
-                    () -> {
-                      requireNonNull(barriersByGateway.get(name))
-                          .applyAssignment(createAssignment());
-                      delivery.applyAssignment(createAssignment(), version);
-                    }));
+                .execute(() -> delivery.applyAssignment(createAssignment(), version)));
   }
 
   private void checkResult(CycleResult result) {
@@ -232,7 +226,7 @@ final class DeliveryFixture implements SubstationListener {
         List.of(),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
         ScriptedWorker.createRoutes("worker"),
-        List.copyOf(barriers));
+        List.of());
   }
 
   private static <T> T addRole(List<T> roles, T role) {
@@ -242,20 +236,12 @@ final class DeliveryFixture implements SubstationListener {
 
   private final class GatewayRole implements Role {
     private final StreamHub hub;
-    private final EpochBarriers epochBarriers;
     private final Delivery delivery;
 
     GatewayRole(Environment environment) {
       hub = new StreamHub(environment, null);
-      epochBarriers = new EpochBarriers(environment, hub);
-      barriersByGateway.put(environment.nodeName(), epochBarriers);
       delivery =
-          new Delivery(
-              environment,
-              hub,
-              epochBarriers,
-              sealer,
-              new ResultRetention(Duration.ofHours(1), 1 << 20));
+          new Delivery(environment, hub, sealer, new ResultRetention(Duration.ofHours(1), 1 << 20));
       deliveries.put(environment.nodeName(), delivery);
     }
 
@@ -264,7 +250,6 @@ final class DeliveryFixture implements SubstationListener {
       hub.start();
       delivery.start();
       hub.setRoutes(new RouteIndex(createAssignment().routes()));
-      epochBarriers.applyAssignment(createAssignment());
       delivery.applyAssignment(createAssignment(), version);
     }
 

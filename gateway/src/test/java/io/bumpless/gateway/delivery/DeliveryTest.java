@@ -13,9 +13,6 @@ import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment.EpochBarrier;
-import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationRequest;
@@ -377,24 +374,15 @@ class DeliveryTest {
         .allMatch(result -> result.status() == CycleStatus.ON_TIME);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void deliversANewEpochWhileAnotherSubstationStalls(boolean dependsOnStalledStream) {
+  @Test
+  void deliversANewEpochWhileAnotherSubstationStalls() {
     int unpublishedStreamId = 9;
     fixture.addRevision(TIMING, Map.of("a", 0, "b", unpublishedStreamId));
     fixture.runForSeconds(2);
-    fixture.barriers.add(
-        new EpochBarrier(
-            new StreamReader(GROUP_ID, 2, false),
-            new Epoch(3, Epoch.NOT_ACTIVATED),
-            List.of(
-                new StreamReader(
-                    GROUP_ID, dependsOnStalledStream ? unpublishedStreamId : 0, false))));
     long activationTick = fixture.addRevision(TIMING, Map.of("a", 2, "b", unpublishedStreamId));
     fixture.runForSeconds(2);
 
-    assertThat(fixture.executedCommands.getLast().tick() > activationTick)
-        .isEqualTo(!dependsOnStalledStream);
+    assertThat(fixture.executedCommands.getLast().tick()).isGreaterThan(activationTick);
   }
 
   @Test

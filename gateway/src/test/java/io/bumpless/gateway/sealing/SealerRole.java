@@ -3,7 +3,6 @@ package io.bumpless.gateway.sealing;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.GatewaySettings;
-import io.bumpless.gateway.delivery.EpochBarriers;
 import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
@@ -45,7 +44,7 @@ final class SealerRole implements Role {
     this.environment = environment;
     this.history = history;
     StreamHub hub = new StreamHub(environment, null);
-    sealer = new GroupSealer(environment, hub, new EpochBarriers(environment, hub), settings);
+    sealer = new GroupSealer(environment, hub, settings);
     assignments =
         new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.maintenance.RegionConnections;
+import io.bumpless.manager.dispute.RegionConnections;
 import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;

@@ -6,7 +6,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.HolderSelector;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.maintenance.RegionConnections;
+import io.bumpless.manager.dispute.RegionConnections;
 import io.bumpless.manager.planning.EditConflicts;
 import io.bumpless.manager.planning.Inspection;
 import io.bumpless.manager.planning.Plan;

@@ -2,6 +2,7 @@ package io.bumpless.manager.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.manager.dispute.Dispute;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
@@ -12,7 +13,7 @@ import io.bumpless.model.Topology;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayAssignment.EpochBarrier;
+import io.bumpless.protocol.GatewayAssignment.CommandGap;
 import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.TransferMessage;
@@ -266,19 +267,16 @@ public final class Layout {
   private void addGatewayAssignments(List<String> gateways) {
     RouteTable routes = new RouteTable();
     for (RegionLayout layout : regionLayouts.values()) {
-      var dispute = layout.source.region().findDispute();
-      boolean isFenced = dispute != null && !dispute.isUnfenced();
       layout.routesByStream.forEach(
           (streamId, route) ->
-              routes.addStream(streamId, isFenced ? route.withoutPublishers() : route));
+              routes.addStream(streamId, isFenced(streamId) ? route.withoutPublishers() : route));
     }
     List<GroupLocation> directory =
         overlap.groups().values().stream().map(Layout::locateGroup).toList();
-    Map<Integer, List<EpochBarrier>> barriersByGroup =
-        regions.stream()
-            .flatMap(
-                region -> BarrierPlanner.planBarriers(region, overlap.groups().values()).stream())
-            .collect(Collectors.groupingBy(barrier -> barrier.reader().groupId()));
+    Map<Integer, List<CommandGap>> gapsByGroup =
+        overlap.components().values().stream()
+            .flatMap(component -> component.trust().disputes().gaps().stream())
+            .collect(Collectors.groupingBy(CommandGap::groupId));
     for (String gateway : gateways) {
       List<GroupPlan> groups =
           overlap.groups().values().stream()
@@ -288,14 +286,10 @@ public final class Layout {
           desired.endedGroups().stream()
               .filter(group -> group.gateways().contains(gateway))
               .toList();
-      List<EpochBarrier> barriers =
+      List<CommandGap> gaps =
           groups.stream()
-              .flatMap(group -> barriersByGroup.getOrDefault(group.groupId(), List.of()).stream())
+              .flatMap(group -> gapsByGroup.getOrDefault(group.groupId(), List.of()).stream())
               .toList();
-      Stream<Integer> predecessorIds =
-          barriers.stream()
-              .flatMap(barrier -> barrier.predecessors().stream())
-              .map(GatewayAssignment.StreamReader::streamId);
       assignments.put(
           gateway,
           GATEWAY_CODEC.encode(
@@ -304,9 +298,14 @@ public final class Layout {
                   groups,
                   endedGroups,
                   directory,
-                  routes.createRoutes(Stream.concat(listGatewayInputs(groups), predecessorIds)),
-                  barriers)));
+                  routes.createRoutes(listGatewayInputs(groups)),
+                  gaps)));
     }
+  }
+
+  private boolean isFenced(int streamId) {
+    DeployedComponent component = overlap.components().get(streamId);
+    return component != null && component.trust().dispute() instanceof Dispute.Fenced;
   }
 
   /** Returns the commands and the producers of the delayed inputs of {@code groups}. */

@@ -1,6 +1,6 @@
 package io.bumpless.manager.cluster;
 
-import io.bumpless.manager.state.ComponentTrust;
+import io.bumpless.manager.dispute.Dispute;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
@@ -78,11 +78,15 @@ final class RegionLayout {
       }
     }
     Map<String, List<WorkerAssignment.ComponentPlan>> componentsByWorker = new HashMap<>();
+    Set<Integer> disputedInputIds = findDisputedInputIds(region);
     for (DeployedComponent component : region.components()) {
       int streamId = component.streamId();
+      Dispute dispute = component.trust().dispute();
       Hosting hosting = component.hosting();
       boolean isExported =
-          timeline.isExported(streamId) || source.gatewayStreamIds().contains(streamId);
+          timeline.isExported(streamId)
+              || source.gatewayStreamIds().contains(streamId)
+              || disputedInputIds.contains(streamId);
       var plan =
           new WorkerAssignment.ComponentPlan(
               streamId,
@@ -93,7 +97,9 @@ final class RegionLayout {
               component.revisions(),
               component.cutTick(),
               overlap.findBaseImage(component, source.origins().get(streamId)),
-              component.trust().failures());
+              component.trust().failures(),
+              component.trust().disputes().restartGeneration(),
+              dispute == null ? null : dispute.createHalt(streamId));
       hosting
           .getHolders()
           .forEach(
@@ -107,19 +113,39 @@ final class RegionLayout {
     addRoutes(region);
   }
 
+  /**
+   * A disputed component falls behind its producers, also those in its own fragment, so they must
+   * retain their outputs.
+   */
+  private static Set<Integer> findDisputedInputIds(Region region) {
+    long cutTick = region.getCutTick();
+    return region.components().stream()
+        .filter(
+            component ->
+                component.trust().dispute() instanceof Dispute.Fenced
+                    || component.trust().disputes().firstCutTick() > cutTick)
+        .flatMap(component -> component.revisions().stream())
+        .flatMap(revision -> revision.inputStreamIds().stream())
+        .collect(Collectors.toSet());
+  }
+
   private void addRoutes(Region region) {
     boolean isPipelined = region.isPipelined();
     for (DeployedComponent component : region.components()) {
       // Until a cut has compared the states, a faulty worker may have spoiled its former pipeline.
-      routesByStream.put(
-          component.streamId(),
+      StreamRoute route =
           component
               .hosting()
               .createRoute(isPipelined, component.trust().generation())
               .withLocalCopyVoted(
                   !isPipelined
                       && component.trust().wasPipelined()
-                      && component.hosting().getHostQuorum() > 1));
+                      && component.hosting().getHostQuorum() > 1);
+      routesByStream.put(
+          component.streamId(),
+          component.trust().dispute() instanceof Dispute.Fenced fenced
+              ? fenced.adaptRoute(route)
+              : route);
     }
     for (GatewayAssignment.GroupPlan group : region.groups()) {
       StreamRoute route = StreamRoute.createUnvoted(group.gateways(), List.of());
@@ -162,18 +188,19 @@ final class RegionLayout {
             .toList();
     delayedChecks.forEach(check -> streamIds.addAll(check.producerIdsByInput().values()));
     Region region = source.region();
-    ComponentTrust.Dispute dispute = region.findDispute();
-    long haltTick = dispute == null ? Long.MAX_VALUE : dispute.getHaltTick();
+    long comparedTick =
+        region.components().stream()
+            .map(component -> component.trust().dispute())
+            .filter(Dispute.Comparing.class::isInstance)
+            .mapToLong(Dispute::tick)
+            .findFirst()
+            .orElse(0);
     return new Part(
         CODEC.encode(
             new WorkerAssignment.RegionPlan(
                 region.getId(),
                 source.checkpoints(),
-                haltTick,
-                region.components().stream()
-                    .filter(component -> component.trust().isCollectingOutputs())
-                    .map(DeployedComponent::streamId)
-                    .toList(),
+                comparedTick,
                 components,
                 fragments,
                 preparations,

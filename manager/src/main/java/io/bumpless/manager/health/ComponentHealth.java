@@ -1,7 +1,7 @@
 package io.bumpless.manager.health;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.state.ComponentTrust;
+import io.bumpless.manager.dispute.DisputeDescriptions;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StreamRoute;
@@ -11,7 +11,6 @@ import io.bumpless.protocol.api.Problem;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The health of one running component, as a function of its hosts' reports. */
 public record ComponentHealth(DeployedComponent component, Observation observation) {
@@ -40,13 +39,6 @@ public record ComponentHealth(DeployedComponent component, Observation observati
     return !hasQuorum(this::isCaughtUp)
         || component.trust().failures().stream().anyMatch(this::isInForce)
         || isFailingEveryStep();
-  }
-
-  private boolean hasCrashedReplica() {
-    return component.hosting().hosts().stream()
-        .flatMap(host -> Stream.ofNullable(observation.workers().get(host)))
-        .flatMap(status -> status.replicas().crashes().stream())
-        .anyMatch(crash -> crash.streamId() == component.streamId());
   }
 
   private boolean isInForce(WorkerAssignment.ForcedFailure failure) {
@@ -122,20 +114,11 @@ public record ComponentHealth(DeployedComponent component, Observation observati
         problems.addProblem(
             Problem.Kind.COMPONENT_FAILED,
             name,
-            "%s fails from tick %d until a change replaces, removes or resets it"
-                .formatted(name, failure.getFirstVisibleTick()));
+            DisputeDescriptions.describeFailure(name, failure));
       }
     }
-    ComponentTrust.Dispute dispute = component.trust().dispute();
-    if (dispute != null) {
-      problems.addProblem(
-          Problem.Kind.DISPUTE,
-          name,
-          hasCrashedReplica()
-              ? "the step of %s at tick %d exhausts its workers; if that persists, free memory and restart them, or reset or remove the component"
-                  .formatted(name, dispute.tick())
-              : name + " is recomputed, because replicas disagree at tick " + dispute.tick());
-    }
+    DisputeDescriptions.describeDispute(component, observation)
+        .ifPresent(description -> problems.addProblem(Problem.Kind.DISPUTE, name, description));
     List<String> voters = component.hosting().voters();
     if (!voters.isEmpty() && !component.hosting().hasUnconfirmedHosts()) {
       problems.addProblem(

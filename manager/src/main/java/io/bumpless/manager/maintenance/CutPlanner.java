@@ -8,9 +8,7 @@ import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.SavedStates;
-import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * cut deletes the source of the restore points before it, so those must be on two disks too.
  */
 final class CutPlanner {
+  private final Evidence evidence;
   private final Layout layout;
   private final Deployment deployment;
   private final Observation observation;
@@ -35,6 +34,7 @@ final class CutPlanner {
   private @Nullable Map<Integer, Region> appliedRegionsById;
 
   CutPlanner(Evidence evidence) {
+    this.evidence = evidence;
     layout = evidence.layout;
     deployment = layout.getDesired().deployment();
     observation = evidence.observation;
@@ -67,7 +67,10 @@ final class CutPlanner {
   private Optional<LogEntry.Cut> findCut(Region region, Region applied) {
     List<DeployedComponent> components = applied.components();
     long resultTick = getResultTick(applied);
-    long firstActivationTick = getFirstActivationTick(applied);
+    long firstTick =
+        components.stream()
+            .mapToLong(component -> component.trust().disputes().firstCutTick())
+            .reduce(getFirstActivationTick(applied), Math::max);
     NavigableSet<Long> candidates = new TreeSet<>();
     components.forEach(
         component ->
@@ -77,27 +80,13 @@ final class CutPlanner {
     long endTick =
         components.stream().mapToLong(this::findUnsavedActivationTick).min().orElse(Long.MAX_VALUE);
     return candidates.headSet(endTick, false).descendingSet().stream()
-        .takeWhile(tick -> tick > applied.getCutTick() && tick >= firstActivationTick)
+        .takeWhile(tick -> tick > applied.getCutTick() && tick >= firstTick)
         .flatMap(tick -> createCut(region, applied.groups(), components, tick).stream())
         .findFirst();
   }
 
-  /** Returns true if a cut at {@code tick} lacks only what running nodes have yet to write. */
-  boolean isCutPossible(Region region, List<DeployedComponent> components, long tick) {
-    return tick > region.getCutTick()
-        && tick >= getFirstActivationTick(region)
-        && components.stream()
-            .allMatch(
-                component ->
-                    tick < findUnsavedActivationTick(component)
-                        && component.hosting().getHolders().stream()
-                                .filter(observation::isUp)
-                                .count()
-                            >= layout.getRequiredCopyCount());
-  }
-
   private long getResultTick(Region region) {
-    return region.groups().stream().mapToLong(this::getMajorityResultTick).min().orElse(0);
+    return region.groups().stream().mapToLong(evidence::getMajorityResultTick).min().orElse(0);
   }
 
   private static long getFirstActivationTick(Region region) {
@@ -142,10 +131,6 @@ final class CutPlanner {
     return Long.MAX_VALUE;
   }
 
-  Optional<LogEntry.Cut> createCut(Region region, List<DeployedComponent> components, long tick) {
-    return createCut(region, region.groups(), components, tick);
-  }
-
   private Optional<LogEntry.Cut> createCut(
       Region region,
       List<GatewayAssignment.GroupPlan> groups,
@@ -175,29 +160,12 @@ final class CutPlanner {
   }
 
   private Optional<Integer> findDigest(DeployedComponent component, long tick) {
-    Hosting hosting = component.hosting();
-    Map<String, Integer> digests = snapshots.getDigests(component.streamId(), tick);
-    Optional<Integer> agreed = SnapshotVote.findQuorumValue(hosting, digests);
-    if (agreed.isPresent()
-        && listHolders(component, tick, agreed.get()).size() >= layout.getRequiredCopyCount()) {
-      return agreed;
-    }
-    // Two replicas cannot outvote each other, nor can those of a component that was failed for
-    // diverging or is in a HandoverCheck. The cut names one state, and the other replicas take it.
-    List<Integer> hostDigests =
-        hosting.hosts().stream()
-            .flatMap(host -> Stream.ofNullable(digests.get(host)))
-            .distinct()
-            .toList();
-    boolean cannotVote =
-        (hosting.hosts().size() < Replication.MIN_VOTING_REPLICA_COUNT
-                && hosting.getHostQuorum() == 1)
-            || component.trust().dispute() != null
-            || deployment.isFailedAt(component, tick)
-            || component.trust().hasFailureBetween(component.cutTick(), tick);
-    return cannotVote && hostDigests.size() > 1
-        ? Optional.of(hostDigests.getFirst())
-        : Optional.empty();
+    return SnapshotVote.findQuorumValue(
+            component.hosting(), snapshots.getDigests(component.streamId(), tick))
+        .filter(
+            digest -> tick > component.cutTick() || digest.equals(component.trust().cutDigest()))
+        .filter(
+            digest -> listHolders(component, tick, digest).size() >= layout.getRequiredCopyCount());
   }
 
   /**
@@ -208,15 +176,5 @@ final class CutPlanner {
     return component.hosting().getHolders().stream()
         .filter(holder -> digest.equals(digests.get(holder)))
         .toList();
-  }
-
-  long getMajorityResultTick(GatewayAssignment.GroupPlan group) {
-    long[] ticks =
-        observation.getMembers(group).values().stream()
-            .mapToLong(GatewayReport.GroupStatus::resultTick)
-            .sorted()
-            .toArray();
-    int index = ticks.length - group.getMajorityCount();
-    return index < 0 ? 0 : ticks[index];
   }
 }

@@ -3,9 +3,12 @@ package io.bumpless.manager.maintenance;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Region;
-import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.TransferMessage;
@@ -21,19 +24,16 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What the nodes that follow the newest assignment report against replicas. */
-final class Evidence {
-  final Layout layout;
-  final Observation observation;
-  final SnapshotVote snapshots;
+public final class Evidence {
+  public final Layout layout;
+  public final Observation observation;
+  public final SnapshotVote snapshots;
 
   private final Map<Integer, Map<String, Long>> disputedTicks = new HashMap<>();
-  private final Map<Integer, Set<Long>> fencedEndTicks = new HashMap<>();
-  private final Map<Integer, Long> commandEndTicks = new HashMap<>();
-  private final Map<Integer, Long> linkEndTicks = new HashMap<>();
-  private final Map<Integer, Map<String, Long>> crashTicks = new HashMap<>();
-  private final Map<Integer, Map<String, ReplicaReport.Checksum>> haltChecksums = new HashMap<>();
+  private final Map<Integer, List<StreamReport.Delivery>> deliveries = new HashMap<>();
+  private final Map<Integer, Map<String, ReplicaReport.Crash>> crashes = new HashMap<>();
+  private final Map<Integer, Map<String, ReplicaHistory>> histories = new HashMap<>();
   private final Map<String, Integer> silenceCounts = new HashMap<>();
-  private final Map<Integer, Map<String, List<RecordedOutputs>>> recordedOutputs = new HashMap<>();
   private final Set<String> suspects = new HashSet<>();
 
   private final Set<SilentGateways.Link> silentLinks;
@@ -56,34 +56,68 @@ final class Evidence {
   }
 
   /** Returns, by subscriber, the first tick of {@code component} for which it finds no quorum. */
-  Map<String, Long> getDisputedTicks(DeployedComponent component) {
+  public Map<String, Long> getDisputedTicks(DeployedComponent component) {
     return disputedTicks.getOrDefault(component.streamId(), Map.of());
   }
 
-  /** Returns the ticks before which gateways have accepted the values of a fenced component. */
-  Set<Long> getFencedEndTicks(int streamId) {
-    return fencedEndTicks.getOrDefault(streamId, Set.of());
+  /** Returns the last value of a fenced component that each gateway has passed on. */
+  public List<StreamReport.Delivery> getDeliveries(DeployedComponent component) {
+    return deliveries.getOrDefault(component.streamId(), List.of());
   }
 
-  /** Returns the highest of the {@link StreamReport#commandEnds} of {@code streamId}, or 0. */
-  long getCommandEndTick(int streamId) {
-    return commandEndTicks.getOrDefault(streamId, 0L);
+  public Deployment getDeployment() {
+    return layout.getDesired().deployment();
   }
 
-  /** Returns the highest of the {@link StreamReport#linkEnds} of {@code streamId}, or 0. */
-  long getLinkEndTick(int streamId) {
-    return linkEndTicks.getOrDefault(streamId, 0L);
+  /** Returns a generation that is higher than any logged one. */
+  public long getNextGeneration() {
+    return layout.getDesired().version();
   }
 
-  /** Returns, by worker, the outputs of {@code component} that a resolution has requested. */
-  Map<String, List<RecordedOutputs>> getRecordedOutputs(DeployedComponent component) {
-    return recordedOutputs.getOrDefault(component.streamId(), Map.of());
+  public boolean isCurrentOrLost(String node) {
+    return observation.currentNodes().contains(node) || observation.lostNodes().contains(node);
   }
 
-  /** Returns true if {@code worker} is up, and no step fails on its machine. */
-  boolean canRecompute(String worker) {
-    WorkerReport.Status status = observation.workers().get(worker);
-    return status != null && status.replicas().crashes().isEmpty();
+  /** Returns true if {@code host} has been down, or without inputs, for the repair delay. */
+  public boolean isLost(String host, DeployedComponent component) {
+    return observation.lostNodes().contains(host) || hasLostInputs(host, component);
+  }
+
+  /**
+   * Returns true if a majority of each group is up, and all that are up follow the newest
+   * assignment.
+   */
+  public boolean hasGatewayReports(Region region) {
+    return region.groups().stream()
+        .filter(group -> getDeployment().groups().containsKey(group.groupId()))
+        .allMatch(
+            group ->
+                observation.getMembers(group).size() >= group.getMajorityCount()
+                    && observation
+                        .currentNodes()
+                        .containsAll(observation.getMembers(group).keySet()));
+  }
+
+  /** Returns the tick up to which a majority of {@code group} has fsynced the results. */
+  public long getMajorityResultTick(GroupPlan group) {
+    long[] ticks =
+        observation.getMembers(group).values().stream()
+            .mapToLong(GatewayReport.GroupStatus::resultTick)
+            .sorted()
+            .toArray();
+    int index = ticks.length - group.getMajorityCount();
+    return index < 0 ? 0 : ticks[index];
+  }
+
+  /** Returns the groups with a substation that {@code component} commands in any revision. */
+  public List<GroupPlan> listCommandGroups(Region region, DeployedComponent component) {
+    return region.groups().stream()
+        .filter(
+            group ->
+                group.revisions().stream()
+                    .flatMap(revision -> revision.substations().stream())
+                    .anyMatch(substation -> substation.commandStreamId() == component.streamId()))
+        .toList();
   }
 
   /**
@@ -106,12 +140,37 @@ final class Evidence {
                                         new SilentGateways.Link(worker, gateway))));
   }
 
-  Map<String, Long> getCrashTicks(DeployedComponent component) {
-    return crashTicks.getOrDefault(component.streamId(), Map.of());
+  /**
+   * Returns the observation in which the workers that get no inputs, although a peer does, count as
+   * lost.
+   */
+  Observation observeForRepair() {
+    if (silentLinks.isEmpty()) {
+      return observation;
+    }
+    Set<String> lostNodes = new HashSet<>(observation.lostNodes());
+    for (DeployedComponent component : getDeployment().components().values()) {
+      List<String> hosts = component.hosting().hosts();
+      if (hosts.stream()
+          .anyMatch(host -> observation.isUp(host) && !hasLostInputs(host, component))) {
+        hosts.stream().filter(host -> hasLostInputs(host, component)).forEach(lostNodes::add);
+      }
+    }
+    return new Observation(
+        observation.workers(),
+        observation.gateways(),
+        observation.currentNodes(),
+        lostNodes,
+        observation.checks());
   }
 
-  Map<String, ReplicaReport.Checksum> getHaltChecksums(DeployedComponent component) {
-    return haltChecksums.getOrDefault(component.streamId(), Map.of());
+  public Map<String, ReplicaReport.Crash> getCrashes(DeployedComponent component) {
+    return crashes.getOrDefault(component.streamId(), Map.of());
+  }
+
+  /** Returns, by worker, the histories that a dispute has requested. */
+  public Map<String, ReplicaHistory> getHistories(int streamId) {
+    return histories.getOrDefault(streamId, Map.of());
   }
 
   /**
@@ -123,7 +182,7 @@ final class Evidence {
   }
 
   /** Returns the hosting of {@code component} with the hosts that pending changes add. */
-  Hosting getOverlapHosting(DeployedComponent component) {
+  public Hosting getOverlapHosting(DeployedComponent component) {
     return layout.getOverlap().getComponent(component.streamId()).hosting();
   }
 
@@ -150,7 +209,7 @@ final class Evidence {
   }
 
   /** Returns true if a holder that is up has the state from which {@code component} replays. */
-  boolean hasBaseImage(DeployedComponent component) {
+  public boolean hasBaseImage(DeployedComponent component) {
     TransferMessage.Selector image = layout.findBaseImage(component);
     return image == null
         || snapshots.getDigests(image.streamId(), image.minTick()).values().stream()
@@ -160,7 +219,7 @@ final class Evidence {
   /**
    * Returns true if {@code worker} is up, and its replica neither has a state nor is loading one.
    */
-  boolean isStateless(String worker, int streamId) {
+  public boolean isStateless(String worker, int streamId) {
     WorkerReport.Status status = observation.workers().get(worker);
     return status != null
         && Arrays.binarySearch(status.replicas().statelessStreamIds(), streamId) >= 0;
@@ -169,26 +228,20 @@ final class Evidence {
   private void addReplicas(String worker, ReplicaReport report) {
     addStreams(worker, report.streams());
     if (observation.currentNodes().contains(worker)) {
-      for (RecordedOutputs outputs : report.recordedOutputs()) {
-        recordedOutputs
-            .computeIfAbsent(outputs.streamId(), _ -> new TreeMap<>())
-            .computeIfAbsent(worker, _ -> new ArrayList<>())
-            .add(outputs);
-      }
       report
           .crashes()
           .forEach(
               crash ->
-                  crashTicks
+                  crashes
                       .computeIfAbsent(crash.streamId(), _ -> new TreeMap<>())
-                      .put(worker, crash.tick()));
+                      .put(worker, crash));
       report
-          .haltChecksums()
+          .histories()
           .forEach(
-              checksum ->
-                  haltChecksums
-                      .computeIfAbsent(checksum.streamId(), _ -> new TreeMap<>())
-                      .put(worker, checksum));
+              history ->
+                  histories
+                      .computeIfAbsent(history.streamId(), _ -> new TreeMap<>())
+                      .put(worker, history));
     }
   }
 
@@ -204,16 +257,12 @@ final class Evidence {
                       .computeIfAbsent(dispute.streamId(), _ -> new TreeMap<>())
                       .merge(node, dispute.tick(), Math::min));
       report
-          .fencedEnds()
+          .deliveries()
           .forEach(
-              end ->
-                  fencedEndTicks
-                      .computeIfAbsent(end.streamId(), _ -> new HashSet<>())
-                      .add(end.tick()));
-      report
-          .commandEnds()
-          .forEach(end -> commandEndTicks.merge(end.streamId(), end.tick(), Math::max));
-      report.linkEnds().forEach(end -> linkEndTicks.merge(end.streamId(), end.tick(), Math::max));
+              delivery ->
+                  deliveries
+                      .computeIfAbsent(delivery.streamId(), _ -> new ArrayList<>())
+                      .add(delivery));
     }
   }
 }

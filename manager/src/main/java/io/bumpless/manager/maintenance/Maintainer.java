@@ -1,11 +1,10 @@
 package io.bumpless.manager.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.state.Change;
+import io.bumpless.manager.dispute.DisputeResolver;
+import io.bumpless.manager.migration.FormatOneCuts;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,8 +35,7 @@ public final class Maintainer {
   private static final long IDLE_INTERVAL_NS = 1_400_000_000;
 
   /** Both apply to one version of the desired state, so a round proposes only one of them. */
-  private record Round(
-      Resolution resolution, LogEntry.Maintain maintenance, List<String> abortedChangeIds) {}
+  private record Round(Resolution resolution, LogEntry.Maintain maintenance) {}
 
   private enum RarePath {
     RESTORE_POINT_DISCARDED
@@ -79,14 +76,6 @@ public final class Maintainer {
             .flatMap(transition -> transition.groups().stream())
             .map(GatewayAssignment.GroupPlan::groupId)
             .collect(Collectors.toSet());
-    Set<String> revertIds =
-        layout.getDesired().transitions().stream()
-            .flatMap(
-                transition ->
-                    Stream.ofNullable(context.getState().getChanges().find(transition.changeId())))
-            .filter(Change::isRevert)
-            .map(Change::getId)
-            .collect(Collectors.toSet());
     Set<SilentGateways.Link> silentLinks =
         silentGateways.updateLinks(
             observation, lastRoundNs, context.settings().repairDelay().toNanos());
@@ -98,10 +87,7 @@ public final class Maintainer {
             Scheduler.Lane.BULK,
             () ->
                 planRound(
-                    new Evidence(layout, observation, silentLinks),
-                    committedGroupIds,
-                    revertIds,
-                    allowsCuts),
+                    new Evidence(layout, observation, silentLinks), committedGroupIds, allowsCuts),
             this::finishRound);
   }
 
@@ -125,21 +111,17 @@ public final class Maintainer {
     return isIdle ? IDLE_INTERVAL_NS : BUSY_INTERVAL_NS;
   }
 
-  private Round planRound(
-      Evidence evidence,
-      Set<Integer> committedGroupIds,
-      Set<String> revertIds,
-      boolean allowsCuts) {
+  private Round planRound(Evidence evidence, Set<Integer> committedGroupIds, boolean allowsCuts) {
+
     DesiredState desired = evidence.layout.getDesired();
     Map<Integer, Hosting> hostings =
         new TreeMap<>(
-            new RepairPlanner(context.topology(), evidence.observation, desired)
+            new RepairPlanner(context.topology(), evidence.observeForRepair(), desired)
                 .planHostings(evidence.layout, context.repairs()));
     confirmations.startRound();
     Resolution resolution = new Resolution();
     CutPlanner cutPlanner = new CutPlanner(evidence);
     List<LogEntry.Cut> cuts = new ArrayList<>();
-    List<String> abortedChangeIds = new ArrayList<>();
     for (Region region : evidence.layout.getRegions()) {
       List<DeployedComponent> components = evidence.listApplied(region);
       // A committed change may have started components whose activation tick is not in the log yet.
@@ -148,23 +130,9 @@ public final class Maintainer {
               && components.stream()
                   .noneMatch(component -> hostings.containsKey(component.streamId()));
       DisputeResolver disputes = new DisputeResolver(evidence, region, components, resolution);
-      boolean isDisputed = disputes.resolve(false);
-      if (isDisputed && isStable) {
-        List<String> connectingIds =
-            new ArrayList<>(RegionConnections.findConnectingChangeIds(desired, region));
-        if (!revertIds.containsAll(connectingIds)) {
-          connectingIds.removeAll(revertIds);
-          abortedChangeIds.addAll(connectingIds);
-        } else if (!connectingIds.isEmpty()
-            && RegionConnections.resolveSeparately(evidence, region, resolution)) {
-          // A revert may be the remedy for the dispute, so it is only postponed.
-          connectingIds.forEach(
-              id -> resolution.requeueChange(requireNonNull(desired.findTransition(id)).epoch()));
-          continue;
-        } else {
-          disputes.resolve(true);
-          disputes.getHandoverCut().ifPresent(cuts::add);
-        }
+      boolean isDisputed = disputes.isDisputed();
+      if (isStable) {
+        disputes.advanceDispute();
       }
       QuorumResolver.resolve(
           evidence,
@@ -172,7 +140,7 @@ public final class Maintainer {
           isDisputed,
           component -> confirmations.isConfirmed(evidence, region, component),
           resolution);
-      components.forEach(component -> BaseImageResolver.resolve(evidence, component, resolution));
+      components.forEach(component -> FormatOneCuts.recordDigest(evidence, component, resolution));
       if (allowsCuts && isStable && !isDisputed) {
         for (LogEntry.Cut cut : cutPlanner.findCuts(region)) {
           cuts.add(cut);
@@ -189,20 +157,11 @@ public final class Maintainer {
     List<SavedStates.Image> savedImages =
         new SavedStatePlanner(context.topology(), evidence).planImages();
     return new Round(
-        resolution,
-        new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages),
-        abortedChangeIds);
+        resolution, new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages));
   }
 
   private void finishRound(Round round) {
     isRunning = false;
-    for (String changeId : round.abortedChangeIds()) {
-      context.propose(
-          new LogEntry.Abort(
-              changeId,
-              "it would connect a region whose replicas disagree to another; submit it again after the resolution",
-              context.createOrigin(LogEntry.Origin.MANAGER)));
-    }
     LogEntry.Maintain maintenance = round.maintenance();
     if (!round.resolution().isEmpty()) {
       LogEntry.Resolve entry =

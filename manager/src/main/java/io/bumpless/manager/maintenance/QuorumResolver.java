@@ -25,8 +25,7 @@ final class QuorumResolver {
       Resolution resolution) {
     Observation observation = evidence.observation;
     Set<String> crashingHosts = new HashSet<>();
-    components.forEach(
-        component -> crashingHosts.addAll(evidence.getCrashTicks(component).keySet()));
+    components.forEach(component -> crashingHosts.addAll(evidence.getCrashes(component).keySet()));
     Set<Integer> suspectIndexes = findSuspectIndexes(evidence, components, crashingHosts);
     for (DeployedComponent component : components) {
       Hosting hosting = component.hosting();
@@ -38,8 +37,7 @@ final class QuorumResolver {
                   && !evidence.isCutOff(host, component)
                   && (!evidence.isStateless(host, streamId) || evidence.hasBaseImage(component));
       boolean isAvailable = hosting.hasQuorum(isAlive);
-      // No replica catches up during a dispute. Voters that can end it keep the lower quorum, since
-      // only they have recorded their outputs.
+      // No replica catches up during a dispute. Voters that can end it keep the lower quorum.
       boolean isVoterCrashing =
           component.trust().dispute() != null
               && !Collections.disjoint(hosting.voters(), crashingHosts);
@@ -86,7 +84,7 @@ final class QuorumResolver {
    */
   private static Set<Integer> findSuspectIndexes(
       Evidence evidence, List<DeployedComponent> components, Set<String> crashingHosts) {
-    // A step that crashes or contradicts its recording discards states too, but is not outvoted.
+    // A step that crashes discards states too, but is not outvoted.
     Set<Integer> indexes = new HashSet<>();
     for (DeployedComponent component : components) {
       for (String host : component.hosting().hosts()) {

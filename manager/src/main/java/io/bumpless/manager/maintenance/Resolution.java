@@ -1,10 +1,12 @@
 package io.bumpless.manager.maintenance;
 
+import io.bumpless.manager.dispute.DisputeDescriptions;
+import io.bumpless.manager.dispute.DisputeRecord;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.LogEntry;
-import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,19 +22,23 @@ import org.jspecify.annotations.Nullable;
 public final class Resolution {
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
-  /** Bounds the statuses that report recorded outputs, and the entry that logs them. */
-  private static final long MAX_COLLECTED_OUTPUT_COUNT = 100_000;
-
   /** What a resolution does. The simulator counts these. */
   public enum Kind {
     QUORUM_LOWERED,
     QUORUM_RESTORED,
+    DISPUTE_STARTED,
+    COMPONENTS_FENCED,
+    CANDIDATES_REQUESTED,
     RECOMPUTATION_STARTED,
     RECOMPUTATION_AGREED,
-    FENCE_REMOVED,
+    VOTE_AWAITED,
+    VOTE_ABANDONED,
+    STATE_SELECTED,
+    SELECTION_LOGGED,
+    HISTORY_LOST,
+    CRASH_REPORTED,
     COMPONENT_FAILED,
     STATE_LOST,
-    OUTPUTS_REQUESTED,
     CUT_DIGEST_RECORDED
   }
 
@@ -42,61 +48,50 @@ public final class Resolution {
   private final Map<Integer, ComponentTrust> trusts = new TreeMap<>();
   private final Map<Action, List<String>> namesByAction = new LinkedHashMap<>();
 
-  private final List<Long> requeuedEpochs = new ArrayList<>();
-  private long outputBytes;
-  private long collectedOutputCount;
+  private final Map<Integer, Long> cutTicks = new TreeMap<>();
 
-  /** Returns true if this entry can take {@code outputCount} further outputs, or has none yet. */
-  boolean reserveCollection(long outputCount) {
-    if (collectedOutputCount > 0
-        && collectedOutputCount + outputCount > MAX_COLLECTED_OUTPUT_COUNT) {
-      return false;
-    }
-    collectedOutputCount += outputCount;
-    return true;
+  public void updateDisputes(DeployedComponent component, UnaryOperator<DisputeRecord> update) {
+    updateTrust(component, trust -> trust.withDisputes(update.apply(trust.disputes())));
   }
 
-  /** Requests the recorded outputs of {@code component}. Returns false if that was done before. */
-  boolean requestOutputs(DeployedComponent component) {
-    if (component.trust().isCollectingOutputs()) {
-      return false;
-    }
-    updateTrust(component, trust -> trust.withOutputCollection(true));
-    describe(Kind.OUTPUTS_REQUESTED, "collecting the past outputs of %s", component.spec().name());
-    return true;
+  public void addFailure(DeployedComponent component, ForcedFailure failure) {
+    updateTrust(component, trust -> trust.withFailure(failure));
+    describe(
+        failure.hasPlaceholderState() ? Kind.STATE_LOST : Kind.COMPONENT_FAILED,
+        DisputeDescriptions.describeFailure("%s", failure),
+        component.spec().name());
   }
 
-  /** Returns {@code outputs}, with references for the oldest if the entry lacks the capacity. */
-  @Nullable RecordedOutputs reserveOutputs(@Nullable RecordedOutputs outputs) {
-    if (outputs == null) {
-      return null;
-    }
-    RecordedOutputs logged = outputs.limitPayloads(RecordedOutputs.MAX_PAYLOAD_BYTES - outputBytes);
-    outputBytes += logged.countPayloadBytes();
-    return logged;
+  /**
+   * Makes {@code component} replay from its snapshot after {@code tick}, ahead of the rest of its
+   * region.
+   */
+  public void setCut(DeployedComponent component, long tick, @Nullable Integer digest) {
+    cutTicks.put(component.streamId(), tick);
+    updateTrust(component, trust -> trust.withCutDigest(digest));
   }
 
-  void requeueChange(long epoch) {
-    requeuedEpochs.add(epoch);
+  public boolean hasKind(Kind kind) {
+    return getKinds().contains(kind);
   }
 
   void setHosting(DeployedComponent component, Hosting hosting) {
     hostings.put(component.streamId(), hosting);
   }
 
-  void updateTrust(DeployedComponent component, UnaryOperator<ComponentTrust> update) {
+  public void updateTrust(DeployedComponent component, UnaryOperator<ComponentTrust> update) {
     trusts.put(
         component.streamId(),
         update.apply(trusts.getOrDefault(component.streamId(), component.trust())));
   }
 
   /** Adds {@code name} to the line whose {@code format} has {@code %s} in place of the names. */
-  void describe(Kind kind, String format, String name) {
+  public void describe(Kind kind, String format, String name) {
     namesByAction.computeIfAbsent(new Action(kind, format), _ -> new ArrayList<>()).add(name);
   }
 
   boolean isEmpty() {
-    return hostings.isEmpty() && trusts.isEmpty() && requeuedEpochs.isEmpty();
+    return hostings.isEmpty() && trusts.isEmpty();
   }
 
   List<Kind> getKinds() {
@@ -107,7 +102,7 @@ public final class Resolution {
     List<String> lines = new ArrayList<>();
     namesByAction.forEach(
         (action, names) -> lines.add(action.format().replace("%s", joinNames(names))));
-    return new LogEntry.Resolve(baseVersion, hostings, trusts, lines, origin, requeuedEpochs);
+    return new LogEntry.Resolve(baseVersion, hostings, trusts, lines, origin, List.of(), cutTicks);
   }
 
   private static String joinNames(List<String> names) {

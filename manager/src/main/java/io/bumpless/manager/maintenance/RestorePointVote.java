@@ -14,7 +14,7 @@ import java.util.Optional;
  * Compares the restore points that the replicas of one component have computed. No worker copies
  * one before its digest is logged, so each reported digest is a replica's own vote.
  */
-final class RestorePointVote {
+public final class RestorePointVote {
   private final Evidence evidence;
   private final Deployment deployment;
   private final DeployedComponent component;
@@ -34,7 +34,7 @@ final class RestorePointVote {
    * Returns the first tick up to which the region must recompute to decide a restore point of
    * {@code component}, or {@link Long#MAX_VALUE}.
    */
-  static long findDisputedTick(Evidence evidence, DeployedComponent component) {
+  public static long findDisputedTick(Evidence evidence, DeployedComponent component) {
     return evidence.layout.getSavedStates().listRestorePoints(component).stream()
         .filter(image -> image.digest() == null)
         .map(image -> new RestorePointVote(evidence, component, image.id()))
@@ -44,12 +44,10 @@ final class RestorePointVote {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns true if the replicas report one restore point of the activation of {@code epoch}. */
-  static boolean isStateAgreed(Evidence evidence, DeployedComponent component, long epoch) {
+  /** Returns true if the replicas had one state at the activation of {@code epoch}. */
+  public static boolean isStateAgreed(Evidence evidence, DeployedComponent component, long epoch) {
     SavedStateId id = SavedStateId.ofRestorePoint(component.streamId(), epoch);
-    // After a failure, the replicas may have copied a restore point that had no quorum.
-    return !component.trust().hasFailureBetween(component.cutTick(), Long.MAX_VALUE)
-        && new RestorePointVote(evidence, component, id).isAgreed();
+    return new RestorePointVote(evidence, component, id).isAgreed();
   }
 
   Optional<Integer> findDigest() {
@@ -59,24 +57,20 @@ final class RestorePointVote {
         && digestsByHost.containsValue(cutDigest)) {
       return Optional.of(cutDigest);
     }
-    // The replicas of a component that was failed for diverging cannot agree, as at a cut.
-    boolean cannotVote =
-        deployment.isFailedAt(component, stateTick)
-            || component.trust().hasFailureBetween(component.cutTick(), Long.MAX_VALUE);
-    return SnapshotVote.findQuorumValue(component.hosting(), digestsByHost)
-        .filter(_ -> isAgreed())
-        .or(
-            () ->
-                digestsByHost.values().stream()
-                    .findFirst()
-                    .filter(_ -> cannotVote && isComplete()));
+    return SnapshotVote.findQuorumValue(component.hosting(), digestsByHost).filter(_ -> isAgreed());
   }
 
-  /** Returns true if the state is lost, or if more replicas differ than one fault can explain. */
+  /**
+   * Returns true if the state is lost or precedes a selected one, or if more replicas differ than
+   * one fault can explain.
+   */
   boolean isUndecidable() {
     Revision revision = deployment.findRevisionAt(component, stateTick);
     return component.trust().isStateLost()
         || (revision != null && component.trust().hasPlaceholderState(revision.epoch()))
+        || (stateTick < component.cutTick()
+            && component.hosting().hosts().stream().allMatch(evidence::isCurrentOrLost)
+            && findDigest().isEmpty())
         || (digestsByHost.keySet().containsAll(component.hosting().hosts())
             && (digestsByHost.size() >= Replication.MIN_VOTING_REPLICA_COUNT
                 || stateTick <= component.cutTick())

@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 
 /**
  * Follows for how long each worker has had no answer from gateways that are up. Such a worker
- * answers polls, but may lack the inputs for its vote in a dispute.
+ * answers polls, but lacks the inputs for its replicas.
  */
 final class SilentGateways {
   /** A recomputation interrupts the subscriptions, and so their reports. */

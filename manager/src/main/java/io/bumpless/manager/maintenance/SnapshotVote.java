@@ -16,7 +16,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * Compares the digests of the snapshots that workers report. Voting on outputs alone would let a
  * wrong state into a cut if it has not affected an output yet.
  */
-final class SnapshotVote {
+public final class SnapshotVote {
   private final Int2ObjectHashMap<NavigableMap<Long, Map<String, Integer>>> digestsByStream =
       new Int2ObjectHashMap<>();
 
@@ -32,14 +32,14 @@ final class SnapshotVote {
   }
 
   /** Returns the ticks of a component's snapshots on any worker. */
-  NavigableSet<Long> getTicks(int streamId) {
+  public NavigableSet<Long> getTicks(int streamId) {
     return digestsByStream
         .getOrDefault(streamId, Collections.emptyNavigableMap())
         .navigableKeySet();
   }
 
   /** Returns the digest of a snapshot on each worker that has it. */
-  Map<String, Integer> getDigests(int streamId, long tick) {
+  public Map<String, Integer> getDigests(int streamId, long tick) {
     return digestsByStream
         .getOrDefault(streamId, Collections.emptyNavigableMap())
         .getOrDefault(tick, Map.of());
@@ -58,7 +58,7 @@ final class SnapshotVote {
   }
 
   /** Returns true if a quorum shares a value. Replicas that cannot outvote each other all must. */
-  static boolean isAgreed(Hosting hosting, Map<String, Integer> valuesByHost) {
+  public static boolean isAgreed(Hosting hosting, Map<String, Integer> valuesByHost) {
     StreamRoute route = hosting.createRoute(false, 0);
     return findQuorumValue(hosting, valuesByHost)
         .filter(

@@ -38,11 +38,6 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
         snapshot.administration().actions());
   }
 
-  /** For the backups of 3c718a5, which have no other trace of a failed component. */
-  public Failure findFailure(String componentName) {
-    return FormatTwoStateLosses.findFailure(componentName, this);
-  }
-
   /** Returns false also if {@code queue} has the applied changes of a later backup. */
   public boolean isRestoredIn(ChangeQueue queue) {
     if (changes.isEmpty()) {

@@ -100,6 +100,12 @@ public final class ClusterState {
     return desired;
   }
 
+  /** Only the migration of an earlier format changes the state without an entry. */
+  public void replaceDesired(DesiredState converted) {
+    desired = converted;
+    order = null;
+  }
+
   public NetworkHistory getHistory() {
     return history;
   }
@@ -224,7 +230,8 @@ public final class ClusterState {
                   desired
                       .deployment()
                       .withHostings(resolve.hostings())
-                      .withTrusts(resolve.trusts()));
+                      .withTrusts(resolve.trusts())
+                      .withCutTicks(resolve.cutTicks()));
           resolve
               .descriptions()
               .forEach(line -> administration.addAction(resolve.origin(), line, "resolution"));

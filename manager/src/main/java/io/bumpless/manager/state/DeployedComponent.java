@@ -10,7 +10,8 @@ import java.util.List;
  * One lifetime of a component name. It outlives its removal until no replay can need it.
  *
  * @param spec the newest specification, whose code declared {@code profile}
- * @param cutTick the last complete cut of its region, or 0
+ * @param cutTick the last complete cut of its region, or a later tick at which a resolution has
+ *     selected its state, or 0
  */
 public record DeployedComponent(
     int streamId,
@@ -33,27 +34,17 @@ public record DeployedComponent(
 
   DeployedComponent withTrust(ComponentTrust newTrust) {
     return new DeployedComponent(
-        streamId,
-        spec,
-        profile,
-        hosting,
-        creationEpoch,
-        revisions,
-        cutTick,
-        newTrust.withStateLossesOf(trust));
+        streamId, spec, profile, hosting, creationEpoch, revisions, cutTick, newTrust);
   }
 
   DeployedComponent withCut(LogEntry.Cut cut, List<Revision> retainedRevisions) {
-    ComponentTrust newTrust =
-        trust
-            .withoutOutputsUpTo(cut.tick())
-            .withCut(
-                cut.digests().get(streamId),
-                cut.maxStateBytes(),
-                cut.isPipelined(),
-                retainedRevisions.getFirst().epoch(),
-                trust.hasFailureBetween(cutTick, Long.MAX_VALUE) || trust.dispute() != null);
+    ComponentTrust newTrust = trust.withCut(cut, streamId, retainedRevisions.getFirst().epoch());
     return new DeployedComponent(
         streamId, spec, profile, hosting, creationEpoch, retainedRevisions, cut.tick(), newTrust);
+  }
+
+  DeployedComponent withCutTick(long newCutTick) {
+    return new DeployedComponent(
+        streamId, spec, profile, hosting, creationEpoch, revisions, newCutTick, trust);
   }
 }

@@ -107,7 +107,9 @@ public record Deployment(
   public TransferMessage.@Nullable Selector findBaseImage(
       DeployedComponent component, TransferMessage.@Nullable Selector origin) {
     ComponentTrust trust = component.trust();
-    if (trust.isStateLost()) {
+    if (trust.isStateLost()
+        || (component.isRemoved()
+            && getActivationTick(component.revisions().getLast().epoch()) <= component.cutTick())) {
       return null;
     }
     // Until the digest is logged, the selector's range is empty, so that no worker loads the
@@ -220,7 +222,12 @@ public record Deployment(
         : next.editComponents(hostings, DeployedComponent::withHosting);
   }
 
-  Deployment withTrusts(Map<Integer, ComponentTrust> trusts) {
+  /** Moves the cuts of single components. Their revisions stay until a cut of their region. */
+  Deployment withCutTicks(Map<Integer, Long> cutTicks) {
+    return editComponents(cutTicks, DeployedComponent::withCutTick);
+  }
+
+  public Deployment withTrusts(Map<Integer, ComponentTrust> trusts) {
     return editComponents(
         trusts, (old, trust) -> PipelineJoins.confirmIfRecomputed(old.withTrust(trust)));
   }
@@ -236,10 +243,11 @@ public record Deployment(
                     component ->
                         component
                             .trust()
-                            .withFailure(
+                            .withRestoredFailure(
                                 new WorkerAssignment.ForcedFailure(
-                                    0, component.creationEpoch(), null, true),
-                                false))));
+                                    0,
+                                    component.creationEpoch(),
+                                    WorkerAssignment.ForcedFailure.Cause.LOST_STATE)))));
   }
 
   private <T> Deployment editComponents(

@@ -77,7 +77,7 @@ public record DesiredState(
         : deployment.network().timing();
   }
 
-  DesiredState withDeployment(long index, Deployment newDeployment) {
+  public DesiredState withDeployment(long index, Deployment newDeployment) {
     List<EndedGroup> ended = new ArrayList<>(endedGroups);
     for (GroupPlan group : deployment.groups().values()) {
       if (!newDeployment.groups().containsKey(group.groupId())) {
@@ -98,13 +98,8 @@ public record DesiredState(
 
   DesiredState withMaintenance(long index, LogEntry.Maintain maintain) {
     Deployment maintained = deployment.withHostings(maintain.hostings()).withCuts(maintain.cuts());
-    SavedStates saved = savedStates.withImages(maintain.savedImages());
     return withDeployment(index, maintained)
-        .withSavedStates(
-            index,
-            maintain.cuts().isEmpty()
-                ? saved
-                : FormatTwoStateLosses.discardRestorePointsAtCut(saved, deployment, maintained));
+        .withSavedStates(index, savedStates.withImages(maintain.savedImages()));
   }
 
   DesiredState withTransition(long index, Transition newTransition) {
@@ -179,7 +174,7 @@ public record DesiredState(
         savedStates);
   }
 
-  DesiredState withSavedStates(long index, SavedStates newSavedStates) {
+  public DesiredState withSavedStates(long index, SavedStates newSavedStates) {
     return new DesiredState(
         index,
         deployment,

@@ -119,7 +119,9 @@ public sealed interface LogEntry {
    * baseVersion}.
    *
    * @param descriptions the lines for the audit record
-   * @param requeuedEpochs those of the reverts that are planned again after the dispute
+   * @param requeuedEpochs those of the reverts that are planned again after the dispute; only in
+   *     log format 3
+   * @param cutTicks by stream, the tick of a selected state, whose digest is in {@code trusts}
    */
   @Since(2)
   record Resolve(
@@ -128,7 +130,8 @@ public sealed interface LogEntry {
       Map<Integer, ComponentTrust> trusts,
       List<String> descriptions,
       Origin origin,
-      @Since(3) List<Long> requeuedEpochs)
+      @Since(3) List<Long> requeuedEpochs,
+      @Since(4) Map<Integer, Long> cutTicks)
       implements LogEntry {}
 
   /** Excludes a worker from placement, or includes it again. */

@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.manager.dispute.Dispute;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,8 +56,7 @@ final class PipelineJoins {
   }
 
   private static boolean isRecomputedWithoutPipelines(DeployedComponent component) {
-    ComponentTrust.Dispute dispute = component.trust().dispute();
-    return dispute != null && dispute.isUnpipelined();
+    return component.trust().dispute() instanceof Dispute.Recomputing;
   }
 
   private static Set<Integer> findPipelinedStreamIds(Deployment deployment) {

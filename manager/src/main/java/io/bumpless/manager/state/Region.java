@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.manager.dispute.Dispute;
 import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -46,8 +47,8 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
     return groups.getFirst().groupId();
   }
 
-  /** Returns the dispute that the region is recomputing, or null. */
-  public ComponentTrust.@Nullable Dispute findDispute() {
+  /** Returns the dispute of one of its components, or null. */
+  public @Nullable Dispute findDispute() {
     return components.stream()
         .map(component -> component.trust().dispute())
         .filter(Objects::nonNull)

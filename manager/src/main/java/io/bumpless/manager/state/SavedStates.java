@@ -158,7 +158,7 @@ public record SavedStates(
   }
 
   /** Discards the matching restore point images. A component that starts from one keeps it. */
-  SavedStates discardRestorePoints(Predicate<Image> isLost) {
+  public SavedStates discardRestorePoints(Predicate<Image> isLost) {
     return new SavedStates(
         imports,
         mapRestorePoints(image -> isLost.test(image) ? image.withHolders(List.of()) : image),

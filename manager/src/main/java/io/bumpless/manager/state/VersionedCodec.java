@@ -7,7 +7,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -19,7 +18,7 @@ import java.util.zip.InflaterInputStream;
 public final class VersionedCodec<T> {
   public static final VersionedCodec<LogEntry> ENTRY = new VersionedCodec<>(LogEntry.class);
   public static final VersionedCodec<ClusterState.Snapshot> SNAPSHOT =
-      new VersionedCodec<>(ClusterState.Snapshot.class, FormatTwoStateLosses::markLosses);
+      new VersionedCodec<>(ClusterState.Snapshot.class);
 
   public static final VersionedCodec<AuditRecord> AUDIT_RECORD =
       new VersionedCodec<>(AuditRecord.class);
@@ -27,17 +26,14 @@ public final class VersionedCodec<T> {
   private final Class<T> type;
   private final Codec<T> codec;
 
-  /** Completes a value of format 1 or 2. */
-  private final UnaryOperator<T> migration;
-
   private VersionedCodec(Class<T> type) {
-    this(type, UnaryOperator.identity());
-  }
-
-  private VersionedCodec(Class<T> type, UnaryOperator<T> migration) {
-    this.migration = migration;
     this.type = type;
     codec = Codec.of(type);
+  }
+
+  /** Returns the format version of a stored value. */
+  public static int getVersion(byte[] stored) {
+    return stored.length == 0 ? 0 : stored[0];
   }
 
   public byte[] encode(T value) {
@@ -75,8 +71,7 @@ public final class VersionedCodec<T> {
     }
     try (InflaterInputStream encoded =
         new InflaterInputStream(new ByteArrayInputStream(stored, 1, stored.length - 1))) {
-      T value = Codec.of(type, stored[0]).decode(encoded.readAllBytes());
-      return stored[0] < 3 ? migration.apply(value) : value;
+      return Codec.of(type, stored[0]).decode(encoded.readAllBytes());
     } catch (IOException e) {
       throw new MalformedDataException("the manager log is corrupt", e);
     }

@@ -5,11 +5,8 @@ import io.bumpless.manager.state.LogLineage;
 import io.bumpless.protocol.LogMarkers;
 import java.io.IOException;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
  * Checks that the most recent log, which a recovering manager is about to adopt, has the last
@@ -27,15 +24,7 @@ record LineageCheck(
   /** Replays {@code image}, which blocks. */
   static LogLineage readLineage(ReplicatedLog.StateMachine stateMachine, RaftImage image)
       throws IOException {
-    SortedMap<Long, byte[]> entries = new TreeMap<>();
-    for (RaftImage.Entry entry : image.entries()) {
-      LogEntryProto decoded = LogEntryProto.parseFrom(entry.encoded());
-      if (decoded.hasStateMachineLogEntry()) {
-        entries.put(entry.index(), decoded.getStateMachineLogEntry().getLogData().toByteArray());
-      }
-    }
-    return stateMachine.readLineage(
-        image.snapshot() == null ? null : image.snapshot().state(), entries);
+    return stateMachine.readLineage(image.getSnapshotState(), image.decodeEntries());
   }
 
   boolean hasConflict() {

@@ -1,6 +1,10 @@
 package io.bumpless.node.raft;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -28,5 +32,22 @@ public record RaftImage(long term, @Nullable Snapshot snapshot, List<Entry> entr
     return snapshot == null
         ? TermIndex.INITIAL_VALUE
         : TermIndex.valueOf(snapshot.term(), snapshot.index());
+  }
+
+  byte @Nullable [] getSnapshotState() {
+    return snapshot == null ? null : snapshot.state();
+  }
+
+  /** Returns the entries for the state machine, by index. */
+  SortedMap<Long, byte[]> decodeEntries() throws IOException {
+    SortedMap<Long, byte[]> decodedEntries = new TreeMap<>();
+    for (Entry entry : entries) {
+      LogEntryProto decoded = LogEntryProto.parseFrom(entry.encoded());
+      if (decoded.hasStateMachineLogEntry()) {
+        decodedEntries.put(
+            entry.index(), decoded.getStateMachineLogEntry().getLogData().toByteArray());
+      }
+    }
+    return decodedEntries;
   }
 }

@@ -103,7 +103,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         .scheduler()
         .submit(
             Scheduler.Lane.CONTROL,
-            directory::readContent,
+            () -> {
+              RaftDirectory.Content content = directory.readContent();
+              if (content.corruption() == null) {
+                stateMachine.checkStoredLog(
+                    content.image().getSnapshotState(), content.image().decodeEntries());
+              }
+              return content;
+            },
             content -> readLineage(content.image(), lineage -> startRecovery(content, lineage)));
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
     environment

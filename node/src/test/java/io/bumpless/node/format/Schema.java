@@ -42,7 +42,7 @@ final class Schema {
       }
       return;
     }
-    Class<?> plain = (Class<?>) type;
+    Class<?> plain = Variants.getStoredType((Class<?>) type, version);
     if (plain.isEnum()) {
       addLine(depth, label + " enum");
       Variants.listConstants(plain, version)

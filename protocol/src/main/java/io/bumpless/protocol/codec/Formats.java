@@ -53,6 +53,8 @@ public final class Formats {
     Format scalar = ScalarFormat.find(type);
     if (scalar != null) {
       return scalar;
+    } else if (Variants.getStoredType(type, version) != type) {
+      return new PredecessorFormat(derive(type.getAnnotation(Replaces.class).value(), version));
     } else if (type.isRecord()) {
       return new RecordFormatGenerator(type, version).generateFormat();
     } else if (type.isEnum()) {
@@ -65,6 +67,24 @@ public final class Formats {
 
   private static IllegalArgumentException createVersionMismatch(Object variant) {
     return new IllegalArgumentException(variant + " is newer than the format version");
+  }
+
+  /** Reads a replaced record as its successor. Nothing writes one. */
+  private static final class PredecessorFormat extends Format {
+    private final Format predecessor;
+    PredecessorFormat(Format predecessor) {
+      this.predecessor = predecessor;
+    }
+
+    @Override
+    public void write(Object value, ByteSink sink) {
+      throw createVersionMismatch(value.getClass());
+    }
+
+    @Override
+    public Object read(ByteBuffer source) {
+      return ((Replaces.Predecessor<?>) predecessor.read(source)).convertToSuccessor();
+    }
   }
 
   /** The constant's tag. */

@@ -18,6 +18,14 @@ public final class Variants {
     return since == null ? 1 : since.value();
   }
 
+  /** Returns the record that stands for {@code type} in {@code version}. See {@link Replaces}. */
+  public static Class<?> getStoredType(Class<?> type, int version) {
+    Replaces replaces = type.getAnnotation(Replaces.class);
+    return replaces == null || version >= replaces.since()
+        ? type
+        : getStoredType(replaces.value(), version);
+  }
+
   /** Returns the constants in the order of their tags: by first version, then as declared. */
   public static List<Enum<?>> listConstants(Class<?> type, int version) {
     return Stream.of(type.getEnumConstants())

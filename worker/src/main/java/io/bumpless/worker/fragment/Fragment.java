@@ -23,8 +23,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Replicas that step each tick together: it waits for its input frames, runs its {@link Program},
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * <p>It owns no state, so a swap, a split or a merge only replaces fragments between two ticks.
  */
 public final class Fragment extends Job {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Fragment.class);
 
   private final ReplicaServices services;
   private final FragmentHost host;
@@ -43,10 +40,8 @@ public final class Fragment extends Job {
   private final long newestRevisionEpoch;
   private final long wcetUs;
   private final boolean stepsWhenAbsent;
-  private final Runnable onFetched = this::scheduleUnlessClosed;
   private WorkerAssignment.FragmentPlan plan;
   private FragmentInputs inputs;
-  private @Nullable FragmentRecorder recorder;
   private @Nullable Program program;
   private @Nullable FragmentOutputs outputs;
   private long nextTick;
@@ -84,7 +79,6 @@ public final class Fragment extends Job {
     wcetUs = definitions.stream().mapToLong(ComponentDefinition::wcetUs).sum();
     stepsWhenAbsent = definitions.stream().anyMatch(ComponentDefinition::stepWhenAbsent);
     inputs = subscribe(predecessor == null ? null : predecessor.inputs.set);
-    recorder = createRecorder();
   }
 
   public List<Replica> getReplicas() {
@@ -136,10 +130,8 @@ public final class Fragment extends Job {
       inputs = subscribe(inputs.set);
       program = null;
     }
-    closeRecorder();
-    recorder = createRecorder();
-    for (Replica replica : replicas) {
-      program = replica.getPlan().failures().isEmpty() ? program : null;
+    if (program != null && !program.isCompiledFrom(revisions)) {
+      program = null;
     }
     if (outputs != null && !outputs.hasExportedSlots(findExportedSlots())) {
       finishOutputs();
@@ -149,7 +141,7 @@ public final class Fragment extends Job {
   /** Takes the activation ticks that are known now, and queues the fragment if it is ready. */
   void updateTicks() {
     EpochTable epochs = services.epochs();
-    long haltTick = host.getPlan().haltTick();
+    long haltTick = replicas[0].getPlan().getHaltTick();
     endTick = Math.min(epochs.getActivationTick(plan.endEpoch()) - 1, haltTick) + 1;
     maxLiveBacklogTicks = 2 + epochs.getTiming().countTicks(epochs.getTiming().deadlineUs());
     if (nextTick == Replica.UNKNOWN_TICK) {
@@ -169,7 +161,6 @@ public final class Fragment extends Job {
 
   void close() {
     isClosed = true;
-    closeRecorder();
     inputs.set.close();
     finishOutputs();
   }
@@ -207,10 +198,7 @@ public final class Fragment extends Job {
       return false;
     }
     long epoch = inputs.readFrames(nextTick);
-    if (!isValidEpoch(epoch)
-        || (program == null && !compileProgram())
-        || !requireNonNull(program)
-            .loadLoggedOutputs(nextTick, services.outputFetcher(), onFetched)) {
+    if (!isValidEpoch(epoch) || (program == null && !compileProgram())) {
       return false;
     }
     long rangeEndTick = inputs.getRangeEndTick();
@@ -259,16 +247,10 @@ public final class Fragment extends Job {
     Program finished = requireNonNull(program);
     Frame frame = finished.getOutputs();
     isStepping = false;
-    if (host.getPlan().haltTick() != Long.MAX_VALUE) {
-      for (int slot = 0; slot < finished.getCompletedStepCount(); slot++) {
-        replicas[slot].getChecksums().addOutput(frame, slot, host.getPlan().haltTick());
-      }
+    if (finished.hasCrashed()) {
+      host.recordCrash(replicas[finished.getCompletedStepCount()], nextTick);
     }
-    Replica stopped = findStoppedReplica(finished);
-    if (stopped != null) {
-      host.recordCrash(stopped.getStreamId(), nextTick);
-    }
-    if (stopped != null || requireNonNull(outputs).isWithdrawn()) {
+    if (finished.hasCrashed() || requireNonNull(outputs).isWithdrawn()) {
       finishOutputs();
       getReplicas().forEach(Replica::abandonTick);
     } else {
@@ -277,29 +259,9 @@ public final class Fragment extends Job {
     host.handleTickEnd();
   }
 
-  /** Returns the replica whose step has crashed or contradicted its recorded output, or null. */
-  private @Nullable Replica findStoppedReplica(Program finished) {
-    if (finished.hasCrashed()) {
-      return replicas[finished.getCompletedStepCount()];
-    }
-    Replica stopped =
-        recorder == null || requireNonNull(outputs).isWithdrawn()
-            ? null
-            : recorder.verifySteps(finished);
-    if (stopped != null) {
-      LOGGER.warn(
-          "The replay of {} has not reproduced its recorded output at tick={}",
-          requireNonNull(stopped.getRevision(0).getDefinition()).name(),
-          nextTick);
-    }
-    return stopped;
-  }
-
   private void publishFrame(Frame frame) {
     traceEvent(EventKind.FRAGMENT_FINISHED, nextTick, frame.getEndTick());
-    if (recorder != null) {
-      recorder.recordSteps(requireNonNull(program), isLive);
-    }
+    requireNonNull(program).recordHistories();
     for (int slot = 0; isLive && slot < replicas.length; slot++) {
       if (frame.getKind(slot) != ValueKind.ABSENT) {
         replicas[slot].recordLiveOutput(nextTick);
@@ -313,15 +275,8 @@ public final class Fragment extends Job {
     for (Replica replica : replicas) {
       replica.finishTick(nextTick);
     }
-    if (host.getPlan().isSnapshotTick(nextTick - 1) && !host.isTemporary()) {
-      for (Replica replica : replicas) {
-        if (nextTick - 1 > replica.getPlan().cutTick()
-            && services
-                .writer()
-                .isSnapshotNeeded(replica.getStreamId(), nextTick - 1, host.getPlan())) {
-          services.writer().write(replica.openImage());
-        }
-      }
+    if (!host.isTemporary()) {
+      writeDueSnapshots(nextTick - 1);
     }
     if (isLive != (getBacklogTicks() <= (isLive ? maxLiveBacklogTicks : 0))) {
       isLive = !isLive;
@@ -336,36 +291,21 @@ public final class Fragment extends Job {
     scheduleIfReady();
   }
 
-  /** Returns null in a temporary replay. */
-  private @Nullable FragmentRecorder createRecorder() {
-    return host.isTemporary()
-        ? null
-        : new FragmentRecorder(
-            services,
-            revisions,
-            inputStreamIds,
-            inputs.set,
-            host.getPlan().haltTick() != Long.MAX_VALUE,
-            nextTick);
-  }
-
-  private void closeRecorder() {
-    if (recorder != null) {
-      recorder.close();
-    }
-  }
-
-  private void scheduleUnlessClosed() {
-    if (!isClosed) {
-      scheduleIfReady();
+  private void writeDueSnapshots(long tick) {
+    WorkerAssignment.CheckpointSchedule schedule = host.getPlan().checkpoints();
+    if (tick == replicas[0].getPlan().getHaltTick()) {
+      getReplicas().forEach(Replica::writeHaltSnapshot);
+    } else if (tick == schedule.getLastTick(tick)) {
+      for (Replica replica : replicas) {
+        if (tick > replica.getPlan().cutTick()
+            && services.writer().isSnapshotNeeded(replica.getStreamId(), tick, schedule)) {
+          services.writer().write(replica.openImage());
+        }
+      }
     }
   }
 
   private void scheduleIfReady() {
-    // Inputs that are ahead of the replicas would leave a gap, which restarts the recording.
-    if (recorder != null && replicas[0].getNextTick() >= nextTick) {
-      recorder.recordInputs(nextTick, replicas[0].getPlan().cutTick());
-    }
     long backlogTicks = getBacklogTicks();
     if (backlogTicks > 0) {
       traceEvent(
@@ -400,7 +340,7 @@ public final class Fragment extends Job {
     for (Replica replica : replicas) {
       lastTick = Math.min(lastTick, replica.getImageRequests().getFirstTick());
     }
-    return Math.min(lastTick + 1, requireNonNull(program).findLoggedRangeEndTick(nextTick));
+    return lastTick + 1;
   }
 
   private boolean compileProgram() {

@@ -1,6 +1,7 @@
 package io.bumpless.worker.fragment;
 
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.worker.replica.Replica;
 
 /** The region in which a fragment runs. */
 public interface FragmentHost {
@@ -25,6 +26,6 @@ public interface FragmentHost {
   /** A fragment has stepped its last tick, so those of the next epoch may start. */
   void handleFragmentEnd();
 
-  /** This machine failed in the step of {@code streamId} at {@code tick}. */
-  void recordCrash(int streamId, long tick);
+  /** This machine failed in the step of {@code replica} at {@code tick}. */
+  void recordCrash(Replica replica, long tick);
 }

@@ -1,5 +1,7 @@
 package io.bumpless.worker.fragment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.replica.Replica;
@@ -7,23 +9,30 @@ import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fragments of one region on this worker. A planned fragment whose replicas are at different
- * ticks, as during a recovery, runs in pieces until they meet. Consecutive steps of an order
- * without loops form no loop, so any such split is valid.
+ * ticks, as during a recovery or a dispute, runs in pieces until they meet. Consecutive steps of an
+ * order without loops form no loop, so any such split is valid.
  */
 public final class FragmentSet {
   /** {@code startEpoch} tells apart the pieces that wait for different activations. */
   private record Piece(List<ReplicaRevision> revisions, long tick, long startEpoch) {
     static Piece create(List<ReplicaRevision> revisions, long tick, long firstEpoch) {
       return new Piece(revisions, tick, tick == Replica.UNKNOWN_TICK ? firstEpoch : 0);
+    }
+
+    long getHaltTick() {
+      return revisions.getFirst().getReplica().getPlan().getHaltTick();
     }
 
     Piece keepFirstStep() {
@@ -93,6 +102,19 @@ public final class FragmentSet {
     updateTicks();
   }
 
+  /**
+   * Closes the fragments of {@code replicas}, so that no successor takes over their input frames.
+   */
+  public void closeFragments(Set<Replica> replicas) {
+    Map<Boolean, List<Fragment>> parts =
+        fragments.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    fragment -> Collections.disjoint(replicas, fragment.getReplicas())));
+    requireNonNull(parts.get(false)).forEach(Fragment::close);
+    fragments = requireNonNull(parts.get(true));
+  }
+
   /** Passes on new activation ticks, and queues the fragments that are ready. */
   public void updateTicks() {
     fragments.forEach(Fragment::updateTicks);
@@ -132,7 +154,8 @@ public final class FragmentSet {
         if (piece == null
             || tick != piece.tick()
             || state.isRunning() != wasRunning
-            || isLagging != wasLagging) {
+            || isLagging != wasLagging
+            || replica.getPlan().getHaltTick() != piece.getHaltTick()) {
           piece = Piece.create(new ArrayList<>(), tick, plan.firstEpoch());
           pieces.add(piece);
         }

@@ -13,8 +13,8 @@ import io.bumpless.runtime.Clock;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.SubscriptionSet;
-import io.bumpless.worker.replica.OutputFetcher;
 import io.bumpless.worker.replica.ReplicaRevision;
+import io.bumpless.worker.replica.StepHistory;
 import io.bumpless.worker.scheduling.JobScheduler;
 import io.bumpless.worker.statistics.ReplicaStatistics;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ final class Program implements Runnable {
       long identity,
       long wcetNs,
       long forcedFailureTick,
-      LoggedOutputs loggedOutputs) {}
+      StepHistory history) {}
 
   /**
    * What a step uses only while it runs. The programs of one thread share it, so that it stays in
@@ -71,7 +71,6 @@ final class Program implements Runnable {
   private final long[] durationsNs;
   private final long[] cpuTimesNs;
   private final boolean[] needsCpuTime;
-  private final int[] inputChecksums;
   private final FrameBuilder outputs = new FrameBuilder();
 
   private int nextStepIndex;
@@ -92,7 +91,6 @@ final class Program implements Runnable {
     durationsNs = new long[steps.length];
     cpuTimesNs = new long[steps.length];
     needsCpuTime = new boolean[steps.length];
-    inputChecksums = new int[steps.length];
     Int2IntHashMap slotsByStream = new Int2IntHashMap(-1);
     for (int index = 0; index < steps.length; index++) {
       ReplicaRevision revision = revisions.get(index);
@@ -122,7 +120,7 @@ final class Program implements Runnable {
               revision.getIdentity(),
               1000 * instance.getDefinition().wcetUs(),
               revision.getForcedFailureTick(),
-              new LoggedOutputs(revision.getReplica()));
+              revision.getReplica().getHistory());
       slotsByStream.put(revision.getReplica().getStreamId(), index);
     }
   }
@@ -140,24 +138,17 @@ final class Program implements Runnable {
   }
 
   /**
-   * Returns true once the outputs that resolutions have fixed for {@code tick} are loaded. Until
-   * then, {@code onFetched} runs whenever one has arrived.
+   * Returns false if one of the same {@code revisions} has got another instance or a failure since.
    */
-  boolean loadLoggedOutputs(long tick, OutputFetcher fetcher, Runnable onFetched) {
-    boolean isLoaded = true;
-    for (Step step : steps) {
-      isLoaded &= step.loggedOutputs().loadOutput(tick, fetcher, onFetched);
+  boolean isCompiledFrom(List<ReplicaRevision> revisions) {
+    for (int index = 0; index < steps.length; index++) {
+      ReplicaRevision revision = revisions.get(index);
+      if (revision.getInstance() != steps[index].instance()
+          || revision.getForcedFailureTick() != steps[index].forcedFailureTick()) {
+        return false;
+      }
     }
-    return isLoaded;
-  }
-
-  /** Returns the end of the ticks from {@code tick} on in which no logged output changes. */
-  long findLoggedRangeEndTick(long tick) {
-    long endTick = Long.MAX_VALUE;
-    for (Step step : steps) {
-      endTick = Math.min(endTick, step.loggedOutputs().findRangeEndTick(tick));
-    }
-    return endTick;
+    return true;
   }
 
   void setSliceEndNs(long endNs) {
@@ -203,11 +194,6 @@ final class Program implements Runnable {
     return outputs.getFrame();
   }
 
-  /** Returns the checksum of what the completed step of {@code slot} has read. */
-  int getInputChecksum(int slot) {
-    return inputChecksums[slot];
-  }
-
   int getCompletedStepCount() {
     return nextStepIndex;
   }
@@ -246,6 +232,23 @@ final class Program implements Runnable {
     }
   }
 
+  /**
+   * Adds the complete tick's steps to their replicas' histories. The inputs must not be released
+   * yet.
+   */
+  void recordHistories() {
+    Frame frame = outputs.getFrame();
+    for (int index = 0; index < steps.length; index++) {
+      if (frame.extendsHistory(index)) {
+        Step step = steps[index];
+        step.history().addStep(frame.getTick(), frame.getHistoryHash(index), step.slots().length);
+        for (int input = 0; input < step.slots().length; input++) {
+          step.history().addInputHash(step.frames()[input].getHistoryHash(step.slots()[input]));
+        }
+      }
+    }
+  }
+
   boolean hasComputed() {
     return hasComputed;
   }
@@ -270,7 +273,6 @@ final class Program implements Runnable {
       extendsHistory |=
           inputs[index].kind() == ValueKind.PRESENT || frames[index].extendsHistory(slots[index]);
     }
-    inputChecksums[nextStepIndex] = (int) inputsHash;
     if (tick >= step.forcedFailureTick() && isStepDue(step.instance().getDefinition(), inputs)) {
       output.setMarker(ValueKind.FAILED);
     } else {
@@ -280,7 +282,6 @@ final class Program implements Runnable {
       hasComputed = true;
       clock.chargeCpu(step.wcetNs());
     }
-    step.loggedOutputs().replaceOutput(output);
     long previousHash = step.state().getHistoryHash();
     // Replicas divide the other ticks into ranges differently, so those must not count.
     if (extendsHistory || output.kind() == ValueKind.PRESENT) {

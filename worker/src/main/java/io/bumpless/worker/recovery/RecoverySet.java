@@ -65,7 +65,9 @@ public final class RecoverySet {
       }
       if (replica.getReplayTick() == Replica.UNKNOWN_TICK) {
         unactivated.add(replica);
-      } else if (mustRecompute() || mustSaveRemovedState(replica)) {
+      } else if (replica.getRemovalTick() <= replica.getPlan().cutTick()) {
+        replica.retire();
+      } else if (mustRecompute(replica) || mustSaveRemovedState(replica)) {
         fromCut.add(replica);
       } else if (replica.getRemovalTick() != Epoch.NOT_ACTIVATED) {
         replica.retire();
@@ -100,7 +102,9 @@ public final class RecoverySet {
         continue;
       }
       fragment.refetchInvalidInputs();
-      if (expiredInputs.addAll(fragment.findExpiredInputs())) {
+      if (mustRecompute(first)) {
+        fragment.findExpiredInputs().forEach(Subscription::requestReplay);
+      } else if (expiredInputs.addAll(fragment.findExpiredInputs())) {
         stalled.addAll(fragment.getReplicas());
       } else if (isCopyFaster(fragment) || unmoved.contains(fragment)) {
         lagging.addAll(fragment.getReplicas());
@@ -111,13 +115,9 @@ public final class RecoverySet {
             expiredInputs.stream()
                 .filter(Subscription::isExpired)
                 .forEach(Subscription::requestReplay);
-    if (mustRecompute()) {
-      requestReplay.run();
-    } else {
-      askPeers(stalled, 1, requestReplay);
-      lagging.removeAll(new HashSet<>(stalled));
-      askPeers(lagging, services.epochs().getTiming().countTicks(COPY_LATENCY_US), () -> {});
-    }
+    askPeers(stalled, 1, requestReplay);
+    lagging.removeAll(new HashSet<>(stalled));
+    askPeers(lagging, services.epochs().getTiming().countTicks(COPY_LATENCY_US), () -> {});
   }
 
   /** Cancels the recoveries that include a replica that {@code isAffected} accepts. */
@@ -165,9 +165,9 @@ public final class RecoverySet {
             .collect(Collectors.toSet());
   }
 
-  /** Returns true if the purpose of the replicas is to step every tick after the cut. */
-  private boolean mustRecompute() {
-    return host.isTemporary() || host.getPlan().haltTick() != Long.MAX_VALUE;
+  /** Returns true if the purpose of {@code replica} is to step every tick after the cut. */
+  private boolean mustRecompute(Replica replica) {
+    return host.isTemporary() || replica.getPlan().halt() != null;
   }
 
   private boolean mustSaveRemovedState(Replica replica) {

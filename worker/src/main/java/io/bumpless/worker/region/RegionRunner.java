@@ -1,6 +1,7 @@
 package io.bumpless.worker.region;
 
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.fragment.Fragment;
 import io.bumpless.worker.fragment.FragmentHost;
@@ -14,6 +15,7 @@ import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ final class RegionRunner implements FragmentHost {
   private final Map<Long, RehearsalRound> rounds = new TreeMap<>();
   private final @Nullable DelayedCheckSet delayedChecks;
 
-  private final Map<Integer, Long> crashTicks = new TreeMap<>();
+  private final Map<Integer, ReplicaReport.Crash> crashes = new TreeMap<>();
 
   /** By stream, when the wait before the next retry of its crashed step began. */
   private final Map<Integer, Long> retryWaitStartsNs = new TreeMap<>();
@@ -57,8 +59,8 @@ final class RegionRunner implements FragmentHost {
   private boolean isReconcileDue;
 
   /**
-   * Whether a replica has left the region, so that no fragment may start a tick before the next
-   * reconcile.
+   * Whether a replica has left the region or must halt, so that no fragment may start a tick before
+   * the next reconcile.
    */
   private boolean isSuspended;
 
@@ -83,7 +85,9 @@ final class RegionRunner implements FragmentHost {
    */
   void setPlan(WorkerAssignment.RegionPlan newPlan, Map<Integer, Replica> newReplicas) {
     Predicate<Replica> hasLeft = replica -> newReplicas.get(replica.getStreamId()) != replica;
-    isSuspended |= replicas.values().stream().anyMatch(hasLeft);
+    isSuspended |=
+        replicas.values().stream().anyMatch(hasLeft)
+            || newPlan.components().stream().anyMatch(component -> component.halt() != null);
     recoveries.cancelRecoveries(hasLeft);
     plan = newPlan;
     replicas = newReplicas;
@@ -95,26 +99,19 @@ final class RegionRunner implements FragmentHost {
   void close() {
     setPlan(
         new WorkerAssignment.RegionPlan(
-            plan.regionId(),
-            plan.checkpoints(),
-            Long.MAX_VALUE,
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of()),
+            plan.regionId(), plan.checkpoints(), 0, List.of(), List.of(), List.of(), List.of()),
         Map.of());
   }
 
-  /** Discards everything that the replicas have computed since the cut. */
-  void discardStates() {
-    recoveries.cancelRecoveries(_ -> true);
-    replicas.values().forEach(replica -> replica.discardState(ReplicaState.EMPTY));
+  /** Discards everything that {@code invalidated} have computed since the cut. */
+  void discardStates(Set<Replica> invalidated) {
+    recoveries.cancelRecoveries(invalidated::contains);
+    invalidated.forEach(replica -> replica.discardState(ReplicaState.EMPTY));
     isSuspended = true;
     runBetweenTicks(
         () -> {
-          replicas.values().forEach(replica -> replica.getChecksums().clear());
-          crashTicks.clear();
+          fragments.closeFragments(invalidated);
+          invalidated.forEach(replica -> crashes.remove(replica.getStreamId()));
         });
   }
 
@@ -130,8 +127,8 @@ final class RegionRunner implements FragmentHost {
             .findFirst()
             .orElse(List.of(wrong));
     recoveries.cancelRecoveries(affected::contains);
-    affected.forEach(replica -> services.outputRecorder().markSuspect(replica.getStreamId()));
-    affected.forEach(replica -> services.savedStates().revokeVotes(replica.getStreamId()));
+    affected.forEach(
+        replica -> services.savedStates().revokeVotes(replica.getStreamId(), _ -> true));
     affected.stream().filter(replica -> replica.getState() != null).forEach(Replica::markDiverged);
   }
 
@@ -148,7 +145,7 @@ final class RegionRunner implements FragmentHost {
       recoveries.checkFragments(fragments.getFragments());
       fragments.updateTicks();
     }
-    crashTicks.entrySet().removeIf(crash -> hasPassed(crash.getKey(), crash.getValue()));
+    crashes.values().removeIf(this::hasPassed);
     if (isReconcileDue
         || !fragments.isComplete()
         || !rounds.isEmpty()
@@ -179,8 +176,8 @@ final class RegionRunner implements FragmentHost {
     return preparationStatus;
   }
 
-  Map<Integer, Long> getCrashTicks() {
-    return crashTicks;
+  Collection<ReplicaReport.Crash> listCrashes() {
+    return crashes.values().stream().filter(crash -> !hasPassed(crash)).toList();
   }
 
   @Override
@@ -204,7 +201,7 @@ final class RegionRunner implements FragmentHost {
    */
   @Override
   public boolean isRetryDeferred(Fragment fragment) {
-    if (crashTicks.isEmpty()
+    if (crashes.isEmpty()
         || rounds.keySet().stream()
             .allMatch(epoch -> services.epochs().getActivationTick(epoch) != Epoch.NOT_ACTIVATED)) {
       return false;
@@ -212,8 +209,7 @@ final class RegionRunner implements FragmentHost {
     long nowNs = services.environment().clock().getMonotonicNs();
     for (Replica replica : fragment.getReplicas()) {
       int streamId = replica.getStreamId();
-      if (crashTicks.getOrDefault(streamId, -1L) == fragment.getNextTick()
-          && replica.getState() != null) {
+      if (hasCrashed(streamId, fragment.getNextTick()) && replica.getState() != null) {
         if (!preparationStatus.migrations.isEmpty()) {
           retryWaitStartsNs.remove(streamId);
         }
@@ -247,15 +243,24 @@ final class RegionRunner implements FragmentHost {
   }
 
   @Override
-  public void recordCrash(int streamId, long tick) {
+  public void recordCrash(Replica replica, long tick) {
+    int streamId = replica.getStreamId();
     services.countPath(RecoveryPath.STEP_CRASHED);
-    crashTicks.put(streamId, tick);
+    crashes.put(
+        streamId,
+        new ReplicaReport.Crash(
+            streamId, tick, hasCrashed(streamId, tick), replica.getFirstUncomputedTick()));
     retryWaitStartsNs.remove(streamId);
   }
 
-  private boolean hasPassed(int streamId, long tick) {
-    Replica replica = replicas.get(streamId);
-    return replica == null || (replica.getState() != null && replica.getNextTick() > tick);
+  private boolean hasCrashed(int streamId, long tick) {
+    ReplicaReport.Crash crash = crashes.get(streamId);
+    return crash != null && crash.tick() == tick;
+  }
+
+  private boolean hasPassed(ReplicaReport.Crash crash) {
+    Replica replica = replicas.get(crash.streamId());
+    return replica == null || (replica.getState() != null && replica.getNextTick() > crash.tick());
   }
 
   private void requestReconcile() {

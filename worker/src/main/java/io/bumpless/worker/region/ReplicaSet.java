@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,17 +50,17 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   private static final class Member {
     final Replica replica;
     RegionRunner region;
-    long generation;
+    long restartGeneration;
 
     /** The last worker whose vote went against it, and the tick. */
     String accuser = "";
 
     long accusedTick;
 
-    Member(Replica replica, RegionRunner region, long generation) {
+    Member(Replica replica, RegionRunner region, long restartGeneration) {
       this.replica = replica;
       this.region = region;
-      this.generation = generation;
+      this.restartGeneration = restartGeneration;
     }
   }
 
@@ -97,13 +98,11 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   public void applyAssignment(WorkerAssignment assignment, RouteIndex routes) {
     services.hub().setRoutes(routes);
     services.hub().setTiming(assignment.timing());
-    services.outputRecorder().discardUnassignedStreams();
     services.jobs().setTiming(assignment.timing());
     services.savedStates().setAssignedStates(assignment.savedStates());
     boolean isConsistent = services.epochs().applyAssignment(assignment);
     Map<Integer, RegionRunner> unplanned = regions;
     regions = new TreeMap<>();
-    services.outputRecorder().discardJournalBefore(findFirstReplayTick(assignment));
     Set<Long> preparedEpochs = new HashSet<>();
     for (WorkerAssignment.RegionPlan plan : assignment.regions()) {
       RegionRunner region =
@@ -111,9 +110,7 @@ public final class ReplicaSet implements StreamListener, LiveStates {
               unplanned.remove(plan.regionId()),
               () -> new RegionRunner(services, plan, exchange, onProgress));
       regions.put(plan.regionId(), region);
-      if (!applyPlan(region, plan) || !isConsistent) {
-        recomputeRegion(region);
-      }
+      applyPlan(region, plan, isConsistent);
       plan.preparations().forEach(preparation -> preparedEpochs.add(preparation.epoch()));
       plan.delayedChecks().forEach(check -> preparedEpochs.add(check.epoch()));
     }
@@ -213,7 +210,11 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   @Override
   public long getNextTick(int streamId, long generation) {
     Member member = members.get(streamId);
-    return member != null && member.generation == generation && isStarted(member.replica)
+    // The route of a disputed component may have a lower quorum than a copy of its state needs.
+    return member != null
+            && services.hub().getRoute(streamId).generation() == generation
+            && member.replica.getPlan().halt() == null
+            && isStarted(member.replica)
         ? member.replica.getNextTick()
         : 0;
   }
@@ -268,18 +269,6 @@ public final class ReplicaSet implements StreamListener, LiveStates {
         });
   }
 
-  private long findFirstReplayTick(WorkerAssignment assignment) {
-    return assignment.regions().stream()
-        .flatMap(region -> region.components().stream())
-        .mapToLong(
-            plan ->
-                plan.cutTick() > 0
-                    ? plan.cutTick() + 1
-                    : services.epochs().getActivationTick(plan.revisions().getFirst().epoch()))
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
   private boolean isCovered(int streamId, long tick) {
     Member member = members.get(streamId);
     return (member != null && member.replica.retainsOutput(tick))
@@ -290,13 +279,16 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     return replica.getState() != null && replica.getNextTick() != Replica.UNKNOWN_TICK;
   }
 
-  /** Returns false if a resolution has invalidated what a replica of the region has computed. */
-  private boolean applyPlan(RegionRunner region, WorkerAssignment.RegionPlan plan) {
+  /**
+   * Discards the states that a resolution has invalidated, or all of them unless the epochs are
+   * consistent.
+   */
+  private void applyPlan(
+      RegionRunner region, WorkerAssignment.RegionPlan plan, boolean isConsistent) {
     Map<Integer, Replica> replicas = new LinkedHashMap<>();
-    boolean isValid = true;
+    Set<Replica> invalidated = new LinkedHashSet<>();
     for (WorkerAssignment.ComponentPlan component : plan.components()) {
       if (component.hosts().contains(services.environment().nodeName())) {
-        long generation = services.hub().getRoute(component.streamId()).generation();
         Member member =
             members.computeIfAbsent(
                 component.streamId(),
@@ -307,20 +299,23 @@ public final class ReplicaSet implements StreamListener, LiveStates {
                             services,
                             services.statistics().addReplica(component.streamId())),
                         region,
-                        generation));
-        isValid &= member.generation == generation;
-        member.generation = generation;
+                        component.restartGeneration()));
+        if (member.restartGeneration != component.restartGeneration() || !isConsistent) {
+          invalidated.add(member.replica);
+        }
+        member.restartGeneration = component.restartGeneration();
         member.region = region;
         replicas.put(component.streamId(), member.replica);
       }
     }
     region.setPlan(plan, replicas.equals(region.getReplicas()) ? region.getReplicas() : replicas);
-    return isValid;
-  }
-
-  private void recomputeRegion(RegionRunner region) {
-    closeReplays(replay -> replay.isIn(region));
-    region.discardStates();
+    if (!invalidated.isEmpty()) {
+      closeReplays(
+          replay ->
+              invalidated.stream()
+                  .anyMatch(replica -> replay.covers(replica.getStreamId(), Long.MAX_VALUE)));
+      region.discardStates(invalidated);
+    }
   }
 
   private void removeUnassignedReplicas() {

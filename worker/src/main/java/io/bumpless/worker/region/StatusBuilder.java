@@ -3,9 +3,8 @@ package io.bumpless.worker.region;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.RecordedOutputs;
+import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.ReplicaReport;
-import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
@@ -15,10 +14,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -38,9 +37,9 @@ public final class StatusBuilder {
   private final IntArrayList suspectStreamIds = new IntArrayList();
   private final IntArrayList unpreparedStreamIds = new IntArrayList();
   private final List<ReplicaReport.Progress> regions = new ArrayList<>();
-  private final List<ReplicaReport.Checksum> haltChecksums = new ArrayList<>();
-  private final List<Integer> collectedStreamIds = new ArrayList<>();
-  private final List<StreamReport.Position> crashes = new ArrayList<>();
+  private final List<ReplicaHistory> histories = new ArrayList<>();
+
+  private final List<ReplicaReport.Crash> crashes = new ArrayList<>();
   private final List<WorkerReport.Failure> failures = new ArrayList<>();
   private final List<WorkerReport.Rehearsal> rehearsals = new ArrayList<>();
   private final List<WorkerReport.Transfer> transfers = new ArrayList<>();
@@ -68,8 +67,7 @@ public final class StatusBuilder {
             sortIds(divergedStreamIds),
             sortIds(suspectStreamIds),
             crashes,
-            haltChecksums,
-            copyRecordedOutputs(),
+            histories,
             services.hub().getReport(),
             unmigratedFormats,
             services.store().isVerified()),
@@ -90,7 +88,13 @@ public final class StatusBuilder {
     long nextTick = Long.MAX_VALUE;
     for (Replica replica : region.getReplicas().values()) {
       switch (replica.getReplicaState()) {
-        case LIVE -> nextTick = Math.min(nextTick, replica.getNextTick());
+        case LIVE -> {
+          if (replica.getPlan().halt() == null) {
+            nextTick = Math.min(nextTick, replica.getNextTick());
+          } else {
+            laggingStreamIds.addInt(replica.getStreamId());
+          }
+        }
         case LOADING, CATCHING_UP -> laggingStreamIds.addInt(replica.getStreamId());
         case EMPTY, DIVERGED -> {
           laggingStreamIds.addInt(replica.getStreamId());
@@ -105,6 +109,7 @@ public final class StatusBuilder {
         suspectStreamIds.addInt(replica.getStreamId());
       }
       addLoadFailures(replica);
+      addHistory(region, replica);
       State state = replica.getState();
       ReplicaRevision revision = replica.getCurrentRevision();
       Instance instance = revision == null ? null : revision.getInstance();
@@ -119,20 +124,8 @@ public final class StatusBuilder {
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
     region.getRecoveries().collectProgress(transfers);
-    collectedStreamIds.addAll(region.getPlan().collectedStreamIds());
     if (region.isPlanApplied()) {
-      if (region.getPlan().haltTick() != Long.MAX_VALUE) {
-        region.getReplicas().values().stream()
-            .flatMap(replica -> Stream.ofNullable(replica.getChecksums().getResult()))
-            .map(
-                checksum ->
-                    checksum.withReproduction(
-                        services.outputRecorder().getReproduction(checksum.streamId())))
-            .forEach(haltChecksums::add);
-      }
-      region
-          .getCrashTicks()
-          .forEach((streamId, tick) -> crashes.add(new StreamReport.Position(streamId, tick)));
+      crashes.addAll(region.listCrashes());
       addPreparation(region.getPreparationStatus());
     } else {
       if (!region.getPlan().preparations().isEmpty()) {
@@ -142,11 +135,14 @@ public final class StatusBuilder {
     }
   }
 
-  private List<RecordedOutputs> copyRecordedOutputs() {
-    long shareBytes = RecordedOutputs.MAX_PAYLOAD_BYTES / Math.max(1, collectedStreamIds.size());
-    return collectedStreamIds.stream()
-        .flatMap(streamId -> services.outputRecorder().copyOutputs(streamId, shareBytes).stream())
-        .toList();
+  private void addHistory(RegionRunner region, Replica replica) {
+    long comparedTick = region.getPlan().comparedTick();
+    if (comparedTick != 0 && replica.getNextTick() > comparedTick) {
+      histories.add(
+          replica.getHistory().createReport(replica.getStreamId(), comparedTick, comparedTick));
+    } else if (region.isPlanApplied() && replica.getPlan().halt() != null) {
+      Optional.ofNullable(replica.reportHaltedHistory()).ifPresent(histories::add);
+    }
   }
 
   private void addLoadFailures(Replica replica) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.snapshot.LiveImage;
@@ -24,10 +25,13 @@ public final class Replica {
   /** The next tick of a replica that does not know yet where it will start. */
   public static final long UNKNOWN_TICK = Epoch.NOT_ACTIVATED;
 
+  /** A suspect replica without any output for this long gets a new instance instead of a check. */
+  private static final long MAX_IDLE_SUSPICION_US = 30_000_000;
+
   private final ReplicaServices services;
   private final @Nullable ReplicaStatistics statistics;
   private final ImageRequests imageRequests = new ImageRequests(this);
-  private final RecomputedChecksums checksums = new RecomputedChecksums(this);
+  private final StepHistory history = new StepHistory();
   private final List<OutputLog> outputLogs = new ArrayList<>(2);
   private WorkerAssignment.ComponentPlan plan;
   private List<ReplicaRevision> revisions = List.of();
@@ -62,6 +66,14 @@ public final class Replica {
    */
   private long suspicionEndTick;
 
+  private long divergenceTick;
+
+  /** The tick of the snapshot that a dispute has taken of the current state, or 0. */
+  private long haltSnapshotTick;
+
+  /** This worker has computed no tick from this one on, also not before its restart. */
+  private long firstUncomputedTick;
+
   /** The revision that owns the state. */
   private @Nullable ReplicaRevision current;
 
@@ -75,6 +87,8 @@ public final class Replica {
     this.statistics = statistics;
     this.plan = plan;
     this.services = services;
+    firstUncomputedTick =
+        services.epochs().getTiming().getTickAt(services.environment().clock().getUnixUs()) + 1;
   }
 
   /**
@@ -86,6 +100,7 @@ public final class Replica {
     boolean isFirstRevisionKept =
         newPlan.revisions().getFirst().epoch() == plan.revisions().getFirst().epoch();
     plan = newPlan;
+    history.discardUpTo(newPlan.cutTick());
     onChange = newOnChange;
     List<ReplicaRevision> planned = new ArrayList<>(newPlan.revisions().size());
     for (WorkerAssignment.Revision revision : newPlan.revisions()) {
@@ -112,6 +127,7 @@ public final class Replica {
   /** Starts whatever background work the revisions need next. */
   public void prepareRevisions() {
     startIfActivated();
+    endIdleSuspicion();
     if (state != null && nextTick != UNKNOWN_TICK && nextTick >= getRemovalTick()) {
       saveRestorePoint(revisions.getLast());
       retire();
@@ -171,6 +187,7 @@ public final class Replica {
   public void finishTick(long endTick) {
     isStepping = false;
     nextTick = endTick;
+    firstUncomputedTick = Math.max(firstUncomputedTick, endTick);
     imageRequests.serveDueRequests(endTick - 1);
     if (handoff != null) {
       handoff.catchUp();
@@ -180,6 +197,7 @@ public final class Replica {
   /** Records that this replica's own output or snapshot has differed from its peers'. */
   public void markSuspect() {
     suspicionEndTick = Long.MAX_VALUE;
+    divergenceTick = nextTick;
   }
 
   /** Records a live output at {@code tick} that is not absent. */
@@ -214,8 +232,45 @@ public final class Replica {
     return isAwaitingCut;
   }
 
-  public RecomputedChecksums getChecksums() {
-    return checksums;
+  public StepHistory getHistory() {
+    return history;
+  }
+
+  public long getFirstUncomputedTick() {
+    return firstUncomputedTick;
+  }
+
+  /**
+   * Writes the state after the halt tick, if the dispute needs it. A candidate from before a
+   * restart stays.
+   */
+  public void writeHaltSnapshot() {
+    WorkerAssignment.Halt halt = requireNonNull(plan.halt());
+    if (halt.needsSnapshot()
+        && !(halt.tick() == halt.candidateTick()
+            && services.writer().hasSnapshot(getStreamId(), halt.tick()))) {
+      services.writer().write(openImage());
+      haltSnapshotTick = halt.tick();
+    }
+  }
+
+  /**
+   * Returns what a dispute needs of a replica with a {@link WorkerAssignment.Halt}, or null until
+   * that is known.
+   */
+  public @Nullable ReplicaHistory reportHaltedHistory() {
+    WorkerAssignment.Halt halt = requireNonNull(plan.halt());
+    long lastTick = nextTick == UNKNOWN_TICK ? 0 : nextTick - 1;
+    if (!halt.needsSnapshot() || (state != null && lastTick > halt.tick())) {
+      return new ReplicaHistory(getStreamId(), List.of(), 0, null, lastTick);
+    }
+    boolean isComplete =
+        replicaState == ReplicaState.RETIRED
+            || (haltSnapshotTick == halt.tick()
+                && !services.writer().isPending(getStreamId(), halt.tick()));
+    return isComplete
+        ? history.createReport(getStreamId(), halt.firstReportedTick(), halt.tick())
+        : null;
   }
 
   /** Gives up any state for one whose next step is that of {@code tick}. */
@@ -235,10 +290,13 @@ public final class Replica {
     setReplicaState(nextTick == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
     state = newState;
     migrationTick = 0;
-    checksums.restartHistory();
     isAwaitingCut = false;
     current = revisions.getFirst();
     startTick = nextTick == UNKNOWN_TICK ? 0 : nextTick;
+    if (startTick != 0) {
+      history.addStep(startTick - 1, newState.getHistoryHash(), 0);
+      firstUncomputedTick = Math.max(firstUncomputedTick, startTick);
+    }
     prepareRevisions();
   }
 
@@ -251,6 +309,8 @@ public final class Replica {
     outputLogs.clear();
     imageRequests.refuseAll();
     abandonedState = next;
+    history.clear();
+    haltSnapshotTick = 0;
     if (!isStepping) {
       freeState(next);
       nextTick = UNKNOWN_TICK;
@@ -435,6 +495,20 @@ public final class Replica {
   void addOutputLog(OutputLog log) {
     outputLogs.removeIf(OutputLog::isClosed);
     outputLogs.add(log);
+  }
+
+  /**
+   * With its peers' state and a new instance, nothing is left of the replica that was wrong, as
+   * after a restart.
+   */
+  private void endIdleSuspicion() {
+    if (suspicionEndTick == Long.MAX_VALUE
+        && current != null
+        && plan.cutTick() - divergenceTick
+            > services.epochs().getTiming().countTicks(MAX_IDLE_SUSPICION_US)) {
+      current.replaceInstance(services);
+      suspicionEndTick = nextTick;
+    }
   }
 
   private void startIfActivated() {

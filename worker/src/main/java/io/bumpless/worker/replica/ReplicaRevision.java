@@ -121,11 +121,19 @@ public final class ReplicaRevision {
   }
 
   /**
-   * Replaces the instance at its second divergence. The peers' state has not repaired it, so its
-   * own fields may be corrupt. It stays in use until the new one is loaded, or if that fails.
+   * The peers' state has not repaired an instance that diverges a second time, so its own fields
+   * may be corrupt.
    */
   void handleDivergence(ReplicaServices services) {
-    if (hasDiverged && loaded != null && loadFailure == null && !isLoading) {
+    if (hasDiverged) {
+      replaceInstance(services);
+    }
+    hasDiverged = true;
+  }
+
+  /** The old instance stays in use until the new one is loaded, or if that fails. */
+  void replaceInstance(ReplicaServices services) {
+    if (loaded != null && loadFailure == null && !isLoading) {
       createInstance(
           services,
           outcome -> {
@@ -136,7 +144,6 @@ public final class ReplicaRevision {
             replica.reportChange();
           });
     }
-    hasDiverged = true;
   }
 
   private void createInstance(ReplicaServices services, Consumer<Outcome<Loaded>> onOutcome) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * footer with the index's length and checksum, the format version and a magic number.
  */
 public final class CheckpointFile {
-  static final String NAME_PREFIX = "checkpoint-";
+  public static final String NAME_PREFIX = "checkpoint-";
   static final String PARTIAL_PREFIX = "partial-checkpoint-";
 
   private static final int MAGIC = 0x4250434b;
@@ -30,8 +30,9 @@ public final class CheckpointFile {
   private static final Codec<Index> INDEX_CODEC = Codec.of(Index.class);
 
   /** Where an image lies in the file, with the CRC-32C of each of its blocks. */
-  record Extent(int streamId, long tick, long position, long sizeBytes, int[] blockChecksums) {
-    int computeDigest() {
+  public record Extent(
+      int streamId, long tick, long position, long sizeBytes, int[] blockChecksums) {
+    public int computeDigest() {
       ImageDigest digest = new ImageDigest();
       digest.addBlockChecksums(blockChecksums);
       return digest.getValue();
@@ -44,7 +45,7 @@ public final class CheckpointFile {
   private CheckpointFile() {}
 
   /** Returns the index of the file {@code name}, or null if it is corrupt. */
-  static @Nullable Index readIndex(Storage storage, String name) throws IOException {
+  public static @Nullable Index readIndex(Storage storage, String name) throws IOException {
     Index index = tryReadIndex(storage, name);
     // A corrupt file is deleted, so a single faulty read must not decide.
     return index != null ? index : tryReadIndex(storage, name);

@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 
 /** Writes snapshots of running replicas to disk. Small ones share a file, and so one fsync. */
 public final class CheckpointWriter {
@@ -56,17 +55,19 @@ public final class CheckpointWriter {
 
   /**
    * Returns false if a snapshot that is due exists already, or would let files or unwritten images
-   * accumulate. That of a disputed tick is evidence, so it is never skipped.
+   * accumulate.
    */
-  public boolean isSnapshotNeeded(int streamId, long tick, WorkerAssignment.RegionPlan region) {
-    NavigableSet<Long> storedTicks = store.getTicks(streamId);
-    boolean hasCapacity =
-        Long.numberOfTrailingZeros(tick / region.checkpoints().intervalTicks())
-                >= storedTicks.size() - MAX_REGULAR_SNAPSHOTS
-            && getPendingImages(streamId).size() < MAX_PENDING_IMAGES;
-    return !storedTicks.contains(tick)
-        && !isPending(streamId, tick)
-        && (hasCapacity || tick == region.haltTick());
+  public boolean isSnapshotNeeded(
+      int streamId, long tick, WorkerAssignment.CheckpointSchedule schedule) {
+    return !hasSnapshot(streamId, tick)
+        && Long.numberOfTrailingZeros(tick / schedule.intervalTicks())
+            >= store.getTicks(streamId).size() - MAX_REGULAR_SNAPSHOTS
+        && getPendingImages(streamId).size() < MAX_PENDING_IMAGES;
+  }
+
+  /** Returns true if the snapshot is stored or being written. */
+  public boolean hasSnapshot(int streamId, long tick) {
+    return store.getTicks(streamId).contains(tick) || isPending(streamId, tick);
   }
 
   /** Keeps the component's unfinished snapshots out of the store. */

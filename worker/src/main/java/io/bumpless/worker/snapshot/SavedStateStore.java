@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the imports and restore points on this worker's disk that its assignment lists. */
@@ -61,11 +62,16 @@ public final class SavedStateStore {
     return getUnconfirmedIds(componentStreamId).stream().anyMatch(this::isMissing);
   }
 
-  /** Deletes a component's unconfirmed restore points, because its state may have been wrong. */
-  public void revokeVotes(int componentStreamId) {
+  /**
+   * Deletes a component's unconfirmed restore points of {@code affectedEpochs}, because its state
+   * may have been wrong.
+   */
+  public void revokeVotes(int componentStreamId, LongPredicate affectedEpochs) {
     for (SavedStateId id : getUnconfirmedIds(componentStreamId)) {
-      writer.discardPendingImages(id.streamId());
-      store.revokeRange(id.streamId(), id.tick(), id.tick() + 1);
+      if (affectedEpochs.test(id.tick())) {
+        writer.discardPendingImages(id.streamId());
+        store.revokeRange(id.streamId(), id.tick(), id.tick() + 1);
+      }
     }
   }
 

@@ -58,10 +58,6 @@ final class ResultRepair {
     }
   }
 
-  void requestFromAllPeers(long firstTick, long endTick) {
-    peers.forEach(peer -> sendRequest(peer, firstTick, endTick));
-  }
-
   /** Returns false while no peer has answered, because each may well have the result. */
   boolean isMissingAtPeer(long tick) {
     return peers.isEmpty() || tick == tickMissingAtPeer;

@@ -63,15 +63,6 @@ public final class ResultRepairs {
     requireNonNull(repairsByGroupId.get(groupId)).requestPendingTicks(firstTick, endTick);
   }
 
-  /** Like {@link #requestPendingTicks}, for a caller that cannot wait for a peer that is down. */
-  public void requestFromAllPeers(int groupId, long firstTick, long endTick) {
-    requireNonNull(repairsByGroupId.get(groupId)).requestFromAllPeers(firstTick, endTick);
-  }
-
-  public boolean hasPeers(int groupId) {
-    return !requireNonNull(repairsByGroupId.get(groupId)).peers.isEmpty();
-  }
-
   /** Returns true if a peer has answered the request for {@code tick} without supplying it. */
   public boolean isMissingAtPeer(int groupId, long tick) {
     return requireNonNull(repairsByGroupId.get(groupId)).isMissingAtPeer(tick);

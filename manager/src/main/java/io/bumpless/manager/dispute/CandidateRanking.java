@@ -1,0 +1,218 @@
+package io.bumpless.manager.dispute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Hosting;
+import io.bumpless.protocol.ReplicaHistory;
+import io.bumpless.protocol.ReplicaHistory.Step;
+import io.bumpless.protocol.WorkerAssignment.Revision;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks each component's candidates: first those that have computed what the gateways have
+ * delivered, then those that share the longest history with another. The second rule covers a
+ * gateway that cannot report.
+ */
+final class CandidateRanking {
+  /** How a history relates to the delivered one, the best first. */
+  private enum Match {
+    EQUAL,
+    UNKNOWN,
+    DIFFERENT
+  }
+
+  private record Mark(int streamId, long tick, int hash) {}
+
+  private final Evidence evidence;
+  private final long candidateTick;
+  private final Map<Integer, DeployedComponent> componentsById = new HashMap<>();
+
+  /** The newest hash of each stream on which a delivered value depends. */
+  private final Map<Integer, Mark> deliveredMarks;
+
+  /**
+   * Like {@link #deliveredMarks}, but a history that no replica has is replaced by one on which
+   * they agree.
+   */
+  private final Map<Integer, Mark> expectedMarks;
+
+  CandidateRanking(Evidence evidence, List<DeployedComponent> scope, long candidateTick) {
+    this.evidence = evidence;
+    this.candidateTick = candidateTick;
+    scope.forEach(component -> componentsById.put(component.streamId(), component));
+    List<Mark> marks =
+        scope.stream()
+            .flatMap(component -> evidence.getDeliveries(component).stream())
+            .map(delivery -> new Mark(delivery.streamId(), delivery.tick(), delivery.historyHash()))
+            .toList();
+    deliveredMarks = traceMarks(marks);
+    expectedMarks = traceMarks(marks.stream().map(this::replaceIfLost).toList());
+  }
+
+  Candidates rankCandidates(DeployedComponent component) {
+    Hosting hosting = evidence.getOverlapHosting(component);
+    Map<String, Integer> digests =
+        evidence.snapshots.getDigests(component.streamId(), candidateTick);
+    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+    Mark mark = deliveredMarks.get(component.streamId());
+    Function<String, Match> getMatch = host -> compareHistory(histories.get(host), mark);
+    Map<String, Long> sharedTicks = new HashMap<>();
+    hosting
+        .hosts()
+        .forEach(host -> sharedTicks.put(host, findSharedTick(hosting, histories, host)));
+    List<String> hosts =
+        hosting.hosts().stream()
+            .filter(digests::containsKey)
+            .sorted(
+                Comparator.comparing(getMatch)
+                    .thenComparingLong(host -> -sharedTicks.getOrDefault(host, 0L))
+                    .thenComparingInt(
+                        host -> -Collections.frequency(digests.values(), digests.get(host)))
+                    .thenComparingInt(hosting::getReplicaIndex))
+            .toList();
+    return new Candidates(
+        hosts.stream().map(digests::get).distinct().toList(),
+        (int)
+            hosts.stream()
+                .filter(host -> getMatch.apply(host) != Match.DIFFERENT)
+                .map(digests::get)
+                .distinct()
+                .count(),
+        findBindingStep(component, hosting));
+  }
+
+  private @Nullable Step findBindingStep(DeployedComponent component, Hosting hosting) {
+    Mark mark = expectedMarks.get(component.streamId());
+    if (mark == null) {
+      return null;
+    }
+    // Where the first copy counts, a delivered value may be the wrong one of two. Only what both
+    // have computed is binding.
+    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+    boolean isContested =
+        hosting.createRoute(false, 0).hasUnvotedReplicas()
+            && listHistories(mark, Match.DIFFERENT).findAny().isPresent();
+    return histories.keySet().stream()
+        .filter(host -> compareHistory(histories.get(host), mark) == Match.EQUAL)
+        .flatMap(
+            host ->
+                Stream.ofNullable(
+                    requireNonNull(histories.get(host))
+                        .findStep(
+                            isContested ? findSharedTick(hosting, histories, host) : mark.tick())))
+        .filter(step -> !step.inputHashes().isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Follows {@code marks} upstream. A consumer may have read any pipeline, so only the hashes that
+   * it has read tell which.
+   */
+  private Map<Integer, Mark> traceMarks(List<Mark> marks) {
+    Map<Integer, Mark> newestMarks = new HashMap<>();
+    for (Deque<Mark> pending = new ArrayDeque<>(marks); !pending.isEmpty(); ) {
+      Mark mark = pending.remove();
+      Mark known = newestMarks.get(mark.streamId());
+      if (componentsById.containsKey(mark.streamId())
+          && (known == null || mark.tick() > known.tick())) {
+        newestMarks.put(mark.streamId(), mark);
+        listHistories(mark, Match.EQUAL)
+            .forEach(history -> pending.addAll(listInputMarks(history, mark.tick())));
+      }
+    }
+    return newestMarks;
+  }
+
+  /** Returns what the last step of each revision up to {@code tick} has read. */
+  private List<Mark> listInputMarks(ReplicaHistory history, long tick) {
+    DeployedComponent component = requireNonNull(componentsById.get(history.streamId()));
+    Deployment deployment = evidence.getDeployment();
+    List<Mark> marks = new ArrayList<>();
+    long lastTick = tick;
+    for (Revision revision : component.revisions().reversed()) {
+      long firstTick = deployment.getActivationTick(revision.epoch());
+      Step step = history.findStep(lastTick);
+      if (step != null
+          && step.tick() >= firstTick
+          && step.inputHashes().size() == revision.inputStreamIds().size()) {
+        for (int index = 0; index < step.inputHashes().size(); index++) {
+          marks.add(
+              new Mark(
+                  revision.inputStreamIds().get(index),
+                  step.tick(),
+                  step.inputHashes().get(index)));
+        }
+      }
+      lastTick = Math.min(lastTick, firstTick - 1);
+    }
+    return marks;
+  }
+
+  /**
+   * After a restart of all replicas, a recomputation that differs from their replay still shows
+   * which component is the cause.
+   */
+  private Mark replaceIfLost(Mark mark) {
+    List<Step> steps =
+        listHistories(mark, Match.DIFFERENT).map(history -> history.findStep(mark.tick())).toList();
+    boolean isLost =
+        steps.size() == evidence.getHistories(mark.streamId()).size()
+            && steps.stream().distinct().count() == 1;
+    return isLost ? new Mark(mark.streamId(), mark.tick(), steps.getFirst().hash()) : mark;
+  }
+
+  private Stream<ReplicaHistory> listHistories(Mark mark, Match match) {
+    return evidence.getHistories(mark.streamId()).values().stream()
+        .filter(history -> compareHistory(history, mark) == match);
+  }
+
+  private static Match compareHistory(@Nullable ReplicaHistory history, @Nullable Mark mark) {
+    Step step = history == null || mark == null ? null : history.findStep(mark.tick());
+    return step == null
+        ? Match.UNKNOWN
+        : step.hash() == requireNonNull(mark).hash() ? Match.EQUAL : Match.DIFFERENT;
+  }
+
+  /**
+   * Returns the tick of the last step that {@code host} has in common with another replica index,
+   * or 0.
+   */
+  private static long findSharedTick(
+      Hosting hosting, Map<String, ReplicaHistory> histories, String host) {
+    ReplicaHistory own = histories.get(host);
+    if (own == null) {
+      return 0;
+    }
+    List<ReplicaHistory> others =
+        hosting.hosts().stream()
+            .filter(other -> hosting.getReplicaIndex(other) != hosting.getReplicaIndex(host))
+            .flatMap(other -> Stream.ofNullable(histories.get(other)))
+            .toList();
+    return Stream.concat(Stream.ofNullable(own.lastStep()), own.steps().reversed().stream())
+        .filter(
+            step ->
+                others.stream()
+                    .anyMatch(
+                        other ->
+                            compareHistory(
+                                    other, new Mark(own.streamId(), step.tick(), step.hash()))
+                                == Match.EQUAL))
+        .mapToLong(Step::tick)
+        .findFirst()
+        .orElse(0);
+  }
+}

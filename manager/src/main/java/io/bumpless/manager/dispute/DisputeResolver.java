@@ -1,0 +1,430 @@
+package io.bumpless.manager.dispute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.Resolution;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.ReplicaHistory;
+import io.bumpless.protocol.ReplicaHistory.Step;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the {@link Dispute} of one region to its next state, one log entry at a time. A new leader
+ * continues from the log and the next reports.
+ */
+public final class DisputeResolver {
+  /** Two replicas that differ may have one transient fault, which a third would have outvoted. */
+  private static final int MAX_ATTEMPT_COUNT = 6;
+
+  /** After this time, a quorum of candidates suffices although a further replica is up. */
+  private static final long CANDIDATE_TIMEOUT_US = 10_000_000;
+
+  private final Evidence evidence;
+  private final Observation observation;
+  private final Region region;
+  private final RegionGraph graph;
+  private final Resolution resolution;
+
+  /** The fenced components. */
+  private final List<DeployedComponent> scope;
+
+  private final DisputeDetector.@Nullable Report report;
+
+  public DisputeResolver(
+      Evidence evidence, Region region, List<DeployedComponent> components, Resolution resolution) {
+    this.evidence = evidence;
+    this.region = region;
+    this.resolution = resolution;
+    observation = evidence.observation;
+    graph = new RegionGraph(components);
+    scope = components.stream().filter(DisputeResolver::isFenced).toList();
+    report =
+        new DisputeDetector(
+                evidence,
+                region,
+                components.stream().filter(component -> !isFenced(component)).toList())
+            .findDispute(scope.isEmpty());
+  }
+
+  public boolean isDisputed() {
+    return report != null || region.findDispute() != null;
+  }
+
+  /**
+   * Adds the next transition, if one is due. No committed change of the region may lack its
+   * activation tick.
+   */
+  public void advanceDispute() {
+    List<DeployedComponent> failed =
+        new UnrunnableSteps(evidence, region, resolution).failSteps(graph.components);
+    if (!failed.isEmpty()) {
+      // The running consumers may be the only place that still has the effect of the failed steps.
+      stopComponents(
+          Stream.concat(scope.stream(), failed.stream()).toList(),
+          new Dispute.Stopping(failed.getFirst().cutTick() + 1, false));
+    } else if (scope.isEmpty()) {
+      locateDispute();
+    } else {
+      advanceFencedDispute((Dispute.Fenced) requireNonNull(scope.getFirst().trust().dispute()));
+    }
+  }
+
+  private void locateDispute() {
+    List<DeployedComponent> reported =
+        graph.components.stream()
+            .filter(component -> component.trust().dispute() instanceof Dispute.Comparing)
+            .toList();
+    if (reported.isEmpty() && report != null) {
+      report
+          .components()
+          .forEach(component -> setState(component, new Dispute.Comparing(report.tick())));
+      resolution.describe(
+          Resolution.Kind.DISPUTE_STARTED,
+          "no quorum of replicas agrees at tick " + report.tick() + " in region %s",
+          region.getName());
+    } else if (!reported.isEmpty()
+        && graph.components.stream().allMatch(this::areRunningHostsCurrent)) {
+      long tick = requireNonNull(reported.getFirst().trust().dispute()).tick();
+      List<DeployedComponent> differing =
+          graph.components.stream()
+              .filter(component -> hasDifferingReplicas(component, tick))
+              .toList();
+      // Equal hashes do not exclude a corrupt copy, or a replay that differs from the delivered
+      // outputs.
+      stopComponents(
+          differing.isEmpty()
+              ? graph.addProducers(reported)
+              : Stream.concat(differing.stream(), reported.stream()).toList(),
+          new Dispute.Stopping(tick, true));
+    }
+  }
+
+  private boolean hasDifferingReplicas(DeployedComponent component, long tick) {
+    Stream<Integer> hashes =
+        evidence.getHistories(component.streamId()).values().stream()
+            .flatMap(history -> Stream.ofNullable(history.findStep(tick)))
+            .map(Step::hash);
+    return hashes.distinct().count() > 1
+        || Set.copyOf(evidence.snapshots.getDigests(component.streamId(), tick).values()).size()
+            > 1;
+  }
+
+  private void advanceFencedDispute(Dispute.Fenced dispute) {
+    // A change can merge two disputed regions.
+    boolean isOneDispute =
+        scope.stream()
+            .map(component -> (Dispute.Fenced) requireNonNull(component.trust().dispute()))
+            .allMatch(
+                other ->
+                    other.getClass() == dispute.getClass()
+                        && other.candidateTick() == dispute.candidateTick());
+    if (!isOneDispute || (report != null && !(dispute instanceof Dispute.Selected))) {
+      restartDispute(graph.components, dispute);
+      return;
+    }
+    switch (dispute) {
+      case Dispute.Stopping stopping -> chooseCandidateTick(stopping);
+      case Dispute.Halting halting -> rankCandidates(halting);
+      case Dispute.Recomputing recomputing -> judgeRecomputation(recomputing);
+      case Dispute.Selected selected -> {
+        if (!createSelection().finishSelection()) {
+          restartDispute(scope, selected);
+        }
+      }
+    }
+  }
+
+  /**
+   * Any change that is committed later activates after the candidates, so its consumers need no
+   * fence.
+   */
+  private void chooseCandidateTick(Dispute.Stopping stopping) {
+    if (graph.addConsumers(scope).size() > scope.size()) {
+      stopComponents(scope, stopping);
+      return;
+    }
+    if (!evidence.hasGatewayReports(region)
+        || !scope.stream()
+            .allMatch(
+                component ->
+                    areRunningHostsCurrent(component)
+                        && component
+                            .hosting()
+                            .hasQuorum(evidence.getHistories(component.streamId())::containsKey))) {
+      return;
+    }
+    long computedTick =
+        scope.stream()
+            .flatMap(component -> evidence.getHistories(component.streamId()).values().stream())
+            .mapToLong(ReplicaHistory::lastTick)
+            .reduce(findSealedTick(), Math::max);
+    long deliveredTick =
+        region.groups().stream()
+            .mapToLong(evidence::getMajorityResultTick)
+            .filter(tick -> tick > 0)
+            .min()
+            .orElse(1);
+    var halting =
+        new Dispute.Halting(
+            stopping.tick(), stopping.isReproducible(), deliveredTick, computedTick + 1);
+    scope.forEach(component -> setState(component, halting));
+    describeScope(
+        Resolution.Kind.CANDIDATES_REQUESTED,
+        "saving each replica's state of %s after tick " + halting.candidateTick());
+  }
+
+  private void rankCandidates(Dispute.Halting halting) {
+    if (!evidence.hasGatewayReports(region)
+        || !scope.stream().allMatch(component -> hasCandidates(component, halting.candidateTick()))
+        || isDeliveredHistoryUnknown()) {
+      return;
+    }
+    CandidateRanking ranking = new CandidateRanking(evidence, scope, halting.candidateTick());
+    if (halting.isReproducible()) {
+      recomputeScope(
+          component ->
+              new Dispute.Recomputing(
+                  halting.tick(),
+                  halting.firstTick(),
+                  halting.candidateTick(),
+                  1,
+                  List.of(),
+                  ranking.rankCandidates(component)));
+    } else {
+      selectCandidates(halting, ranking::rankCandidates, Map.of());
+    }
+  }
+
+  private boolean hasCandidates(DeployedComponent component, long candidateTick) {
+    if (evidence.getDeployment().findRevisionAt(component, candidateTick) == null) {
+      return true;
+    }
+    Set<String> writers =
+        evidence.snapshots.getDigests(component.streamId(), candidateTick).keySet();
+    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+    Predicate<String> isExcused =
+        host ->
+            !observation.isUp(host)
+                || evidence.isLost(host, component)
+                || (histories.containsKey(host) && histories.get(host).lastTick() > candidateTick);
+    Hosting hosting = component.hosting();
+    boolean isOverdue =
+        findSealedTick() - candidateTick
+            > evidence.layout.getDesired().getTiming().countTicks(CANDIDATE_TIMEOUT_US);
+    return (isOverdue && hosting.hasQuorum(writers::contains))
+        || (!Collections.disjoint(hosting.hosts(), writers)
+            && hosting.hosts().stream().allMatch(isExcused.or(writers::contains)));
+  }
+
+  /** A missing gateway may have delivered what a missing replica had in common with another. */
+  private boolean isDeliveredHistoryUnknown() {
+    return !region.groups().stream()
+            .flatMap(group -> group.gateways().stream())
+            .allMatch(evidence::isCurrentOrLost)
+        && !scope.stream()
+            .allMatch(
+                component ->
+                    evidence
+                        .getHistories(component.streamId())
+                        .keySet()
+                        .containsAll(component.hosting().hosts()));
+  }
+
+  private void judgeRecomputation(Dispute.Recomputing dispute) {
+    List<RecomputationVote> unconfirmed =
+        scope.stream()
+            .map(component -> new RecomputationVote(evidence, component))
+            .filter(vote -> vote.verdict != RecomputationVote.Verdict.CONFIRMED)
+            .toList();
+    if (unconfirmed.isEmpty()) {
+      continueRecomputedStates(dispute);
+      return;
+    }
+    List<RecomputationVote> causes = findFirstUnconfirmed(unconfirmed);
+    if (causes.stream().anyMatch(cause -> cause.verdict == RecomputationVote.Verdict.INCOMPLETE)) {
+      return;
+    }
+    List<RecomputationVote> undecided =
+        causes.stream()
+            .filter(cause -> cause.verdict == RecomputationVote.Verdict.UNDECIDED)
+            .toList();
+    if (scope.size() < graph.components.size()
+        && causes.stream().anyMatch(RecomputationVote::hasDifferingInputs)) {
+      restartDispute(graph.components, dispute);
+    } else if (!undecided.isEmpty() && dispute.attemptCount() < MAX_ATTEMPT_COUNT) {
+      recomputeScope(
+          component -> copyRecomputing(component, dispute.attemptCount() + 1, List.of()));
+    } else if (undecided.stream().allMatch(RecomputationVote::isAbandoned)) {
+      selectCandidates(
+          dispute,
+          component -> getRecomputing(component).candidates(),
+          causes.stream()
+              .collect(
+                  Collectors.toMap(
+                      cause -> cause.component.streamId(), RecomputationVote::findFailedEpoch)));
+      if (resolution.hasKind(Resolution.Kind.STATE_SELECTED)) {
+        undecided.forEach(
+            cause ->
+                resolution.describe(
+                    Resolution.Kind.VOTE_ABANDONED,
+                    "a change has ended the wait for a further vote on %s; the selected states may be those of a faulty worker",
+                    cause.component.spec().name()));
+      }
+    } else if (dispute.undecidedNames().isEmpty()) {
+      List<String> names = undecided.stream().map(cause -> cause.component.spec().name()).toList();
+      scope.forEach(
+          component ->
+              setState(component, copyRecomputing(component, dispute.attemptCount(), names)));
+      names.forEach(
+          name ->
+              resolution.describe(
+                  Resolution.Kind.VOTE_AWAITED,
+                  "the running replicas of %s keep differing; waiting for a further replica, or for a change of the component",
+                  name));
+    }
+  }
+
+  /** The candidates before the halt tick may follow from the fault, so no cut may name them. */
+  private void continueRecomputedStates(Dispute.Recomputing dispute) {
+    for (DeployedComponent component : scope) {
+      resolution.updateDisputes(
+          component, disputes -> disputes.finishDispute(dispute.getHaltTick(), List.of()));
+      if (getRecomputing(component).candidates().hasLostHistory()) {
+        StateSelection.describeLostHistory(resolution, component);
+      }
+    }
+    describeScope(
+        Resolution.Kind.RECOMPUTATION_AGREED,
+        "the replicas of %s agree after recomputing tick " + dispute.tick());
+  }
+
+  private void selectCandidates(
+      Dispute.Fenced dispute,
+      Function<DeployedComponent, Candidates> getCandidates,
+      Map<Integer, Long> failedEpochs) {
+    if (!createSelection()
+        .selectCandidates(
+            component ->
+                new Dispute.Selected(
+                    dispute.tick(),
+                    dispute.candidateTick(),
+                    getCandidates.apply(component),
+                    null,
+                    failedEpochs.getOrDefault(component.streamId(), 0L)))) {
+      restartDispute(scope, dispute);
+    }
+  }
+
+  /** Recomputing discards the running states, so each must be recoverable without them. */
+  private void recomputeScope(Function<DeployedComponent, Dispute.Recomputing> getState) {
+    if (scope.stream().allMatch(evidence::hasBaseImage)) {
+      for (DeployedComponent component : scope) {
+        resolution.updateDisputes(
+            component,
+            disputes ->
+                disputes
+                    .withState(getState.apply(component))
+                    .withRestart(evidence.getNextGeneration()));
+      }
+      describeScope(
+          Resolution.Kind.RECOMPUTATION_STARTED, "recomputing %s from the last checkpoint");
+    }
+  }
+
+  /** Takes new candidates from the states that run now. */
+  private void restartDispute(List<DeployedComponent> components, Dispute.Fenced dispute) {
+    boolean isReproducible =
+        switch (dispute) {
+          case Dispute.Stopping stopping -> stopping.isReproducible();
+          case Dispute.Halting halting -> halting.isReproducible();
+          case Dispute.Recomputing _, Dispute.Selected _ -> true;
+        };
+    stopComponents(components, new Dispute.Stopping(dispute.tick(), isReproducible));
+  }
+
+  private void stopComponents(List<DeployedComponent> origins, Dispute.Stopping stopping) {
+    for (DeployedComponent component : graph.addConsumers(origins)) {
+      resolution.updateDisputes(
+          component,
+          disputes -> disputes.withState(stopping).withFence(evidence.getNextGeneration()));
+      resolution.describe(
+          Resolution.Kind.COMPONENTS_FENCED, "stopping the outputs of %s", component.spec().name());
+    }
+  }
+
+  private void setState(DeployedComponent component, Dispute state) {
+    resolution.updateDisputes(component, disputes -> disputes.withState(state));
+  }
+
+  private void describeScope(Resolution.Kind kind, String format) {
+    scope.forEach(component -> resolution.describe(kind, format, component.spec().name()));
+  }
+
+  private StateSelection createSelection() {
+    return new StateSelection(evidence, region, scope, resolution);
+  }
+
+  private boolean areRunningHostsCurrent(DeployedComponent component) {
+    return component.hosting().hosts().stream()
+        .filter(observation::isUp)
+        .allMatch(observation.currentNodes()::contains);
+  }
+
+  private long findSealedTick() {
+    return region.groups().stream()
+        .flatMap(group -> observation.getMembers(group).values().stream())
+        .mapToLong(GatewayReport.GroupStatus::sealedTick)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the votes whose components read no other unconfirmed one. */
+  private static List<RecomputationVote> findFirstUnconfirmed(List<RecomputationVote> unconfirmed) {
+    Set<Integer> streamIds =
+        RegionGraph.collectIds(unconfirmed.stream().map(vote -> vote.component).toList());
+    List<RecomputationVote> first =
+        unconfirmed.stream()
+            .filter(vote -> !RegionGraph.readsAny(vote.component, streamIds))
+            .toList();
+    // A change that reverses an edge can leave no such component. Those that have voted are then
+    // the first.
+    List<RecomputationVote> complete =
+        unconfirmed.stream()
+            .filter(vote -> vote.verdict != RecomputationVote.Verdict.INCOMPLETE)
+            .toList();
+    return !first.isEmpty() ? first : complete.isEmpty() ? unconfirmed : complete;
+  }
+
+  private static Dispute.Recomputing copyRecomputing(
+      DeployedComponent component, int attemptCount, List<String> undecidedNames) {
+    Dispute.Recomputing old = getRecomputing(component);
+    return new Dispute.Recomputing(
+        old.tick(),
+        old.firstTick(),
+        old.candidateTick(),
+        attemptCount,
+        undecidedNames,
+        old.candidates());
+  }
+
+  private static Dispute.Recomputing getRecomputing(DeployedComponent component) {
+    return (Dispute.Recomputing) requireNonNull(component.trust().dispute());
+  }
+
+  private static boolean isFenced(DeployedComponent component) {
+    return component.trust().dispute() instanceof Dispute.Fenced;
+  }
+}

@@ -1,0 +1,185 @@
+package io.bumpless.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.maintenance.Resolution;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
+import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.runtime.Storage;
+import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.simulator.SubstationFeed.CycleId;
+import io.bumpless.worker.snapshot.CheckpointFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns from the assignments which states the resolutions have selected, because no reference can
+ * compute them.
+ */
+final class SelectionMonitor {
+  /**
+   * One component's state after the tick of a selection.
+   *
+   * @param isLost true if {@code image} only replaces a lost state
+   * @param isFailed true if the resolution has failed the later steps of {@code definition}
+   */
+  record Selection(
+      ComponentDefinition definition, byte[] image, boolean isLost, boolean isFailed) {}
+
+  private record Gap(String substation, long firstTick, long lastTick) {}
+
+  private final Simulation simulation;
+  private final Map<Long, Map<Integer, Selection>> selectionsByTick = new HashMap<>();
+  private final Set<Gap> gaps = new HashSet<>();
+
+  SelectionMonitor(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  boolean hasSelections() {
+    return !selectionsByTick.isEmpty();
+  }
+
+  Collection<Selection> getSelections(long tick) {
+    return selectionsByTick.getOrDefault(tick, Map.of()).values();
+  }
+
+  /** Returns true if a resolution has declared the command of {@code id} absent. */
+  boolean isInGap(CycleId id) {
+    return gaps.stream()
+        .anyMatch(
+            gap ->
+                gap.substation().equals(id.substation())
+                    && id.tick() >= gap.firstTick()
+                    && id.tick() <= gap.lastTick());
+  }
+
+  /** A network filter that drops nothing. */
+  boolean inspectMessage(String sender, String receiver, Message message) {
+    if (message instanceof WorkerCommand.Assign assign && hasLoggedSelection()) {
+      WorkerAssignment assignment = Codec.of(WorkerAssignment.class).decode(assign.assignment());
+      assignment
+          .regions()
+          .forEach(region -> region.components().forEach(plan -> addSelection(assignment, plan)));
+    } else if (message instanceof GatewayCommand.Assign assign && hasLoggedSelection()) {
+      addGaps(Codec.of(GatewayAssignment.class).decode(assign.assignment()));
+    }
+    return true;
+  }
+
+  private boolean hasLoggedSelection() {
+    return simulation.getPathCount(Resolution.Kind.SELECTION_LOGGED) > 0;
+  }
+
+  /**
+   * It takes the ordinary cuts after a resolution too, whose states the reference must have as
+   * well.
+   */
+  private void addSelection(WorkerAssignment assignment, WorkerAssignment.ComponentPlan plan) {
+    TransferMessage.Selector base = plan.baseImage();
+    long tick = plan.cutTick();
+    if (plan.restartGeneration() == 0
+        || base == null
+        || plan.startsFromSavedState()
+        || getSelectionsByStream(tick).containsKey(plan.streamId())) {
+      return;
+    }
+    byte[] image = readImage(plan.getHolders(), base);
+    if (image == null) {
+      return;
+    }
+    WorkerAssignment.Revision revision =
+        plan.revisions().reversed().stream()
+            .filter(
+                each ->
+                    assignment.epochs().stream()
+                        .anyMatch(
+                            epoch ->
+                                epoch.number() == each.epoch() && epoch.activationTick() <= tick))
+            .findFirst()
+            .orElseThrow();
+    getSelectionsByStream(tick)
+        .put(
+            plan.streamId(),
+            new Selection(
+                requireNonNull(revision.definition()),
+                image,
+                plan.failures().stream().anyMatch(ForcedFailure::hasPlaceholderState),
+                plan.failures().stream()
+                    .anyMatch(
+                        failure -> failure.firstTick() == tick + 1 && isDivergence(failure))));
+  }
+
+  private static boolean isDivergence(ForcedFailure failure) {
+    return failure.cause() == ForcedFailure.Cause.NONDETERMINISM
+        || failure.cause() == ForcedFailure.Cause.LOST_HISTORY;
+  }
+
+  private Map<Integer, Selection> getSelectionsByStream(long tick) {
+    return selectionsByTick.computeIfAbsent(tick, _ -> new TreeMap<>());
+  }
+
+  private void addGaps(GatewayAssignment assignment) {
+    for (GatewayAssignment.CommandGap gap : assignment.gaps()) {
+      assignment.groups().stream()
+          .filter(group -> group.groupId() == gap.groupId())
+          .flatMap(group -> group.revisions().stream())
+          .flatMap(revision -> revision.substations().stream())
+          .filter(substation -> substation.commandStreamId() == gap.streamId())
+          .forEach(
+              substation -> gaps.add(new Gap(substation.name(), gap.firstTick(), gap.lastTick())));
+    }
+  }
+
+  private byte @Nullable [] readImage(
+      Collection<String> holders, TransferMessage.Selector selector) {
+    try {
+      for (String holder : holders) {
+        Storage storage = simulation.getNode(holder).getStorage();
+        for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
+          byte[] image = readImage(storage, name, selector);
+          if (image != null) {
+            return image;
+          }
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte @Nullable [] readImage(
+      Storage storage, String name, TransferMessage.Selector selector) throws IOException {
+    CheckpointFile.Index index = CheckpointFile.readIndex(storage, name);
+    for (int position = 0; index != null && position < index.extents().size(); position++) {
+      CheckpointFile.Extent extent = index.extents().get(position);
+      if (extent.streamId() == selector.streamId()
+          && extent.tick() == selector.minTick()
+          && selector.acceptsDigest(extent.computeDigest())) {
+        byte[] image = new byte[Math.toIntExact(extent.sizeBytes())];
+        try (StorageFile file = storage.open(name, Storage.AccessPattern.SEQUENTIAL)) {
+          file.read(extent.position(), ByteBuffer.wrap(image));
+        }
+        return image;
+      }
+    }
+    return null;
+  }
+}
