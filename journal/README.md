@@ -18,6 +18,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Fragments, frames and the trust rule](fragments.md)
 - [One stream abstraction between gateways and workers](streams.md)
 - [First copy, or two equal copies of three](voting.md)
+- [Resolving a dispute by selecting a state](selecting-a-state.md)
 - [Recovering a replica's state and inputs](state-recovery.md)
 - [Snapshots of running state](snapshots.md)
 - [Migration and rehearsal without a second copy in the step](migration-and-rehearsal.md)

@@ -20,3 +20,5 @@ consumer between the component and the delayed input.
 
 **Still open.** If no worker has recorded the skipped outputs, as after a power loss of all of them, their commands are reported as failed although the state has their steps. Failing the steps would change values that another region
 has read, and the outputs exist nowhere. `SkippedDisputeTest.powerLossOfAllWorkersLeavesNoFailedStepInTheState` is expected to fail.
+
+**Closed later.** Since [disputes select a state](selecting-a-state.md), such commands are absent, and no step that a state contains is reported as failed. The test is no longer expected to fail.

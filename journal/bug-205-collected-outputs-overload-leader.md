@@ -20,3 +20,5 @@ Workers that restart during the dispute load their recordings from [the journal]
 
 **Tests.** `RecordingRetentionTest` (`statusesReportABoundedCountOfDownstreamOutputs`, `secondNondeterministicStageBehindManyConsumers`, `manyCausesAreFailedByBoundedEntriesAndKeepTheirOutputs`)
 and `LargeOutputTest.processesThatRestartBeforeTheResolutionKeepTheirSpilledOutputs`.
+
+**Closed later.** [Disputes now select a state](selecting-a-state.md), so no output is logged. The test is no longer expected to fail.

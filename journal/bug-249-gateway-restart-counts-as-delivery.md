@@ -13,3 +13,5 @@ neither a revert nor a removal could be prepared. The fix of bug 220 caused it, 
 
 **Still open.** That cost loses delivered steps, up to the last second before a power loss of the gateways. Their disks then equal those after a step that never succeeded, which must be failed. Only an fsync before each delivery could tell the two apart.
 `ReplayCrashAfterPowerLossTest.repeatsAStepWhoseResultNoGatewayHasSynced` is expected to fail.
+
+**Closed later.** A crashing step is [now failed](selecting-a-state.md) only if its workers have run since before its tick began, so no gateway needs to remember a delivery. The test is no longer expected to fail.

@@ -12,3 +12,5 @@ A model that tested the core found it. One worker answered the managers, but was
 By reading, a dispute also still waits for a worker that reaches the gateways but lacks a snapshot from its peers.
 
 **Tests.** The two methods of `MissingVoteTest` that end in `CutOffFromTheGateways`.
+
+**Closed later.** Repair now counts such a worker as lost, if a peer of its replicas has inputs. A pinned component keeps trying to move back, which costs a log entry per repair delay, and its other hosts stay meanwhile. The test is no longer expected to fail.

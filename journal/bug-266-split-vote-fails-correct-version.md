@@ -19,3 +19,5 @@ A model that tested it stalled a region for good with a JAR that keeps a value i
 Waiting would then stop the region for every such version. So the component is failed after its delivered ticks, and the next cut names either state.
 
 **Tests.** `MissingVoteTest`. Its `correctJarIsNotFailedForAnUndeliveredDifference` is expected to fail.
+
+**Closed later.** The dispute [now always waits](selecting-a-state.md) for the third vote or a change. The test is no longer expected to fail.

@@ -15,3 +15,5 @@ or a restart of the gateways, the managers let it count alone, and every later c
 **Open.** A model that tested the fix found that a component without inputs computes no output, so its suspicion lasts. That stall is less harmful than the wrong commands, so the fix stays.
 
 **Test.** `OutvotedReplicaTest`. Its `countsAloneLongAfterTheRepairOfAnIdleComponent` is expected to fail.
+
+**Closed later.** After 30 s without an output, the replica creates its component again. With its peers' state and a new instance it is what a restart would leave, so the next cut ends the suspicion. The test is no longer expected to fail.

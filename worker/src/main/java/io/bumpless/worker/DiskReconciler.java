@@ -34,6 +34,7 @@ final class DiskReconciler {
 
   private @Nullable WorkerAssignment assignment;
   private Map<Integer, Long> cutTicksByStream = Map.of();
+private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
     this.archiveRepair = archiveRepair;
@@ -68,7 +69,8 @@ final class DiskReconciler {
                     previousCutTick, plan.cutTick(), store.getTicks(plan.streamId()))) {
           archiveRepair.schedulePass(plan.getHolders());
         }
-        newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
+        revokeUnselectedCandidate(plan);
+newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
         if (plan.restartGeneration() > store.getGeneration()) {
           revokeSnapshotsAfterCut(plan);
         }
@@ -171,4 +173,16 @@ final class DiskReconciler {
         .revokeVotes(
             streamId, epoch -> services.epochs().getActivationTick(epoch) > plan.cutTick());
   }
+
+/** A candidate may follow from a fault, so it must not be archived for {@code replay}. */
+private void revokeUnselectedCandidate(WorkerAssignment.ComponentPlan plan) {
+if (plan.halt() != null && plan.halt().candidateTick() != 0) {
+candidateTicksByStream.put(plan.streamId(), plan.halt().candidateTick());
+} else if (plan.halt() == null && !candidateTicksByStream.isEmpty()) {
+Long tick = candidateTicksByStream.remove(plan.streamId());
+if (tick != null && tick > plan.cutTick()) {
+store.revokeRange(plan.streamId(), tick, tick + 1);
+}
+}
+}
 }

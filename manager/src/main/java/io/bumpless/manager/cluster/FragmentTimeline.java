@@ -52,7 +52,8 @@ final class FragmentTimeline {
     NavigableMap<Long, List<Member>> editsByEpoch = new TreeMap<>();
     for (DeployedComponent component : region.components()) {
       for (WorkerAssignment.Revision revision : component.revisions()) {
-        boolean isAfterCut = overlap.getActivationTick(revision.epoch()) > component.cutTick();
+        // A selected state is ahead of its region's cut, so the earlier revisions are not retired.
+boolean isAfterCut = component.hasSelectedCut() || overlap.getActivationTick(revision.epoch()) > component.cutTick();
         editsByEpoch
             .computeIfAbsent(isAfterCut ? revision.epoch() : 0, _ -> new ArrayList<>())
             .add(new Member(component, revision));

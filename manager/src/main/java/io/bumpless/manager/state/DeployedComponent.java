@@ -27,7 +27,12 @@ public record DeployedComponent(
     return revisions.getLast().definition() == null;
   }
 
-  public DeployedComponent withHosting(Hosting newHosting) {
+  /** Returns true if its state at the cut is one that a resolution has selected. */
+public boolean hasSelectedCut() {
+return cutTick != 0 && cutTick == trust.disputes().firstCutTick();
+}
+
+public DeployedComponent withHosting(Hosting newHosting) {
     return new DeployedComponent(
         streamId, spec, profile, newHosting, creationEpoch, revisions, cutTick, trust);
   }

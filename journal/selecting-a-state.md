@@ -1,0 +1,59 @@
+# Resolving a dispute by selecting a state
+
+## The problem
+
+Disputes, votes and output recording had caused 43 of 281 bugs. More than half of their fixes were reworked, and 11 were open. Two decisions were behind most of them.
+
+1. A resolution first discarded the running states, and recomputed from the cut. For nondeterministic code, those states were the only ones that followed from the
+   delivered commands. So workers recorded every output of a JAR, spilled and journaled it, and the managers collected, merged and logged it. That cost
+   [a third more CPU time](cost-of-the-fixes.md), and did not survive a power loss.
+2. A checksum covered one tick, so a quorum at tick t proved nothing about t-1. A resolution could fail a tick below a delivered one, which needed epoch barriers and three kinds of end tick.
+
+## The design
+
+Each replica chains a history hash through its outputs, and a resolution selects existing states. [The manual](../docs/workers.md#disputes) has the procedure.
+
+The hash advances when the output or an input is present, or an input's hash has advanced. Otherwise it stays, because replicas divide idle ticks into ranges differently.
+A frame also carries 32 bits of the previous hash. That tells a consumer whether its input has advanced, and a gateway whether the frame continues what it has delivered.
+
+The hash is in the image header, so it passes through cuts, copies, migrations and exports without further code. An exported state therefore depends on its history, not only on its records.
+
+## What changed from the first plan
+
+`specs/trust.pml` has a producer and a consumer with hedged frames, two ticks, one death or a restart of all, and a gateway that may never learn of the dispute. It has 6.3 million states and
+takes 26 s. Each row with a macro is a planted bug that it finds. The others were found by reading the code.
+
+| first plan | why it fails | now |
+| --- | --- | --- |
+| Select the producer in the selected consumer's pipeline (`BUG_SELECT_BY_PIPELINE`) | A hedged consumer may have read the other two | Workers keep the input hashes of each step |
+| Select it by the hash that the consumer read at F (`BUG_MARK_INPUT_AT_HALT_TICK`) | After the last delivered tick, the consumer can return to its own producer, which had left the delivered history earlier | By the hash read at the delivered tick |
+| Every replica steps to F | Where pipelines share a worker, or a producer is dead, a consumer waits for a quorum that never comes | While halting, the first copy counts |
+| Fence at the gateways (`BUG_NO_FENCE_AT_PUBLISHERS`) | Two consumers can then agree on one producer's value, and a gateway that is cut off from the managers delivers it | Publishers serve only subscribers of their own generation. No step waits for a gateway that is down, unless a replica is missing too |
+| F is a little after the sealed tick (`BUG_HALT_WITHOUT_POSITIONS`) | A late assignment finds replicas past it, and a change can activate before it | They stop first, and F follows from their positions |
+| The selected replica's commands up to F become late results | The recomputation discards them, as does a power loss. If its worker dies after one gateway has taken them, another selection gives the next gateway others. Keeping them is the recording again | They are absent |
+| Report a replay that differs from the delivered hashes (`BUG_ACCEPT_FORK`) | Replicas that count steps in a field agree with each other after a restart, so nothing starts a dispute, and a lagging gateway delivers other values than its peers | The gateway checks the previous hash |
+| Fence the consumers of the differing component | A gateway only knows which frame has no quorum, not where the difference began | One more log entry, for which workers report one hash per component |
+
+Absent commands also mean that no value without a quorum leaves the workers. The alternative, failed commands, was [bug 184](bug-184-delayed-input-skips-disputed-tick.md): a failed step must leave the state unchanged.
+
+The candidates are ranked before the recomputation, and the ranking is logged. The hashes behind it are only in memory. If all workers lose power between their snapshots and that entry,
+the lowest replica index is selected, which can be one that had been outvoted.
+
+## Options that were rejected
+
+| option | reason |
+| --- | --- |
+| Lower the quorum onto the selected replica, and let the others copy it | It needs no new mechanism, but commands then depend on one worker's memory, and a transient fault needs a recomputation that leaves the states running, which doubles their memory |
+| Keep the recomputed state at the last delivered tick if it has the delivered hash, and fail from there | Consumers would never contain a value without a quorum. But it alters computed ticks, needs exact reports of every gateway, and still needs the selection where it does not apply |
+| Take each candidate wherever its replica has stopped | It saves one entry, but every component gets its own cut tick, and consumers need substitutes for the missing inputs |
+| A cut of the whole region at F | It keeps one cut tick per region, but writes every state of a connected grid, and waits for the results of unrelated commands |
+
+## Checking a history with a selection
+
+The sequential interpreter cannot compute what a nondeterministic step left in the states downstream. So the simulator runs it twice, reads each selected snapshot from the workers' disks, and requires
+equality in every word on which the two runs agree. It then continues from the selected states, so every later command is checked again. A command may be absent only inside a logged gap.
+
+## Data of earlier releases
+
+Their resolutions logged outputs that this release cannot use. `FormatThreeTrust` decodes those records and marks what is unfinished, and a manager refuses to start if its log ends with such a mark.
+Converting an open dispute was rejected: the candidates that it needs were discarded when it began.
