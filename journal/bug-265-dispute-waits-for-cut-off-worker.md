@@ -13,4 +13,4 @@ By reading, a dispute also still waits for a worker that reaches the gateways bu
 
 **Tests.** The two methods of `MissingVoteTest` that end in `CutOffFromTheGateways`.
 
-**Closed later.** Repair now counts such a worker as lost, if a peer of its replicas has inputs. A pinned component keeps trying to move back, which costs a log entry per repair delay, and its other hosts stay meanwhile. The test is no longer expected to fail.
+**Closed later.** Repair now counts such a worker as lost, if a peer of its replicas has inputs. At first a pinned component moved back at once, because a worker without replicas reports no silence, and no cut completed between the moves. The leader now remembers the worker for ten minutes, or until it restarts. The test is no longer expected to fail.

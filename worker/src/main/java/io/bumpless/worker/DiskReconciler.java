@@ -34,7 +34,7 @@ final class DiskReconciler {
 
   private @Nullable WorkerAssignment assignment;
   private Map<Integer, Long> cutTicksByStream = Map.of();
-private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
+  private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
     this.archiveRepair = archiveRepair;
@@ -70,7 +70,7 @@ private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
           archiveRepair.schedulePass(plan.getHolders());
         }
         revokeUnselectedCandidate(plan);
-newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
+        newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
         if (plan.restartGeneration() > store.getGeneration()) {
           revokeSnapshotsAfterCut(plan);
         }
@@ -174,15 +174,15 @@ newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
             streamId, epoch -> services.epochs().getActivationTick(epoch) > plan.cutTick());
   }
 
-/** A candidate may follow from a fault, so it must not be archived for {@code replay}. */
-private void revokeUnselectedCandidate(WorkerAssignment.ComponentPlan plan) {
-if (plan.halt() != null && plan.halt().candidateTick() != 0) {
-candidateTicksByStream.put(plan.streamId(), plan.halt().candidateTick());
-} else if (plan.halt() == null && !candidateTicksByStream.isEmpty()) {
-Long tick = candidateTicksByStream.remove(plan.streamId());
-if (tick != null && tick > plan.cutTick()) {
-store.revokeRange(plan.streamId(), tick, tick + 1);
-}
-}
-}
+  /** A candidate may follow from a fault, so it must not be archived for {@code replay}. */
+  private void revokeUnselectedCandidate(WorkerAssignment.ComponentPlan plan) {
+    if (plan.halt() != null && plan.halt().candidateTick() != 0) {
+      candidateTicksByStream.put(plan.streamId(), plan.halt().candidateTick());
+    } else if (plan.halt() == null && !candidateTicksByStream.isEmpty()) {
+      Long tick = candidateTicksByStream.remove(plan.streamId());
+      if (tick != null && tick > plan.cutTick()) {
+        store.revokeRange(plan.streamId(), tick, tick + 1);
+      }
+    }
+  }
 }

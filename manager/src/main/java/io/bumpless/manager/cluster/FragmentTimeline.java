@@ -53,7 +53,9 @@ final class FragmentTimeline {
     for (DeployedComponent component : region.components()) {
       for (WorkerAssignment.Revision revision : component.revisions()) {
         // A selected state is ahead of its region's cut, so the earlier revisions are not retired.
-boolean isAfterCut = component.hasSelectedCut() || overlap.getActivationTick(revision.epoch()) > component.cutTick();
+        boolean isAfterCut =
+            component.hasSelectedCut()
+                || overlap.getActivationTick(revision.epoch()) > component.cutTick();
         editsByEpoch
             .computeIfAbsent(isAfterCut ? revision.epoch() : 0, _ -> new ArrayList<>())
             .add(new Member(component, revision));

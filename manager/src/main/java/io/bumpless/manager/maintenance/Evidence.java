@@ -140,28 +140,20 @@ public final class Evidence {
                                         new SilentGateways.Link(worker, gateway))));
   }
 
-  /**
-   * Returns the observation in which the workers that get no inputs, although a peer does, count as
-   * lost.
-   */
-  Observation observeForRepair() {
+  /** Returns the workers that get no inputs, although a peer of one of their replicas does. */
+  Set<String> findIsolatedWorkers() {
+    Set<String> workers = new HashSet<>();
     if (silentLinks.isEmpty()) {
-      return observation;
+      return workers;
     }
-    Set<String> lostNodes = new HashSet<>(observation.lostNodes());
     for (DeployedComponent component : getDeployment().components().values()) {
       List<String> hosts = component.hosting().hosts();
       if (hosts.stream()
           .anyMatch(host -> observation.isUp(host) && !hasLostInputs(host, component))) {
-        hosts.stream().filter(host -> hasLostInputs(host, component)).forEach(lostNodes::add);
+        hosts.stream().filter(host -> hasLostInputs(host, component)).forEach(workers::add);
       }
     }
-    return new Observation(
-        observation.workers(),
-        observation.gateways(),
-        observation.currentNodes(),
-        lostNodes,
-        observation.checks());
+    return workers;
   }
 
   public Map<String, ReplicaReport.Crash> getCrashes(DeployedComponent component) {

@@ -44,6 +44,7 @@ public final class Maintainer {
   private final LeaderContext context;
   private final HostConfirmations confirmations = new HostConfirmations();
   private final SilentGateways silentGateways = new SilentGateways();
+  private final IsolatedWorkers isolatedWorkers = new IsolatedWorkers();
   private boolean isRunning;
   private boolean hasDispute;
 
@@ -116,7 +117,10 @@ public final class Maintainer {
     DesiredState desired = evidence.layout.getDesired();
     Map<Integer, Hosting> hostings =
         new TreeMap<>(
-            new RepairPlanner(context.topology(), evidence.observeForRepair(), desired)
+            new RepairPlanner(
+                    context.topology(),
+                    isolatedWorkers.addToLostNodes(evidence, lastRoundNs),
+                    desired)
                 .planHostings(evidence.layout, context.repairs()));
     confirmations.startRound();
     Resolution resolution = new Resolution();

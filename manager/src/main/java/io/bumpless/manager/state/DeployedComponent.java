@@ -28,11 +28,11 @@ public record DeployedComponent(
   }
 
   /** Returns true if its state at the cut is one that a resolution has selected. */
-public boolean hasSelectedCut() {
-return cutTick != 0 && cutTick == trust.disputes().firstCutTick();
-}
+  public boolean hasSelectedCut() {
+    return cutTick != 0 && cutTick == trust.disputes().firstCutTick();
+  }
 
-public DeployedComponent withHosting(Hosting newHosting) {
+  public DeployedComponent withHosting(Hosting newHosting) {
     return new DeployedComponent(
         streamId, spec, profile, newHosting, creationEpoch, revisions, cutTick, trust);
   }
