@@ -111,8 +111,7 @@ final class CommandFeed {
    * none has them.
    */
   @Nullable Source readFrame(long tick, Frame frame) {
-    Source found = findSource(source, tick, frame);
-    return found == source && tick < resumeTick ? null : found;
+    return findSource(tick < resumeTick && source != null ? source.previous() : source, tick, frame);
   }
 
   /**
