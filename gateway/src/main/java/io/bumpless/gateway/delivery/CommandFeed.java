@@ -111,7 +111,8 @@ final class CommandFeed {
    * none has them.
    */
   @Nullable Source readFrame(long tick, Frame frame) {
-    return findSource(tick < resumeTick && source != null ? source.previous() : source, tick, frame);
+    return findSource(
+        tick < resumeTick && source != null ? source.previous() : source, tick, frame);
   }
 
   /**

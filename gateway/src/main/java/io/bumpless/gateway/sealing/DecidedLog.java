@@ -65,7 +65,6 @@ final class DecidedLog {
     this.groupId = stored.groupId;
     this.context = context;
     this.onLoaded = onLoaded;
-    lastInputTicks = stored.lastInputTicks;
     configurations = new GroupConfigurations(plan);
     SealLogEntry.Base base =
         Objects.requireNonNullElse(

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GatewayAssignment.StreamReader;
 import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
@@ -91,19 +90,7 @@ final class DelayedInputs {
     long nextTick;
     long sender;
 
-    /** The tick after the last offered output that was present, or 0. */
-    long presentEndTick;
-
-    private long generation;
-
-    /** The barriers up to this epoch of the producer are passed. */
-    private long releasedEpoch;
-
-    /** The newest epoch that has reached a barrier, and its first tick that did. */
-    private long withheldEpoch;
-
-    private long withheldTick;
-
+    int historyHash;
     private boolean isClosed;
 
     LinkReader(DelayedLink link) {
@@ -114,10 +101,6 @@ final class DelayedInputs {
 
     void updateRoute() {
       StreamRoute route = hub.getRoute(link.producerStreamId());
-      if (withheldEpoch > releasedEpoch && route.generation() != generation) {
-        discardWithheldFrames();
-      }
-      generation = route.generation();
       sender = route.hasUnvotedReplicas() ? GroupConfiguration.NO_SENDER : QUORUM_SENDER;
       subscription.setRoute(route, StreamRoute.NO_PIPELINE);
     }

@@ -5,7 +5,6 @@ import io.bumpless.model.Value;
 import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.GroupMessage;
@@ -13,7 +12,6 @@ import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -21,8 +21,6 @@ final class StoredGroup {
   /** Decided records without their inputs. Those before a gap lie in deleted segments. */
   final StoredRecords decided = new StoredRecords();
 
-  final LastInputTicks lastInputTicks = new LastInputTicks();
-
   SealLogEntry.@Nullable Base base;
 
   StoredGroup(int groupId) {
@@ -51,7 +49,6 @@ final class StoredGroup {
         if (sealed != null) {
           undecided.remove(chosen.tick());
 
-          lastInputTicks.addRecord(sealed);
           decided.addRecord(sealed, chosen.position(), RecordIndex.estimateBytes(sealed));
         }
       }

@@ -51,14 +51,6 @@ final class VoterRecovery {
     return durableVersion >= members.getCurrent().version();
   }
 
-  /**
-   * Returns the end of the ticks that may have been decided before this process started, as far as
-   * they are known.
-   */
-  long getRecoveredEndTick() {
-    return consensus.getRecoveredVersion() >= 0 ? recoveredEndTick : findEndTick(List.of());
-  }
-
   void requestStates() {
     if (consensus.getRecoveredVersion() < getNewestVersion()
         && !(hasEnoughAnswers(members.getCurrent())
