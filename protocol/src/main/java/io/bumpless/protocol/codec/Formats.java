@@ -72,6 +72,7 @@ public final class Formats {
   /** Reads a replaced record as its successor. Nothing writes one. */
   private static final class PredecessorFormat extends Format {
     private final Format predecessor;
+
     PredecessorFormat(Format predecessor) {
       this.predecessor = predecessor;
     }

@@ -102,7 +102,9 @@ public final class RecoverySet {
         continue;
       }
       fragment.refetchInvalidInputs();
-      if (mustRecompute(first)) {
+      if (first.getPlan().halt() != null && first.getNextTick() <= first.getPlan().cutTick()) {
+        betweenTicks.accept(addRecovery(fragment.getReplicas(), 1, () -> {})::loadCut);
+      } else if (mustRecompute(first)) {
         fragment.findExpiredInputs().forEach(Subscription::requestReplay);
       } else if (expiredInputs.addAll(fragment.findExpiredInputs())) {
         stalled.addAll(fragment.getReplicas());
