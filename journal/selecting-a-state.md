@@ -57,3 +57,9 @@ equality in every word on which the two runs agree. It then continues from the s
 
 Their resolutions logged outputs that this release cannot use. `FormatThreeTrust` decodes those records and marks what is unfinished, and a manager refuses to start if its log ends with such a mark.
 Converting an open dispute was rejected: the candidates that it needs were discarded when it began.
+
+## Mistakes that the simulator found
+
+- The fragments of a region were planned from each component's cut. A selected cut is ahead of the region's, so a version that had started in between was planned as its predecessor, and never stepped. 19 of 100 seeds with a defective version stalled.
+- A replica that returned during a dispute kept a state from before the cut, whose inputs had expired. The candidates then waited for their timeout of 10 s.
+- F followed from the highest position of any replica. In seed 2354 a flipped bit put one of them 2,000 ticks ahead, and the dispute lasted 34 s. Positions far beyond the sealed tick no longer count.

@@ -32,6 +32,9 @@ public final class DisputeResolver {
   /** After this time, a quorum of candidates suffices although a further replica is up. */
   private static final long CANDIDATE_TIMEOUT_US = 10_000_000;
 
+  /** A position that is further ahead of the gateways' reports is the result of a corrupt frame. */
+  private static final long MAX_REPORT_SKEW_US = 2_000_000;
+
   private final Evidence evidence;
   private final Observation observation;
   private final Region region;
@@ -166,11 +169,15 @@ public final class DisputeResolver {
                             .hasQuorum(evidence.getHistories(component.streamId())::containsKey))) {
       return;
     }
+    long sealedTick = findSealedTick();
+    long maxTick =
+        sealedTick + evidence.layout.getDesired().getTiming().countTicks(MAX_REPORT_SKEW_US);
     long computedTick =
         scope.stream()
             .flatMap(component -> evidence.getHistories(component.streamId()).values().stream())
             .mapToLong(ReplicaHistory::lastTick)
-            .reduce(findSealedTick(), Math::max);
+            .filter(tick -> tick <= maxTick)
+            .reduce(sealedTick, Math::max);
     long deliveredTick =
         region.groups().stream()
             .mapToLong(evidence::getMajorityResultTick)
