@@ -13,6 +13,9 @@ import java.util.List;
  */
 public record TraceSummary(
     List<PhaseLatency> phases, Total wakeupDelay, List<Task> tasks, List<LateTick> lateTicks) {
+  public static final TraceSummary EMPTY =
+      new TraceSummary(List.of(), Total.ZERO, List.of(), List.of());
+
   /** The sum of {@code count} durations. */
   public record Total(long sumUs, long count) {
     public static final Total ZERO = new Total(0, 0);

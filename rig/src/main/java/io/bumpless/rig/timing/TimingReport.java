@@ -41,7 +41,7 @@ public final class TimingReport {
         entry -> {
           TraceBlockBuilder.readBlock(entry.block(), stages);
           usage.addEntry(entry);
-          eventCounts.accept(entry.block().kinds().length);
+          eventCounts.accept(entry.block().eventCount());
         });
     if (eventCounts.getCount() == 0) {
       return "";

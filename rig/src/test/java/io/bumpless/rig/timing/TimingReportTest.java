@@ -112,7 +112,7 @@ class TimingReportTest {
 
   private void recordEvent(String node, int timeMs, EventKind kind, int id, String peer) {
     buildersByNode
-        .computeIfAbsent(node, _ -> new TraceBlockBuilder(0))
+        .computeIfAbsent(node, _ -> new TraceBlockBuilder())
         .visitEvent(kind, id, tick, peer, TIMING.getStartUs(tick) + 1000L * timeMs);
   }
 
@@ -122,7 +122,7 @@ class TimingReportTest {
     for (String node : List.copyOf(buildersByNode.keySet())) {
       var entry =
           new TraceFile.Entry(
-              period, node, usage, buildersByNode.remove(node).buildBlock(TIMING, 0));
+              period, node, usage, buildersByNode.remove(node).takeBlock(TIMING, 0));
       Files.write(
           Files.createDirectories(collected.resolve("host-of-" + node))
               .resolve("trace-0000000000-0"),

@@ -32,7 +32,7 @@ final class CauseFinder {
   /** Returns the node that has the cause of {@code event}. */
   static String getCauseNode(TraceEvent event) {
     return switch (event.kind()) {
-      case FRAME_ACCEPTED, VOTE_COUNTED, VOTE_STARTED -> event.peer();
+      case FRAME_ACCEPTED, VOTE_COUNTED -> event.peer();
       default -> event.node();
     };
   }
@@ -72,7 +72,14 @@ final class CauseFinder {
                   event,
                   other ->
                       isOfTask(other, VOTE_COUNTED, event) && other.peer().equals(event.peer()));
-      case VOTE_STARTED -> findProposal(event);
+      // A member votes for its own record, or again after the votes of its peers.
+      case VOTE_STARTED ->
+          findEarlier(
+              event,
+              other ->
+                  isOfTask(other, PROPOSED, event)
+                      || isOfTask(other, PROPOSED_INCOMPLETE, event)
+                      || isOfTask(other, VOTE_COUNTED, event));
       case PROPOSED ->
           preferSameTick(event, findEarlier(event, other -> isInput(other, event)), SEALED);
       case DELAYED_INPUT_RECEIVED ->
@@ -108,19 +115,6 @@ final class CauseFinder {
       }
     }
     return null;
-  }
-
-  /** A proposer that adopts another member's record has built none. */
-  private @Nullable TraceEvent findProposal(TraceEvent vote) {
-    TraceEvent proposal =
-        findAtPeer(
-            vote,
-            other -> isOfTask(other, PROPOSED, vote) || isOfTask(other, PROPOSED_INCOMPLETE, vote));
-    return proposal != null
-        ? proposal
-        : findAtPeer(
-            vote,
-            other -> isOfTask(other, VOTE_STARTED, vote) && !other.peer().equals(vote.peer()));
   }
 
   /** If the second and the third vote were read in one turn, the second had decided the tick. */

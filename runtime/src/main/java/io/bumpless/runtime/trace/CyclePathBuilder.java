@@ -9,9 +9,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -21,9 +23,6 @@ import java.util.function.Function;
 public final class CyclePathBuilder {
   /** A path follows delayed inputs and backlogs through this many earlier ticks. */
   public static final int MAX_EARLIER_TICKS = 2;
-
-  /** Bounds a path whose events contradict each other. */
-  private static final int MAX_EVENT_COUNT = 4096;
 
   /** A shorter wait within a node is merged into the next segment. */
   private static final long MIN_SEGMENT_US = 200;
@@ -76,7 +75,8 @@ public final class CyclePathBuilder {
     CauseFinder causes = new CauseFinder(traces);
     TraceEvent event = command;
     long clockErrorUs = traces.apply(event.node()).clockErrorUs();
-    for (int count = 0; count < MAX_EVENT_COUNT; count++) {
+    // Within the clock error, two votes can each seem to follow the other.
+    for (Set<TraceEvent> visited = new HashSet<>(); visited.add(event); ) {
       TraceEvent cause = causes.findCause(event);
       if (cause == null || cause.tick() < tick - MAX_EARLIER_TICKS) {
         break;

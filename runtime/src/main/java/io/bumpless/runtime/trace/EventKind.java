@@ -22,10 +22,7 @@ public enum EventKind {
   /** Like {@link #PROPOSED}, after the input wait has ended with an input missing. */
   PROPOSED_INCOMPLETE,
 
-  /**
-   * A member of the group {@code id} starts to log its vote for the record that {@code peer} built,
-   * which may be this member.
-   */
+  /** A member of the group {@code id} starts to log a vote. The {@code peer} is that member. */
   VOTE_STARTED,
 
   /**

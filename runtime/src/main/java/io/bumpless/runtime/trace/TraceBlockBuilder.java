@@ -1,59 +1,72 @@
 package io.bumpless.runtime.trace;
 
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.codec.ByteSink;
+import io.bumpless.protocol.codec.ByteSource;
 import io.bumpless.protocol.trace.TraceBlock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Object2IntHashMap;
 
-/** Converts events to a {@link TraceBlock}, and back. */
+/**
+ * Converts events to a {@link TraceBlock}, and back.
+ *
+ * <p>An event is three or four varints: a header with its kind, whether its tick differs from the
+ * previous event's, and its peer's index; that difference, if any; the difference of its id from
+ * the last one in the same {@link #getIdSlot slot}; and the microseconds since the previous event.
+ */
 public final class TraceBlockBuilder implements EventVisitor {
   private static final EventKind[] KINDS = EventKind.values();
+  private static final int KIND_MASK = 0x1F;
+  private static final int NEW_TICK_FLAG = 0x20;
+  private static final int PEER_SHIFT = 6;
+  private static final int ID_SLOT_COUNT = 256;
 
+  private final ByteSink sink = new ByteSink();
   private final List<String> peers = new ArrayList<>();
   private final Object2IntHashMap<String> indexesByPeer = new Object2IntHashMap<>(-1);
-  private byte[] kinds = {};
-  private int[] ids = {};
-  private int[] peerIndexes = {};
-  private long[] tickDeltas = {};
-  private long[] timeDeltasUs = {};
+  private final int[] lastIds = new int[ID_SLOT_COUNT];
   private int eventCount;
   private long lastTick;
   private long lastUnixUs;
 
-  public TraceBlockBuilder(int expectedEventCount) {
-    resizeColumns(expectedEventCount);
-  }
-
   public static void readBlock(TraceBlock block, EventVisitor visitor) {
+    ByteBuffer source = ByteBuffer.wrap(block.events());
+    int[] ids = new int[ID_SLOT_COUNT];
     long tick = 0;
     long unixUs = 0;
-    for (int index = 0; index < block.kinds().length; index++) {
-      tick += block.tickDeltas()[index];
-      unixUs += block.timeDeltasUs()[index];
-      String peer = block.peers().get(block.peerIndexes()[index]);
-      visitor.visitEvent(KINDS[block.kinds()[index]], block.ids()[index], tick, peer, unixUs);
+    while (source.hasRemaining()) {
+      int header = ByteSource.readInt(source);
+      EventKind kind = KINDS[header & KIND_MASK];
+      int peerNumber = header >>> PEER_SHIFT;
+      int slot = getIdSlot(kind, peerNumber);
+      tick += (header & NEW_TICK_FLAG) == 0 ? 0 : ByteSource.readLong(source);
+      ids[slot] += ByteSource.readInt(source);
+      unixUs += ByteSource.readLong(source);
+      visitor.visitEvent(
+          kind,
+          ids[slot],
+          tick,
+          peerNumber == 0 ? Tracer.NO_PEER : block.peers().get(peerNumber - 1),
+          unixUs);
     }
   }
 
   @Override
   public void visitEvent(EventKind kind, int id, long tick, String peer, long unixUs) {
-    if (eventCount == kinds.length) {
-      resizeColumns(2 * eventCount + 16);
+    int peerNumber = peer.isEmpty() ? 0 : findPeerIndex(peer) + 1;
+    int slot = getIdSlot(kind, peerNumber);
+    sink.writeLong(
+        kind.ordinal() | (tick == lastTick ? 0 : NEW_TICK_FLAG) | (peerNumber << PEER_SHIFT));
+    if (tick != lastTick) {
+      sink.writeLong(tick - lastTick);
     }
-    int peerIndex = indexesByPeer.getValue(peer);
-    if (peerIndex < 0) {
-      peerIndex = peers.size();
-      peers.add(peer);
-      indexesByPeer.put(peer, peerIndex);
-    }
-    kinds[eventCount] = (byte) kind.ordinal();
-    ids[eventCount] = id;
-    peerIndexes[eventCount] = peerIndex;
-    tickDeltas[eventCount] = tick - lastTick;
-    timeDeltasUs[eventCount] = unixUs - lastUnixUs;
+    sink.writeInt(id - lastIds[slot]);
+    sink.writeLong(unixUs - lastUnixUs);
     eventCount++;
+    lastIds[slot] = id;
     lastTick = tick;
     lastUnixUs = unixUs;
   }
@@ -62,20 +75,41 @@ public final class TraceBlockBuilder implements EventVisitor {
     return eventCount;
   }
 
-  /** Ends the use of this builder. */
-  public TraceBlock buildBlock(Timing timing, long clockErrorUs) {
-    if (eventCount != kinds.length) {
-      resizeColumns(eventCount);
-    }
-    return new TraceBlock(
-        timing, clockErrorUs, peers, kinds, ids, peerIndexes, tickDeltas, timeDeltasUs);
+  /** Returns the events so far, and starts the next block in the same buffer. */
+  public TraceBlock takeBlock(Timing timing, long clockErrorUs) {
+    byte[] events = new byte[sink.toByteBuffer().remaining()];
+    sink.copyTo(ByteBuffer.wrap(events));
+    var block = new TraceBlock(timing, clockErrorUs, List.copyOf(peers), eventCount, events);
+    clear();
+    return block;
   }
 
-  private void resizeColumns(int length) {
-    kinds = Arrays.copyOf(kinds, length);
-    ids = Arrays.copyOf(ids, length);
-    peerIndexes = Arrays.copyOf(peerIndexes, length);
-    tickDeltas = Arrays.copyOf(tickDeltas, length);
-    timeDeltasUs = Arrays.copyOf(timeDeltasUs, length);
+  void clear() {
+    sink.clear();
+    peers.clear();
+    indexesByPeer.clear();
+    Arrays.fill(lastIds, 0);
+    eventCount = 0;
+    lastTick = 0;
+    lastUnixUs = 0;
+  }
+
+  private int findPeerIndex(String peer) {
+    int index = indexesByPeer.getValue(peer);
+    if (index < 0) {
+      index = peers.size();
+      peers.add(peer);
+      indexesByPeer.put(peer, index);
+    }
+    return index;
+  }
+
+  /**
+   * Each subscriber numbers its subscriptions from a random start, so its ids have their own slot.
+   */
+  private static int getIdSlot(EventKind kind, int peerNumber) {
+    return kind == EventKind.FRAME_SENT
+        ? (2 + peerNumber) % ID_SLOT_COUNT
+        : kind == EventKind.FRAME_ACCEPTED ? 1 : 0;
   }
 }

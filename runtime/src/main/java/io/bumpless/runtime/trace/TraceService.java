@@ -39,7 +39,12 @@ final class TraceService {
   private final Tracer tracer;
   private final Clock clock;
   private final @Nullable TraceArchive archive;
+
+  /** Only the lane uses these two. */
   private final TraceSummarizer summarizer;
+
+  private final TraceBlockBuilder builder = new TraceBlockBuilder();
+
   private final Deque<TraceSummary> summaries = new ArrayDeque<>();
   private TraceRequest.Poll lastPoll = new TraceRequest.Poll(0, Timing.NONE, ClockEstimate.NONE);
   private long drainedEndIndex;
@@ -91,13 +96,24 @@ final class TraceService {
   }
 
   private TraceSummary drainRange(Range range, TraceFile.Period period) {
-    TraceBlockBuilder builder = new TraceBlockBuilder((int) (range.toIndex - range.fromIndex));
-    TraceBlock block =
-        buildBlock(readRange(range, builder) ? builder : new TraceBlockBuilder(0), range);
-    if (archive != null) {
-      archive.appendBlock(period, block);
+    summarizer.setTiming(range.poll.timing());
+    boolean isIntact =
+        readRange(
+            range,
+            (kind, id, tick, peer, unixUs) -> {
+              summarizer.visitEvent(kind, id, tick, peer, unixUs);
+              if (archive != null) {
+                builder.visitEvent(kind, id, tick, peer, unixUs);
+              }
+            });
+    if (!isIntact) {
+      builder.clear();
     }
-    return summarizer.summarizeBlock(block);
+    if (archive != null) {
+      archive.appendBlock(period, takeBlock(range));
+    }
+    TraceSummary summary = summarizer.takeSummary();
+    return isIntact ? summary : TraceSummary.EMPTY;
   }
 
   private void addSummary(TraceSummary summary) {
@@ -133,7 +149,6 @@ final class TraceService {
 
   private TraceBlock selectEvents(
       TraceRequest.Query query, @Nullable TraceArchive source, Range range) {
-    TraceBlockBuilder builder = new TraceBlockBuilder(0);
     EventVisitor filter =
         (kind, id, tick, peer, unixUs) -> {
           if (tick >= query.firstTick()
@@ -153,13 +168,13 @@ final class TraceService {
           });
     }
     if (!readRange(range, filter)) {
-      return buildBlock(new TraceBlockBuilder(0), range);
+      builder.clear();
     }
     // An old tick is judged by the deadline and the clock error of its time.
     TraceBlock stored = firstStored.get();
     return stored == null || stored.timing().equals(Timing.NONE)
-        ? buildBlock(builder, range)
-        : builder.buildBlock(stored.timing(), stored.clockErrorUs());
+        ? takeBlock(range)
+        : builder.takeBlock(stored.timing(), stored.clockErrorUs());
   }
 
   /** Leaves a margin, so that the event loop does not overwrite the range before it is read. */
@@ -186,7 +201,7 @@ final class TraceService {
                 visitor.visitEvent(kind, id, tick, peer, range.originUs + timeNs / 1000));
   }
 
-  private static TraceBlock buildBlock(TraceBlockBuilder builder, Range range) {
-    return builder.buildBlock(range.poll.timing(), range.poll.clock().errorUs());
+  private TraceBlock takeBlock(Range range) {
+    return builder.takeBlock(range.poll.timing(), range.poll.clock().errorUs());
   }
 }
