@@ -19,6 +19,14 @@ But a bridge can only have written for a tick that has its input. So the success
 A first rule for who sends was "the owner of the newest sealed tick". With two ticks in flight, two bridges can then alternate forever, and neither ever sees a hold-off without the other.
 That was found on paper. Now both stop when they see the other's input, and start again after a random delay.
 
+The first run with real processes showed a second hole. A bridge that resumed from a pause sent inputs before it had read the answers, and took half of the stations back.
+That was safe, but a bridge that can send and never hears would keep winning ticks, and the other would never see a hold-off without it. So a bridge stops sending when its answers are overdue.
+
+The first limit for that, half a second, made a slow cluster worse. In one run with 1,200 stations, both bridges competed after the pause, and after the kill 244 of 400 trips expired, each with an alarm.
+That run's cluster logs were not kept, so its cause is not proven, but reading the code showed two defects that fit. A stall of the cluster stopped the active bridge, so its standby saw empty ticks and competed.
+And the client did not report a tick whose answer came over a second late unless it had sent an input; such a tick counted as another bridge's, and restarted the hold-off.
+Now a bridge that is sending continues for 3 s, only one that has paused needs recent answers, and late empty ticks are reported. The benchmark has a stall since.
+
 ## What counts as a change
 
 The first command after a start has no predecessor. Writing it closes a breaker that field staff have opened; not writing it loses a trip that was raised during a restart.

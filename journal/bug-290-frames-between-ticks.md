@@ -23,4 +23,14 @@ An earlier frame does not end a delay: a pickup in the last frame of one tick an
 
 No output changes for an input without earlier frames, so delivered ticks replay exactly.
 
+**Cost.** For 118 PMUs with three phasors each, the best of 12 batches on a busy machine, two runs each:
+
+| µs per step | aggregator | `state-estimator-2` | one stage |
+| --- | --- | --- | --- |
+| 0.1.0 | 11, 11 | 16, 18 | 0.4, 0.4 |
+| One frame a tick | 15, 14 | 17, 21 | 0.3, 0.7 |
+| Three frames | 50, 65 | 50, 63 | 1.3, 0.8 |
+
+On a real cluster, a mock PMU with that sag once a second tripped nothing through the adapter of 0.1.0, and tripped a breaker through this one.
+
 **Test.** `EarlierFramesTest`.

@@ -23,11 +23,13 @@ case "${1:-}" in
     options+=(-XX:ReservedCodeCacheSize=240m -XX:SweeperThreshold=50 -XX:AOTCache="$library_directory/bumpless.aot")
     options+=(-Dbumpless.realTime=true -XX:-UseDynamicNumberOfGCThreads -XX:CompileThresholdScaling=0.2 -XX:+UseCompactObjectHeaders)
     ;;
+  # A collection pause makes commands late, and lets the standby take over (journal/bridge.md).
+  bridge) options+=(-XX:+UseZGC -XX:SoftMaxHeapSize=384m -XX:+UseCompactObjectHeaders -XX:MetaspaceSize=192m) ;;
   *) options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:SharedArchiveFile="$library_directory/commands.jsa" -Xlog:cds=off) ;;
 esac
 # On a small machine, the rig's optimizing compiler would take its cores from the cluster. On busy cores, the rig's
 # real-time threads have also stalled for a second with it (journal/real-time-scheduling.md). Only large loads need it.
-[ "$(nproc)" -gt 16 ] || options+=(-XX:TieredStopAtLevel=1)
+[ "$(nproc)" -gt 16 ] || [ "${1:-}" = bridge ] || options+=(-XX:TieredStopAtLevel=1)
 # shellcheck disable=SC2086,SC2154
 exec "$JAVA_HOME/bin/java" "${options[@]}" ${BUMPLESS_JAVA_OPTIONS:-} "${library_options[@]}" \
   io.bumpless.cli.Main "$@"

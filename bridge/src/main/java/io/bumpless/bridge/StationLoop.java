@@ -23,8 +23,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The stations that one event loop owns, and their work at each tick. */
 final class StationLoop {
-  /** The time without a sealed tick after which a station is reported. */
-  private static final long SEAL_TIMEOUT_US = 3_000_000;
+  /** The time in which the stations can connect without an alarm. */
+  private static final long FIRST_ALARM_DELAY_MS = 3000;
 
   private static final long ALARM_INTERVAL_MS = 250;
 
@@ -76,7 +76,7 @@ final class StationLoop {
     var _ =
         loop.scheduleWithFixedDelay(
             guardTask(() -> updateAlarms(client, bridgeName)),
-            TimeUnit.MICROSECONDS.toMillis(SEAL_TIMEOUT_US),
+            FIRST_ALARM_DELAY_MS,
             ALARM_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
   }
@@ -106,12 +106,9 @@ final class StationLoop {
     if (tick != lastTick) {
       lastTick = tick;
       List<SensorInput> inputs = new ArrayList<>();
-      members.forEach(
-          (name, member) -> {
-            if (member.station.isActive()) {
-              inputs.add(new SensorInput(name, tick, member.station.createInput()));
-            }
-          });
+      for (Member member : members.values()) {
+        member.station.takeInput(tick, nowUs).ifPresent(inputs::add);
+      }
       client.sendInputs(inputs);
       for (Member member : members.values()) {
         member.station.checkTimeouts(nowUs);
@@ -140,7 +137,7 @@ final class StationLoop {
     List<String> lines = new ArrayList<>();
     for (Station station : stations) {
       List<String> problems = new ArrayList<>(station.listProblems(nowUs));
-      if (station.getNewestSealedTick() < timing.getTickAt(nowUs - SEAL_TIMEOUT_US)) {
+      if (!station.isAnswered(nowUs)) {
         problems.addFirst(
             "no gateway answers for it; check that the network has this substation and rate_hz");
       }
@@ -151,7 +148,7 @@ final class StationLoop {
     return new BridgeReport(
         stations.size(),
         (int) stations.stream().filter(Station::isOnline).count(),
-        (int) stations.stream().filter(Station::isActive).count(),
+        (int) stations.stream().filter(station -> station.isActive(nowUs)).count(),
         lines);
   }
 

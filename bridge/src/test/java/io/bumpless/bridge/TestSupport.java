@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 
 /** Builds stations and payloads, and finds the programs that tests compare with. */
 public final class TestSupport {
@@ -52,12 +53,9 @@ public final class TestSupport {
   }
 
   public static double[] readMeasurements(Station station) {
-    double[] values = new double[station.getSpec().measurements().size()];
-    ByteBuffer.wrap(station.createInput())
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asDoubleBuffer()
-        .get(values);
-    return values;
+    return IntStream.range(0, station.getSpec().measurements().size())
+        .mapToDouble(station::getValue)
+        .toArray();
   }
 
   /** Skips the test if {@code path} does not exist, except in CI. */

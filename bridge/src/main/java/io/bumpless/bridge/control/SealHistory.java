@@ -16,6 +16,11 @@ final class SealHistory {
   private static final long MIN_TAKEOVER_US = 100_000;
 
   private static final int MIN_TAKEOVER_TICKS = 2;
+
+  /** A gateway can hold an answer back for 250 ms while the tick's command is late. */
+  private static final long MAX_ANSWER_DELAY_US = 500_000;
+
+  private static final long ANSWER_TIMEOUT_US = 3_000_000;
   private static final long RETENTION_US = 3_600_000_000L;
 
   private final Timing timing;
@@ -28,6 +33,7 @@ final class SealHistory {
   private final NavigableMap<Long, Long> ownDeadlinesUs = new TreeMap<>();
 
   private long newestTick = -1;
+  private long lastInputTick = -1;
   private long takeoverTick = Long.MAX_VALUE;
   private long deadlineUs;
 
@@ -56,13 +62,25 @@ final class SealHistory {
     }
   }
 
-  /** Returns true if no other bridge seems to send inputs, so that this one should. */
-  boolean isVacant() {
-    return newestTick >= takeoverTick;
+  void recordInput(long tick) {
+    lastInputTick = tick;
   }
 
-  long getNewestTick() {
-    return newestTick;
+  /**
+   * Returns true if no other bridge seems to send inputs, so that this one should. It starts only
+   * on recent answers, which it lacks after a pause. It continues through a stall of the cluster,
+   * so that its standby sees no empty ticks, but not for long: if only this bridge gets no answers,
+   * it keeps the ticks from one that could execute their commands.
+   */
+  boolean isVacant(long nowUs) {
+    boolean isSending = nowUs <= timing.getStartUs(lastInputTick + 1) + MAX_ANSWER_DELAY_US;
+    return newestTick >= takeoverTick
+        && getAnswerDelayUs(nowUs) <= (isSending ? ANSWER_TIMEOUT_US : MAX_ANSWER_DELAY_US);
+  }
+
+  /** Returns true if the gateways have answered a recent tick. */
+  boolean isAnswered(long nowUs) {
+    return getAnswerDelayUs(nowUs) <= ANSWER_TIMEOUT_US;
   }
 
   long getDeadlineUs() {
@@ -77,5 +95,9 @@ final class SealHistory {
   /** Returns true if no other bridge can have executed a command of these ticks, inclusive. */
   boolean isExclusive(long firstTick, long lastTick) {
     return exclusiveTicks.findMissingTick(firstTick) > lastTick;
+  }
+
+  private long getAnswerDelayUs(long nowUs) {
+    return nowUs - timing.getStartUs(newestTick + 1) - deadlineUs;
   }
 }

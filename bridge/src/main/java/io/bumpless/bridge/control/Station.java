@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.bridge.points.StationSpec;
 import io.bumpless.client.substation.SealedInput;
+import io.bumpless.client.substation.SensorInput;
 import io.bumpless.model.Timing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -60,21 +61,32 @@ public final class Station {
   }
 
   /** Returns true if this bridge sends the station's inputs. */
-  public boolean isActive() {
-    return isOnline() && seals.isVacant();
+  public boolean isActive(long nowUs) {
+    return isOnline() && seals.isVacant(nowUs);
   }
 
-  /** Returns the newest tick that the gateways have answered, or -1. */
-  public long getNewestSealedTick() {
-    return seals.getNewestTick();
+  /** Returns true if the gateways have answered a recent tick of this station. */
+  public boolean isAnswered(long nowUs) {
+    return seals.isAnswered(nowUs);
   }
 
-  /** Returns the measurements and this bridge's identifier, as little-endian doubles. */
-  public byte[] createInput() {
+  public double getValue(int index) {
+    return values[index];
+  }
+
+  /**
+   * Returns the input that this bridge must send for {@code tick}, if it is active: the
+   * measurements and its identifier, as little-endian doubles.
+   */
+  public Optional<SensorInput> takeInput(long tick, long nowUs) {
+    if (!isActive(nowUs)) {
+      return Optional.empty();
+    }
+    seals.recordInput(tick);
     ByteBuffer input =
         ByteBuffer.allocate((values.length + 1) * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     input.asDoubleBuffer().put(values).put((double) bridgeId);
-    return input.array();
+    return Optional.of(new SensorInput(spec.name(), tick, input.array()));
   }
 
   public void handleSeal(long tick, SealedInput input, long deadlineUs) {

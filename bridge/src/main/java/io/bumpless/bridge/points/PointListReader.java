@@ -81,7 +81,7 @@ public final class PointListReader {
         new StationSpec(
             entry.get("name").getString(""),
             protocol,
-            readWord(entry.get("host")),
+            readText(entry.get("host"), "[\\w.:%-]{1,253}", "a host name or an IP address"),
             entry.get("port").getInt(1, 0xFFFF, protocol.defaultPort),
             entry.get("address").getInt(protocol.getMinAddress(), protocol.maxStationAddress),
             entry.get("timeout_ms").getInt(10, MAX_TIMEOUT_MS, 1000),
@@ -103,7 +103,11 @@ public final class PointListReader {
     }
     Set<String> names = new HashSet<>();
     for (Entry entry : entries) {
-      String name = readWord(entry.get("name"));
+      String name =
+          readText(
+              entry.get("name"),
+              "\\P{Cc}{1," + NetworkLimits.MAX_NAME_LENGTH + "}",
+              "1 to " + NetworkLimits.MAX_NAME_LENGTH + " printable characters");
       if (!name.isEmpty() && !names.add(name)) {
         entry.get("name").addError("an earlier entry has this name");
       }
@@ -111,12 +115,10 @@ public final class PointListReader {
     return entries;
   }
 
-  private static String readWord(Entry entry) {
+  private static String readText(Entry entry, String pattern, String expected) {
     String text = entry.getString();
-    if (entry.isWellFormed()
-        && !text.matches("[^\\p{Z}\\p{C}]{1," + NetworkLimits.MAX_NAME_LENGTH + "}")) {
-      entry.addError(
-          "expected 1 to " + NetworkLimits.MAX_NAME_LENGTH + " characters without spaces");
+    if (entry.isWellFormed() && !text.matches(pattern)) {
+      entry.addError("expected " + expected);
     }
     return text;
   }

@@ -24,7 +24,7 @@ class RedundancyTest {
   private static final int START_MS = 1_000_000;
   private static final int TRIP_MS = START_MS + 2000;
 
-  /** What goes wrong with a bridge, for a random time around the trip. */
+  /** What goes wrong with a bridge, from a random time around the trip. */
   enum Fault {
     NONE,
     KILL,
@@ -32,7 +32,11 @@ class RedundancyTest {
     CUT_FROM_GATEWAYS,
     /** Its inputs are sealed, but it learns nothing. */
     RESULTS_LOST,
-    CUT_FROM_STATION
+    CUT_FROM_STATION;
+
+    boolean isPermanent() {
+      return this == KILL || this == RESULTS_LOST;
+    }
   }
 
   @ParameterizedTest
@@ -61,7 +65,7 @@ class RedundancyTest {
 
       assertThat(new World(spec, seed, first, second).runScenario())
           .as("seed=%d faults=%s, %s", seed, first, second)
-          .hasSizeBetween(first == Fault.KILL && second == Fault.KILL ? 0 : 1, 1);
+          .hasSizeBetween(first.isPermanent() && second.isPermanent() ? 0 : 1, 1);
     }
   }
 
@@ -160,7 +164,8 @@ class RedundancyTest {
         }
         station.checkTimeouts(1000 * nowMs);
         sendRequest();
-        return station.isActive() && !hasFault(Fault.CUT_FROM_GATEWAYS);
+        return station.takeInput(nowMs / PERIOD_MS, 1000 * nowMs).isPresent()
+            && !hasFault(Fault.CUT_FROM_GATEWAYS);
       }
 
       /** Like the client, it withholds a command that is late or out of order. */
@@ -243,7 +248,7 @@ class RedundancyTest {
       }
 
       private boolean hasFault(Fault kind) {
-        return fault == kind && nowMs >= faultStartMs && (kind == Fault.KILL || nowMs < faultEndMs);
+        return fault == kind && nowMs >= faultStartMs && (kind.isPermanent() || nowMs < faultEndMs);
       }
     }
   }

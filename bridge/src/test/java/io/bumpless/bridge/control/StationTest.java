@@ -10,6 +10,7 @@ import io.bumpless.client.substation.SealedInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -173,12 +174,28 @@ class StationTest {
   }
 
   @Test
+  void sendsInputsThroughAShortStallButNotAfterItsOwnPause() {
+    startStation(TRIP.formatted(""));
+    runTicks(5, SealedInput.NONE, 0);
+    assertThat(station.takeInput(tick + 20, TIMING.getStartUs(tick + 20))).isEmpty();
+
+    assertThat(station.takeInput(tick, nowUs).orElseThrow().payload())
+        .isEqualTo(encodeWords(1.0, 100.0, 1.0));
+    assertThat(
+            LongStream.rangeClosed(tick + 1, tick + 100)
+                .filter(next -> station.takeInput(next, TIMING.getStartUs(next)).isPresent())
+                .count())
+        .as("a period, the deadline and 3 s")
+        .isEqualTo(1 + 2 + 60);
+  }
+
+  @Test
   void takesOverAtOnceAChangeThatTheOtherBridgeNeverHad() {
     startStation(TRIP.formatted(", select: false"));
     runTicks(10, SealedInput.OTHER, 0);
-    assertThat(station.isActive()).isFalse();
+    assertThat(station.isActive(nowUs)).isFalse();
     runTicks(4, SealedInput.NONE, 2);
-    assertThat(station.isActive()).isTrue();
+    assertThat(station.isActive(nowUs)).isTrue();
     assertThat(requests).isEmpty();
 
     runTicks(1, SealedInput.OWN, 2);

@@ -55,7 +55,8 @@ class PointListReaderTest {
           protocol: iec104 | protocol: dnp3 | :4: stations[north].protocol: the value is "dnp3"; expected one of iec104, modbus
           name: south | name: north | :14: stations[north].name: an earlier entry has this name
           name: power | name: breaker | measurements[breaker].name: an earlier entry
-          host: north.example | host: "" | stations[north].host: expected 1 to 200 characters
+          host: north.example | host: north example | stations[north].host: expected a host name
+          name: trip | name: "" | commands[].name: expected 1 to 200 printable characters
           address: 15 | address: 65535 | stations[north].address: the value is "65535"; expected an integer from 1 to 65534
           address: 2001 | address: 0x7D1 | measurements[breaker].address: the value is "0x7D1"
           2001, type: double_point | 2001, type: uint16 | measurements[breaker].type: the value is "uint16"; expected one of single_point,

@@ -170,6 +170,8 @@ final class CycleTracker {
       if (!cycle.isUnresolved()) {
         markChanged(cycles);
       }
+    } else if (entry.record().inputDigest() == CycleRecord.NO_INPUT) {
+      route.substation().guard.reportSeal(entry.tick(), SealedInput.NONE, cycles.deadlineUs);
     }
   }
 

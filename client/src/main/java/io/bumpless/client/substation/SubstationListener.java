@@ -29,8 +29,8 @@ public interface SubstationListener {
   default void handleWithheldCommand(Command command, WithholdReason reason) {}
 
   /**
-   * Reports whose input a tick has, once and before the tick's command, also if this client sent
-   * none. Ticks can be out of order, or missing after an outage. Redundant clients whose payloads
+   * Reports whose input a tick has, before the tick's command, also if this client sent none. Ticks
+   * can be out of order, and missing or repeated after an outage. Redundant clients whose payloads
    * differ can so agree on which of them executes a command.
    *
    * @param deadlineUs the time from the start of the tick until its command is late

@@ -59,7 +59,7 @@ final class Aggregator implements Component {
       Input input = step.getInput(inputIndex);
       rows[inputIndex] = input.isPresent() ? SensorRow.ofNewest(input) : null;
     }
-    SortedMap<Integer, @Nullable SensorRow[]> earlierRowsByAgeUs = readEarlierRows(step);
+    SortedMap<Integer, @Nullable SensorRow[]> earlierRowsByAgeUs = readEarlierRows(rows);
     double frequencyHz = computeMedian(rows, frequencyColumn, 0);
     int frequencyCount = median.getValueCount();
     double rocof = computeMedian(rows, rocofColumn, 0);
@@ -85,12 +85,17 @@ final class Aggregator implements Component {
   }
 
   /** Returns each input's row, or null, for the most recent instants that fit into the output. */
-  private SortedMap<Integer, @Nullable SensorRow[]> readEarlierRows(Step step) {
+  private SortedMap<Integer, @Nullable SensorRow[]> readEarlierRows(
+      @Nullable SensorRow[] newestRows) {
     TreeMap<Integer, @Nullable SensorRow[]> rowsByAgeUs = new TreeMap<>();
-    for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
-      for (var earlier : SensorRow.readEarlierFrames(step.getInput(inputIndex)).entrySet()) {
+    for (int inputIndex = 0; inputIndex < newestRows.length; inputIndex++) {
+      SensorRow newest = newestRows[inputIndex];
+      if (newest == null || !newest.hasEarlierFrames()) {
+        continue;
+      }
+      for (var earlier : SensorRow.readEarlierFrames(newest.payload()).entrySet()) {
         @Nullable SensorRow[] rows =
-            rowsByAgeUs.computeIfAbsent(earlier.getKey(), _ -> new SensorRow[step.getInputCount()]);
+            rowsByAgeUs.computeIfAbsent(earlier.getKey(), _ -> new SensorRow[newestRows.length]);
         rows[inputIndex] = earlier.getValue();
         if (rowsByAgeUs.size() > EarlierFrames.getMaxFrameCount(angleColumns.length)) {
           rowsByAgeUs.pollLastEntry();

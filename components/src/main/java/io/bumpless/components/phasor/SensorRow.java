@@ -49,6 +49,11 @@ public record SensorRow(ReadableBytes payload, int firstColumn, int columnCount)
     return rowsByAgeUs;
   }
 
+  /** Call it on the newest frame. */
+  boolean hasEarlierFrames() {
+    return columnCount < countWords(payload);
+  }
+
   /** Returns NaN if the row has no such column. */
   public double readValue(int column) {
     if (column < 0 || column >= columnCount) {
