@@ -12,4 +12,4 @@
 
 `Currency` compares its cutover dates with the real clock. The only one in JDK 25 is 2025-12-31, so replicas cannot differ by it, and nothing was changed.
 
-**Test.** In `DeterminismTest`, the cases `catalogs`, `parsedCentury`, `secureRandom` and `errorSubclass`. In `StaticScratchTest`, `WritesInLibraryBySdkCall`, `WritesInLibraryByJdkCall` and `WritesInLibraryThroughAnArray`.
+**Test.** In `DeterminismTest`, the cases `catalogs`, `parsedCentury`, `secureRandom` and `errorSubclass`. In `StaticMutationAnalysisTest`, `WritesInLibraryBySdkCall`, `WritesInLibraryByJdkCall` and `WritesInLibraryThroughAnArray`.

@@ -6,4 +6,4 @@
 
 **Fix.** Code that takes the entries of a static map, and calls `setValue` on any entry, counts as a writer. The result of a JDK call counts as containing its generic arguments.
 
-**Test.** In `StaticScratchTest`, `WritesEntryInLambda`, `WritesEntryOfStream` and `WritesListedArrayInLambda`.
+**Test.** In `StaticMutationAnalysisTest`, `WritesEntryInLambda`, `WritesEntryOfStream` and `WritesListedArrayInLambda`.

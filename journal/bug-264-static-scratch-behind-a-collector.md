@@ -17,4 +17,4 @@ and `create` reads any mutable object from a static field. Both conditions are r
 
 **Cost.** More types get their own copy of their classes. A refused call in such an enum now refuses the JAR at admission.
 
-**Test.** `StaticScratchTest`.
+**Test.** `StaticMutationAnalysisTest`.

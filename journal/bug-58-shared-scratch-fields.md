@@ -25,4 +25,4 @@ Applying the strict rule to libraries would copy EJML and Commons Math for every
 **Cost.** Fields of the type take memory once per component, and constants of copied classes about five times per worker, and three more times during a held change that migrates. Each copy starts uncompiled. The analysis
 of a type that uses EJML took about 1 s on a busy machine, once per JAR and worker.
 
-**Test.** `ScratchIsolationTest` and `StaticScratchTest`.
+**Test.** `ScratchIsolationTest` and `StaticMutationAnalysisTest`.

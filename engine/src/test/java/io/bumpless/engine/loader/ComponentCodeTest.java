@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
@@ -95,6 +96,19 @@ class ComponentCodeTest {
     assertThat(ComponentCode.loadJar(jar).getType("echo").getClass())
         .isNotEqualTo(EchoType.class)
         .isNotEqualTo(ComponentCode.loadJar(jar).getType("echo").getClass());
+  }
+
+  @Test
+  void loadsAStreamedJarWhoseUnusedEntryIsTooLargeToRead() throws IOException {
+    Map<String, byte[]> entries = TestJars.createEntries(EchoType.class);
+    entries.put("a-native-library", new byte[100 << 20]);
+    byte[] jar = createZip(entries);
+
+    assertThat(
+            ComponentCode.loadJar(new ByteArrayInputStream(jar), jar.length)
+                .getType("echo")
+                .getName())
+        .isEqualTo("echo");
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.bumpless.sdk.Setup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A class initializer runs once on each worker, so its first use must end like every later one. */
 class FailedInitializerTest {
+  private static final int SMALL_STACK_BYTES = 256 << 10;
+
   /** Uses the class that its version names at tick 0 and tick 1. */
   public static final class LazyType implements ComponentType {
     @Override
@@ -31,6 +34,9 @@ class FailedInitializerTest {
     @Override
     public Component create(Setup setup) {
       String version = setup.getVersion();
+      if (version.equals("eager")) {
+        readConstant(version);
+      }
       return step ->
           step.getOutput()
               .allocate(Long.BYTES)
@@ -42,6 +48,8 @@ class FailedInitializerTest {
         return switch (version) {
           case "exhausting" -> Exhausting.VALUE;
           case "throwing" -> Throwing.VALUE;
+          case "nested" -> Dependent.VALUE;
+          case "subclass" -> ThrowingSubclass.OWN_VALUE;
           default -> Recursive.VALUE;
         };
       } catch (AssertionError _) {
@@ -54,7 +62,15 @@ class FailedInitializerTest {
     static final long VALUE = computeDepth(Integer.MAX_VALUE);
   }
 
-  static final class Throwing {
+  static final class Dependent {
+    static final long VALUE = Throwing.VALUE + 1;
+  }
+
+  static final class ThrowingSubclass extends Throwing {
+    static final long OWN_VALUE = computeDepth(1);
+  }
+
+  static class Throwing {
     static final long VALUE = throwError();
 
     private static long throwError() {
@@ -98,7 +114,7 @@ class FailedInitializerTest {
 
   @Test
   void repeatsAnInitializerOnTheLargeStack() throws Exception {
-    checkRecursiveInitializer(256 << 10);
+    checkRecursiveInitializer(SMALL_STACK_BYTES);
   }
 
   @Test
@@ -106,12 +122,45 @@ class FailedInitializerTest {
     checkRecursiveInitializer(32 << 20);
   }
 
+  @Test
+  void repeatsTheInitializerOfCreateOnTheLargeStack() throws Exception {
+    assertThat(
+            callOnStack(
+                SMALL_STACK_BYTES,
+                () -> runSteps(TestJars.loadInstance(LazyType.class, "lazy", "eager"))))
+        .allMatch(result -> result.startsWith(ValueKind.PRESENT.name()));
+  }
+
+  @Test
+  void otherComponentsLeaveTheClassesThatAnOverflowHasCorrupted() throws Exception {
+    Instance first = TestJars.loadInstance(LazyType.class, "lazy", "recursive");
+    Instance second = first.createSibling();
+    callOnStack(SMALL_STACK_BYTES, () -> runSteps(first));
+
+    assertThat(runSteps(second)).allMatch(result -> result.startsWith(ValueKind.PRESENT.name()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"throwing", "nested", "subclass"})
+  void reportsTheCauseAtEveryUse(String version) {
+    Instance instance = TestJars.loadInstance(LazyType.class, "lazy", version);
+
+    assertThat(List.of(TestJars.runTextStep(instance, 0), TestJars.runTextStep(instance, 1)))
+        .allSatisfy(
+            failure ->
+                assertThat(failure).contains("FailedInitializerTest$Throwing", "invalid constant"));
+  }
+
+  private static <T> T callOnStack(int stackBytes, Callable<T> call) throws Exception {
+    FutureTask<T> task = new FutureTask<>(call);
+    new Thread(null, task, "step", stackBytes).start();
+    return task.get();
+  }
+
   private static void checkRecursiveInitializer(int stackBytes) throws Exception {
     Instance instance = TestJars.loadInstance(LazyType.class, "lazy", "recursive");
-    FutureTask<List<String>> task = new FutureTask<>(() -> runSteps(instance));
-    new Thread(null, task, "step", stackBytes).start();
 
-    assertThat(task.get())
+    assertThat(callOnStack(stackBytes, () -> runSteps(instance)))
         .as(() -> String.valueOf(instance.getLastFailure()))
         .allMatch(result -> result.startsWith(ValueKind.PRESENT.name()));
   }

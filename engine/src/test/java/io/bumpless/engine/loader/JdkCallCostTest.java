@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.loader.bytecode.CallPolicy;
+import io.bumpless.engine.loader.bytecode.ClassHierarchy;
 import io.bumpless.engine.loader.bytecode.CodeArchive;
 import io.bumpless.engine.loader.instrument.ClassInstrumenter;
 import io.bumpless.engine.loader.instrument.JdkSubstitutions;
@@ -125,6 +126,7 @@ class JdkCallCostTest {
                     new ClassInstrumenter(
                         caller,
                         CodeArchive.openClassPath(),
+                        new ClassHierarchy(CodeArchive.openClassPath()),
                         JdkSubstitutions.getInstance(SemanticsVersion.CURRENT),
                         _ -> false,
                         false));

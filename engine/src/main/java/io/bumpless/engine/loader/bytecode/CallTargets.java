@@ -47,6 +47,7 @@ public final class CallTargets {
   private final Map<String, Set<String>> subtypesByName = new HashMap<>();
   private final Map<String, List<Lambda>> lambdasByMethodName = new HashMap<>();
   private final Map<MethodReference, List<MethodReference>> targetsByCallee = new HashMap<>();
+  private final Map<MethodReference, List<MethodReference>> inheritedByMethod = new HashMap<>();
   private final Map<String, List<Method>> methodsBySharedClass = new HashMap<>();
 
   /** The lambdas that {@code methods} create are targets of calls too. */
@@ -148,11 +149,21 @@ public final class CallTargets {
     if (model == null || declarations.containsKey(candidate)) {
       return List.of(candidate);
     }
+    List<MethodReference> inherited = inheritedByMethod.get(candidate);
+    if (inherited == null) {
+      inherited = searchSupertypes(model, callee);
+      inheritedByMethod.put(candidate, inherited);
+    }
+    return inherited;
+  }
+
+  private List<MethodReference> searchSupertypes(ClassModel model, MethodReference callee) {
     return ClassHierarchy.getSupertypes(model).stream()
         .filter(
             supertype ->
                 classes.containsKey(supertype) || hasSharedMethod(supertype, callee.name()))
         .flatMap(supertype -> findInherited(supertype, callee).stream())
+        .distinct()
         .toList();
   }
 

@@ -1,22 +1,23 @@
 package io.bumpless.engine.loader.bytecode;
 
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.reflect.Method;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Resolves the methods that an archive's bytecode names, without loading classes. */
+/** Resolves the calls that an archive's classes inherit from the JDK. Thread-safe. */
 public final class ClassHierarchy {
+  private record Declarations(List<String> supertypes, Set<String> signatures) {}
+
   private final CodeArchive archive;
-  private final Map<String, Optional<ClassModel>> models = new HashMap<>();
-  private final Map<MethodReference, MethodModel> declarations = new HashMap<>();
+  private final Map<String, Optional<Declarations>> declarationsByClass = new ConcurrentHashMap<>();
 
   public ClassHierarchy(CodeArchive archive) {
     this.archive = archive;
@@ -28,11 +29,6 @@ public final class ClassHierarchy {
         .toList();
   }
 
-  /** Returns the declaration of {@code method}, if its owner is in the archive and declares it. */
-  public Optional<MethodModel> findDeclaration(MethodReference method) {
-    return findClass(method.owner()).map(_ -> declarations.get(method));
-  }
-
   /**
    * Returns the JDK method that a call of {@code method} may run, also if a class of the archive
    * inherits it.
@@ -41,30 +37,31 @@ public final class ClassHierarchy {
     if (CallPolicy.isJdkClass(method.owner()) || method.owner().startsWith("[")) {
       return Optional.of(method);
     }
-    if (findDeclaration(method).isPresent()) {
-      return Optional.empty();
-    }
-    return findClass(method.owner()).stream()
-        .flatMap(model -> getSupertypes(model).stream())
+    return findDeclarations(method.owner())
+        .filter(declared -> !declared.signatures().contains(method.getSignature()))
+        .stream()
+        .flatMap(declared -> declared.supertypes().stream())
         .map(supertype -> new MethodReference(supertype, method.name(), method.descriptor()))
         .filter(inherited -> !CallPolicy.isJdkClass(inherited.owner()) || isInJdk(inherited))
         .flatMap(inherited -> findJdkMethod(inherited).stream())
         .findFirst();
   }
 
-  private Optional<ClassModel> findClass(String className) {
-    if (CallPolicy.isSharedClass(className) || className.startsWith("[")) {
-      return Optional.empty();
+  private Optional<Declarations> findDeclarations(String className) {
+    // No lock is held while a class is parsed, so a live step never waits for another thread.
+    if (!declarationsByClass.containsKey(className)) {
+      declarationsByClass.put(
+          className, archive.parseClass(className).map(ClassHierarchy::listDeclarations));
     }
-    return models.computeIfAbsent(
-        className,
-        _ -> Optional.ofNullable(archive.readEntry(className + ".class")).map(this::parseClass));
+    return declarationsByClass.getOrDefault(className, Optional.empty());
   }
 
-  private ClassModel parseClass(byte[] content) {
-    ClassModel model = ClassFile.of().parse(content);
-    model.methods().forEach(method -> declarations.put(MethodReference.of(method), method));
-    return model;
+  private static Declarations listDeclarations(ClassModel model) {
+    return new Declarations(
+        getSupertypes(model),
+        model.methods().stream()
+            .map(method -> MethodReference.of(method).getSignature())
+            .collect(Collectors.toSet()));
   }
 
   private static boolean isInJdk(MethodReference method) {

@@ -2,6 +2,9 @@ package io.bumpless.engine.loader.bytecode;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The class files and resources of component code. */
@@ -9,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 public interface CodeArchive {
   /** Returns the content of the entry at {@code path}, or null if there is none. */
   byte @Nullable [] readEntry(String path);
+
+  /** Returns the class with the internal name {@code className}, unless the runtime supplies it. */
+  default Optional<ClassModel> parseClass(String className) {
+    return CallPolicy.isSharedClass(className) || className.startsWith("[")
+        ? Optional.empty()
+        : Optional.ofNullable(readEntry(className + ".class")).map(ClassFile.of()::parse);
+  }
 
   /** Returns a view of the runtime's own class path. */
   static CodeArchive openClassPath() {

@@ -1,18 +1,15 @@
 package io.bumpless.engine.loader.bytecode;
 
 import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -81,18 +78,13 @@ public final class LazyConstants {
     ClassModel host =
         model
             .findAttribute(Attributes.nestHost())
-            .flatMap(attribute -> readClass(archive, attribute.nestHost()))
+            .flatMap(attribute -> archive.parseClass(attribute.nestHost().asInternalName()))
             .orElse(model);
     return Stream.concat(
         Stream.of(host),
         host.findAttribute(Attributes.nestMembers()).stream()
             .flatMap(attribute -> attribute.nestMembers().stream())
-            .flatMap(member -> readClass(archive, member).stream()));
-  }
-
-  private static Optional<ClassModel> readClass(CodeArchive archive, ClassEntry type) {
-    return Optional.ofNullable(archive.readEntry(type.asInternalName() + ".class"))
-        .map(ClassFile.of()::parse);
+            .flatMap(member -> archive.parseClass(member.asInternalName()).stream()));
   }
 
   private static boolean isLazyAssignment(List<Instruction> code, int index) {

@@ -1,6 +1,5 @@
 package io.bumpless.engine.loader.bytecode;
 
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -167,9 +166,10 @@ public final class ReachableCode {
 
   /** Given only its class, the JDK creates and returns the constants of an enum. */
   private void addIfEnum(String className) {
-    byte[] content =
-        isExpectedInArchive(className) ? archive.readEntry(className + ".class") : null;
-    if (content != null && ClassFile.of().parse(content).flags().has(AccessFlag.ENUM)) {
+    if (archive
+        .parseClass(className)
+        .filter(model -> model.flags().has(AccessFlag.ENUM))
+        .isPresent()) {
       addClass(className);
     }
   }
@@ -190,14 +190,13 @@ public final class ReachableCode {
 
   private @Nullable ClassModel addClass(String className) {
     ClassModel model = classes.get(className);
-    if (model != null || !isExpectedInArchive(className)) {
+    if (model != null) {
       return model;
     }
-    byte[] content = archive.readEntry(className + ".class");
-    if (content == null) {
+    model = archive.parseClass(className).orElse(null);
+    if (model == null) {
       return null;
     }
-    model = ClassFile.of().parse(content);
     classes.put(className, model);
     addCallee(new MethodReference(className, ConstantDescs.CLASS_INIT_NAME, "()V"));
     ClassHierarchy.getSupertypes(model).forEach(this::addClass);

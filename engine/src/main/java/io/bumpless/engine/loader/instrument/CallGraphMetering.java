@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
  * <p>A depth-first search meters each method that closes a cycle, and each one that calls code from
  * which the graph has no edges, such as a lambda or a JDK method that takes an object.
  */
-final class CallGraphMetering {
+public final class CallGraphMetering {
   private static final int MAX_INSTRUCTION_COUNT = 512;
   private static final int METERED = MAX_INSTRUCTION_COUNT + 1;
 
@@ -50,7 +50,7 @@ final class CallGraphMetering {
   }
 
   /** Returns the unmetered methods of {@code code}, which are the same on every machine. */
-  static Set<MethodReference> findUnmeteredMethods(ReachableCode code) {
+  public static Set<MethodReference> findUnmeteredMethods(ReachableCode code) {
     CallGraphMetering search = new CallGraphMetering(code.getTargets());
     return code.getMethods().stream()
         .filter(method -> search.countInstructions(method) < METERED)

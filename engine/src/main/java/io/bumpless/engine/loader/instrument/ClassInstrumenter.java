@@ -44,6 +44,7 @@ public final class ClassInstrumenter implements ClassTransform {
   public ClassInstrumenter(
       ClassModel model,
       CodeArchive archive,
+      ClassHierarchy hierarchy,
       JdkSubstitutions substitutions,
       Predicate<MethodModel> isUnmetered,
       boolean compactsLargeMethods) {
@@ -52,7 +53,7 @@ public final class ClassInstrumenter implements ClassTransform {
     this.isUnmetered = isUnmetered;
     this.compactsLargeMethods = compactsLargeMethods;
     lazyFactories = LazyConstants.findFactories(model, archive);
-    hierarchy = new ClassHierarchy(archive);
+    this.hierarchy = hierarchy;
     bridges = new MethodReferenceBridges(model);
   }
 

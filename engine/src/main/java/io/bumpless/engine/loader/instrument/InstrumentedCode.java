@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The class files of one archive, instrumented for one semantics version. Thread-safe. */
 public final class InstrumentedCode {
   private final CodeArchive archive;
+  private final ClassHierarchy hierarchy;
   private final JdkSubstitutions substitutions;
   private final Supplier<Predicate<MethodModel>> unmeteredPredicates;
   private final ClassFile classFile;
@@ -35,12 +36,13 @@ public final class InstrumentedCode {
   /** {@code rootClasses} are the internal names of the classes that the engine instantiates. */
   public InstrumentedCode(CodeArchive archive, List<String> rootClasses, int semanticsVersion) {
     this.archive = archive;
+    hierarchy = new ClassHierarchy(archive);
     substitutions = JdkSubstitutions.getInstance(semanticsVersion);
     if (SemanticsChange.CALL_GRAPH_METERING.isIn(semanticsVersion)) {
       Set<MethodReference> unmetered = findUnmeteredMethods(archive, rootClasses);
       unmeteredPredicates = () -> method -> unmetered.contains(MethodReference.of(method));
     } else {
-      unmeteredPredicates = () -> new LeafMetering(new ClassHierarchy(archive))::isUnmetered;
+      unmeteredPredicates = () -> new LeafMetering(archive)::isUnmetered;
     }
     ClassHierarchyResolver resolver =
         ClassHierarchyResolver.ofResourceParsing(
@@ -111,7 +113,12 @@ public final class InstrumentedCode {
     return classFile.transformClass(
         model,
         new ClassInstrumenter(
-                model, archive, substitutions, unmeteredPredicates.get(), compactsLargeMethods)
+                model,
+                archive,
+                hierarchy,
+                substitutions,
+                unmeteredPredicates.get(),
+                compactsLargeMethods)
             .andThen(IdentityHashTransform.createTransform(model)));
   }
 }

@@ -1,7 +1,7 @@
 package io.bumpless.engine.loader.instrument;
 
 import io.bumpless.engine.loader.bytecode.CallPolicy;
-import io.bumpless.engine.loader.bytecode.ClassHierarchy;
+import io.bumpless.engine.loader.bytecode.CodeArchive;
 import io.bumpless.engine.loader.bytecode.ControlFlow;
 import io.bumpless.engine.loader.bytecode.MethodReference;
 import java.lang.classfile.CodeElement;
@@ -25,11 +25,11 @@ final class LeafMetering {
 
   private static final int UNBOUNDED = MAX_INSTRUCTION_COUNT + 1;
 
-  private final ClassHierarchy hierarchy;
+  private final CodeArchive archive;
   private final Map<MethodReference, Integer> instructionCounts = new HashMap<>();
 
-  LeafMetering(ClassHierarchy hierarchy) {
-    this.hierarchy = hierarchy;
+  LeafMetering(CodeArchive archive) {
+    this.archive = archive;
   }
 
   boolean isUnmetered(MethodModel method) {
@@ -69,8 +69,13 @@ final class LeafMetering {
     if (CallPolicy.isValueOperation(callee)) {
       return hasOnlyValueParameters(call.typeSymbol()) ? 0 : UNBOUNDED;
     }
-    return hierarchy
-        .findDeclaration(callee)
+    return archive.parseClass(callee.owner()).stream()
+        .flatMap(model -> model.methods().stream())
+        .filter(
+            method ->
+                method.methodName().equalsString(callee.name())
+                    && method.methodType().equalsString(callee.descriptor()))
+        .findFirst()
         .filter(method -> !isOverridable(method))
         .map(this::countInstructions)
         .orElse(UNBOUNDED);
