@@ -1,4 +1,5 @@
 package io.bumpless.manager;
+import io.bumpless.manager.membership.MembershipDriver;
 
 import io.bumpless.manager.change.AutomaticReverter;
 import io.bumpless.manager.change.ChangeScheduler;
@@ -16,6 +17,7 @@ public final class Leader {
   private static final long TIMER_INTERVAL_NS = 25_000_000;
   private static final int TIMERS_PER_POLL = 8;
   private static final int TIMERS_PER_MAINTENANCE = 4;
+  private static final int TIMERS_PER_MEMBERSHIP_CHECK = 40;
   private static final int TIMERS_PER_HEALTH_LOG = 80;
 
   /**
@@ -29,6 +31,7 @@ public final class Leader {
   private final PlanningService planning;
   private final ChangeScheduler changes;
   private final Maintainer maintainer;
+  private final MembershipDriver memberships;
   private final HealthLog healthLog;
   private final AutomaticReverter reverter;
   private final RolloutDriver rollouts;
@@ -45,6 +48,7 @@ public final class Leader {
     changes = new ChangeScheduler(context, planning);
     healthLog = new HealthLog(context);
     maintainer = new Maintainer(context);
+ memberships = new MembershipDriver(context);
     reverter = new AutomaticReverter(context);
     runTimes = new RunTimeTracker(context);
     rollouts = new RolloutDriver(context, runTimes);
@@ -121,7 +125,10 @@ public final class Leader {
     if (++timerCount % TIMERS_PER_MAINTENANCE == 0) {
       findCurrentLayout().ifPresent(maintainer::startRound);
     }
-    if (timerCount % TIMERS_PER_HEALTH_LOG == 0) {
+    if (timerCount % TIMERS_PER_MEMBERSHIP_CHECK == 0 && findCurrentLayout().isPresent()) {
+ memberships.advance();
+ }
+ if (timerCount % TIMERS_PER_HEALTH_LOG == 0) {
       healthLog.startEvaluation();
     }
     context.environment().scheduler().schedule(TIMER_INTERVAL_NS, this::handleTimer);

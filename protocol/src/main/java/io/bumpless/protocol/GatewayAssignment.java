@@ -64,8 +64,11 @@ public record GatewayAssignment(
       @Since(3) List<Long> founderIncarnations,
       @Since(4) List<String> initialGateways,
       @Since(4) Membership targetMembership) {
-    public GroupPlan {
-      if (initialGateways.isEmpty()) {
+    /** The members of a group, unless fewer gateways are available. */
+ public static final int MEMBER_COUNT = 3;
+
+ public GroupPlan {
+ if (initialGateways.isEmpty()) {
         initialGateways = gateways;
         targetMembership = new Membership(0, gateways);
       }
@@ -102,6 +105,20 @@ public record GatewayAssignment(
       this(groupId, name, gateways, firstTick, cutTick, revisions, List.of());
     }
 
+    /** Returns true while the group has hosts that are to leave it. */
+    public boolean isChangingMembers() {
+      return gateways.size() > targetMembership.gateways().size();
+    }
+
+    public GroupPlan withMembers(List<String> hosts, Membership target) {
+      return new GroupPlan(groupId, name, hosts, firstTick, cutTick, revisions, founderIncarnations, initialGateways, target);
+    }
+
+    public GroupPlan withRevisions(String newName, long newCutTick, List<GroupRevision> newRevisions) {
+      return new GroupPlan(groupId, newName, gateways, firstTick, newCutTick, newRevisions, founderIncarnations, initialGateways, targetMembership);
+    }
+
+    /** Returns the count of a majority of the hosts, which intersects every majority of members. */
     public int getMajorityCount() {
       return gateways.size() / 2 + 1;
     }

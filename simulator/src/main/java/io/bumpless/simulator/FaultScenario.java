@@ -21,6 +21,7 @@ final class FaultScenario {
   private static final Duration ROUND = Duration.ofMillis(230);
   private static final Duration ACTIVATION_TIME = Duration.ofMillis(250);
   private static final int ROUND_COUNT = 130;
+  private static final int MEAN_DRAIN_INTERVAL_ROUNDS = 50;
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
   private static final Duration FINAL_LOAD = Duration.ofSeconds(1);
 
@@ -156,10 +157,26 @@ final class FaultScenario {
       if (operator.isIdle() && random.nextInt(10) == 0) {
         operator.submitChange(generator, true);
       }
+      if (random.nextInt(MEAN_DRAIN_INTERVAL_ROUNDS) == 0) {
+        drainNextGateway();
+      }
       testbed.simulation.runFor(ROUND);
       injectFaults.run();
     }
     stopDisturbance.run();
+  }
+
+  /** Drains one gateway and no other, if a manager gets the request. Its groups change members. */
+  private void drainNextGateway() {
+    List<String> gateways = testbed.getNames(NodeRole.GATEWAY);
+    String drained = gateways.get(random.nextInt(gateways.size()));
+    testbed.log.addEvent("Draining " + drained);
+    testbed.cluster.callManagers(
+        service -> {
+          for (String gateway : gateways) {
+            var _ = service.setDrained("operator", gateway, gateway.equals(drained));
+          }
+        });
   }
 
   private void injectFaultIfSafe(List<Fault> candidates) {

@@ -9,12 +9,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code bumpless node drain}. */
-@Command(name = "drain", description = "Start to move all replicas off a worker.")
+@Command(name = "drain", description = "Start to move all replicas off a worker, or all groups off a gateway.")
 final class DrainCommand extends OperatorCommand {
-  @Parameters(paramLabel = "NODE", description = "The worker.")
+  @Parameters(paramLabel = "NODE", description = "The worker or gateway.")
   private String nodeName;
 
-  @Option(names = "--undo", description = "Let the worker take replicas again.")
+  @Option(names = "--undo", description = "Let the node take replicas or groups again.")
   private boolean isUndo;
 
   private record Result(String node, boolean isDrained) {}
@@ -27,8 +27,8 @@ final class DrainCommand extends OperatorCommand {
         () ->
             nodeName
                 + (isUndo
-                    ? " takes replicas again"
-                    : " is draining; `bumpless status` shows its remaining replicas"));
+                    ? " takes replicas or groups again"
+                    : " is draining; `bumpless status` shows what remains on it"));
     return ExitCode.SUCCESS;
   }
 }

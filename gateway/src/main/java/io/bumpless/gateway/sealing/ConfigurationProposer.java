@@ -55,7 +55,7 @@ final class ConfigurationProposer {
   GroupConfiguration.@Nullable Change proposeChange(long tick, long nowNs) {
     GroupConfiguration newest = decided.getConfigurations().getNewest();
     Membership target = timeline.getPlan().targetMembership();
-    if (target.version() > newest.membership().version() && areReady(target, nowNs)) {
+    if (target.version() > newest.membership().version() && mayChange(newest.membership(), target, nowNs)) {
       return SealRecords.createChange(target, new TreeMap<>());
     }
     // One change per window bounds the stored configurations if members hear different senders.
@@ -68,8 +68,14 @@ final class ConfigurationProposer {
     return senders.isEmpty() ? null : SealRecords.createChange(null, senders);
   }
 
-  private boolean areReady(Membership target, long nowNs) {
-    return target.gateways().stream()
+  /** A group does not shrink by a member that works, and that only the managers cannot reach. */
+  private boolean mayChange(Membership current, Membership target, long nowNs) {
+    return areReady(target, nowNs)
+        && (target.gateways().size() >= current.gateways().size() || !areReady(current, nowNs));
+  }
+
+  private boolean areReady(Membership membership, long nowNs) {
+    return membership.gateways().stream()
         .allMatch(
             gateway ->
                 gateway.equals(ownName)

@@ -48,7 +48,7 @@ final class RandomFaults {
             _ -> cluster.gateways.forEach(this::crashGateway),
             _ -> silenceSubstations(),
             _ -> interruptActivation(),
-            _ -> changeMembers(),
+            _ -> changeMembers(random.nextInt(cluster.manager.getGroups().size()), random.nextInt(2, 4)),
             _ -> cluster.feed.setSenderCount(random.nextInt(1, 3)),
             _ -> cluster.feed.setConnectedMask(random.nextInt(InputFeed.ALL_PRESENT_MASK + 1)),
             _ -> cluster.manager.advanceCuts());
@@ -70,7 +70,13 @@ final class RandomFaults {
     cluster.runForMs(maxDurationMs);
     cluster.feed.setOmissionProbability(0);
     cluster.feed.setSenderCount(1);
-  }
+ // A group whose members all work does not shrink.
+ for (int index = 0; index < cluster.manager.getGroups().size(); index++) {
+ if (cluster.manager.getGroups().get(index).target().gateways().size() < 3) {
+ changeMembers(index, 3);
+ }
+ }
+ }
 
   private void crashGateway(SimulatedNode gateway) {
     gateway.crash();
@@ -143,14 +149,13 @@ final class RandomFaults {
     }
   }
 
-  /** Any two or three gateways become the members, also while an earlier change is unfinished. */
-  private void changeMembers() {
+  /** Any gateways become the members, also while an earlier change is unfinished. */
+  private void changeMembers(int groupIndex, int memberCount) {
     List<String> names =
         new ArrayList<>(cluster.gateways.stream().map(SimulatedNode::getName).toList());
     Collections.shuffle(names, random);
     cluster.manager.changeMembers(
-        random.nextInt(cluster.manager.getGroups().size()),
-        List.copyOf(names.subList(0, Math.min(names.size(), random.nextInt(4) == 0 ? 2 : 3))));
+        groupIndex, List.copyOf(names.subList(0, Math.min(names.size(), memberCount))));
   }
 
   private void silenceSubstations() {

@@ -73,7 +73,7 @@ public final class GroupHealth {
   }
 
   boolean isDegraded() {
-    return group.gateways().stream().anyMatch(gateway -> findDeficit(gateway).isPresent());
+ return hasLostMember() || group.gateways().stream().anyMatch(gateway -> findDeficit(gateway).isPresent());
   }
 
   /** Returns true if the ticks of {@code group} are not being computed, whatever their outputs. */
@@ -111,8 +111,11 @@ public final class GroupHealth {
           "group %s accepts no input: %d of its %d gateways can vote"
               .formatted(name, observation.getVoters(group).size(), group.gateways().size()));
     }
+    if (hasLostMember()) {
+      problems.addProblem(Problem.Kind.GATEWAY_MISSING, name, "group %s lacks a gateway: it has only %s, and no other can join it".formatted(name, String.join(" and ", group.gateways())));
+    }
     for (String gateway : group.gateways()) {
-      findDeficit(gateway)
+ findDeficit(gateway)
           .or(() -> findVoteLag(gateway, null))
           .ifPresent(
               deficit ->
@@ -233,6 +236,9 @@ public final class GroupHealth {
     if (member == null || !member.isVoter()) {
       return Optional.of(gateway + " cannot vote yet");
     }
+    if (member.membershipVersion() != group.targetMembership().version()) {
+      return Optional.of(gateway + " has not completed the change of members yet");
+    }
     return findHistoryDeficit(gateway, status);
   }
 
@@ -264,8 +270,12 @@ public final class GroupHealth {
                 + " ticks of history left to copy");
   }
 
-  private boolean hasMajority() {
-    return observation.getVoters(group).size() >= group.getMajorityCount();
+  private boolean hasLostMember() {
+ return group.gateways().size() < group.initialGateways().size();
+ }
+
+ private boolean hasMajority() {
+    return group.targetMembership().isMajority(observation.getVoters(group).size());
   }
 
   private boolean haveCommandsStopped() {

@@ -1,4 +1,5 @@
 package io.bumpless.manager.operator;
+import io.bumpless.model.NodeRole;
 
 import io.bumpless.manager.Leader;
 import io.bumpless.manager.state.Artifacts;
@@ -89,7 +90,7 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public CompletableFuture<NetworkHistory> getNetworkHistory(long fromTick, long toTick) {
     return requests.runQuery(
-        context -> context.getState().getHistory().selectTicks(fromTick, toTick));
+        context -> context.getState().getHistory().selectTicks(fromTick, toTick).withGateways(context.getState().getDesired()::findGroupHosts));
   }
 
   @Override
@@ -206,7 +207,9 @@ public final class ManagerOperatorService implements OperatorService {
   public CompletableFuture<?> setDrained(String user, String node, boolean isDrained) {
     return requests.runRequest(
         context -> {
-          LeaderRequests.checkWorker(context, node);
+          if (!context.topology().getNames(NodeRole.GATEWAY).contains(node) && !context.topology().getNames(NodeRole.WORKER).contains(node)) {
+ throw new ApiException(ApiException.Code.NOT_FOUND, node + " is not a worker or gateway of this cluster");
+ }
           return requests.commitEntry(
               context, new LogEntry.Drain(node, isDrained, context.createOrigin(user)));
         });

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * Puts the substations and delayed inputs of a new network into groups, and new groups on gateways.
  */
 final class GroupPlanner {
-  private static final int GATEWAYS_PER_GROUP = 3;
+  
   private static final int MAX_AUTOMATIC_GROUP_SIZE = 64;
 
   private final PlanRequest request;
@@ -47,7 +47,7 @@ final class GroupPlanner {
     this.streamIds = streamIds;
     runningGroups = indexRunningGroups(request.desired().deployment());
     for (GroupPlan group : runningGroups.values()) {
-      group.gateways().forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
+      group.targetMembership().gateways().forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
     }
     groupNamesBySubstation = getGroupNames(request.desired().deployment());
     assignNewSubstations();
@@ -139,8 +139,7 @@ final class GroupPlanner {
       GroupPlan running = runningGroups.get(name);
       plans.add(
           running != null
-              ? new GroupPlan(
-                  running.groupId(), name, running.gateways(), running.firstTick(), 0, revisions)
+              ? running.withRevisions(name, 0, revisions)
               : createGroup(name, firstTick, revisions));
     }
     return plans;
@@ -219,7 +218,7 @@ final class GroupPlanner {
     }
   }
 
-  /** Prefers gateways that are up, then unused zones, then few groups. */
+  /** Prefers gateways that are up, then undrained, then unused zones, then few groups. */
   private List<String> chooseGateways() {
     List<Topology.Node> gateways =
         request.topology().nodes().stream()
@@ -229,10 +228,11 @@ final class GroupPlanner {
     Comparator<Topology.Node> preference =
         Comparator.<Topology.Node, Boolean>comparing(chosen::contains)
             .thenComparing(node -> !request.observation().gateways().containsKey(node.name()))
+.thenComparing(node -> request.desired().drainedNodes().contains(node.name()))
             .thenComparing(
                 node -> chosen.stream().anyMatch(other -> other.zone().equals(node.zone())))
             .thenComparing(node -> groupCountsByGateway.getOrDefault(node.name(), 0));
-    while (chosen.size() < Math.min(GATEWAYS_PER_GROUP, gateways.size())) {
+    while (chosen.size() < Math.min(GroupPlan.MEMBER_COUNT, gateways.size())) {
       chosen.add(Collections.min(gateways, preference));
       groupCountsByGateway.merge(chosen.getLast().name(), 1, Integer::sum);
     }

@@ -184,21 +184,14 @@ public record Deployment(
     }
     SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
     for (GroupPlan edit : transition.groups()) {
-      GroupPlan old = groups.getOrDefault(edit.groupId(), copyGroup(edit, 0, List.of()));
+      GroupPlan old = groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
       GroupRevision planned = edit.revisions().getFirst();
       GroupRevision revision =
           new GroupRevision(epoch, planned.timing(), planned.substations(), planned.delayedLinks());
       newGroups.put(
           edit.groupId(),
-          new GroupPlan(
-              old.groupId(),
-              edit.name(),
-              old.gateways(),
-              old.firstTick(),
-              old.cutTick(),
-              append(old.revisions(), revision),
-              old.founderIncarnations()));
-    }
+          old.withRevisions(edit.name(), old.cutTick(), append(old.revisions(), revision)));
+}
     return withholdNewVotes(
         new Deployment(
             newNetwork,
@@ -292,10 +285,14 @@ public record Deployment(
     return retained.getFirst().definition() == null ? null : component.withCut(cut, retained);
   }
 
-  private static @Nullable GroupPlan retireGroup(GroupPlan group, long cutTick) {
+  Deployment withGroups(SortedMap<Integer, GroupPlan> newGroups) {
+ return new Deployment(network, epochs, components, newGroups);
+ }
+
+ private static @Nullable GroupPlan retireGroup(GroupPlan group, long cutTick) {
     List<GroupRevision> retained =
         retainFrom(group.revisions(), cutTick, revision -> revision.epoch().activationTick());
-    return retained.getFirst().substations().isEmpty() ? null : copyGroup(group, cutTick, retained);
+    return retained.getFirst().substations().isEmpty() ? null : group.withRevisions(group.name(), cutTick, retained);
   }
 
   /** Returns the revision in force at {@code tick}, and all later ones. */
@@ -307,17 +304,6 @@ public record Deployment(
       index++;
     }
     return List.copyOf(revisions.subList(index, revisions.size()));
-  }
-
-  private static GroupPlan copyGroup(GroupPlan group, long cutTick, List<GroupRevision> revisions) {
-    return new GroupPlan(
-        group.groupId(),
-        group.name(),
-        group.gateways(),
-        group.firstTick(),
-        cutTick,
-        revisions,
-        group.founderIncarnations());
   }
 
   private static <T> List<T> append(List<T> list, T element) {

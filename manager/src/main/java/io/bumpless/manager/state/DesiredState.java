@@ -71,6 +71,13 @@ public record DesiredState(
         .anyMatch(group -> group.revisions().getLast().epoch().number() > transition.epoch());
   }
 
+  /** Returns the gateways that keep the history of a running or ended group. */
+  public Optional<List<String>> findGroupHosts(int groupId) {
+    return Optional.ofNullable(deployment.groups().get(groupId))
+        .map(GroupPlan::gateways)
+        .or(() -> endedGroups.stream().filter(group -> group.groupId() == groupId).findFirst().map(EndedGroup::gateways));
+  }
+
   public Timing getTiming() {
     return deployment.getEpoch().number() == 0 && !transitions.isEmpty()
         ? transitions.getFirst().timing()

@@ -1,4 +1,5 @@
 package io.bumpless.manager.state;
+import io.bumpless.protocol.Membership;
 
 import io.bumpless.model.Since;
 import io.bumpless.protocol.Epoch;
@@ -134,7 +135,19 @@ public sealed interface LogEntry {
       @Since(4) Map<Integer, Long> cutTicks)
       implements LogEntry {}
 
-  /** Excludes a worker from placement, or includes it again. */
+  /**
+   * One step in the members of a group.
+   *
+   * @param isFinished false to make {@code target} the next members; true to release the hosts that
+   *     are not among them
+   */
+  record MemberEdit(int groupId, Membership target, boolean isFinished) {}
+
+  /** Changes the members of input groups. */
+  @Since(4)
+  record ChangeMembers(List<MemberEdit> edits, Origin origin) implements LogEntry {}
+
+  /** Excludes a worker or gateway from placement, or includes it again. */
   record Drain(String node, boolean isDrained, Origin origin) implements LogEntry {}
 
   /** Enables or disables a safeguard. */

@@ -1,4 +1,6 @@
 package io.bumpless.protocol.api;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -52,7 +54,11 @@ public record NetworkHistory(
       List<GatewayAssignment.DelayedLink> delayedLinks,
       long firstTick,
       long endTick) {
-    public GroupVersion withEndTick(long tick) {
+    GroupVersion withGateways(List<String> hosts) {
+ return new GroupVersion(groupId, hosts, substations, delayedLinks, firstTick, endTick);
+ }
+
+ public GroupVersion withEndTick(long tick) {
       return new GroupVersion(groupId, gateways, substations, delayedLinks, firstTick, tick);
     }
   }
@@ -62,6 +68,11 @@ public record NetworkHistory(
     return selectVersions(
         component -> component.firstTick() <= toTick && component.endTick() > fromTick,
         group -> group.firstTick() <= toTick && group.endTick() > fromTick);
+  }
+
+  /** Names the gateways that have each group's history now, because it moves with the members. */
+  public NetworkHistory withGateways(IntFunction<Optional<List<String>>> hostsByGroupId) {
+    return new NetworkHistory(timing, firstTick, components, groups.stream().map(group -> group.withGateways(hostsByGroupId.apply(group.groupId()).orElse(group.gateways()))).toList());
   }
 
   public NetworkHistory selectVersions(

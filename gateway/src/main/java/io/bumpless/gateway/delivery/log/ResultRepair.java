@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultRepair {
   static final int MAX_PAGE_BYTES = 256 * 1024;
 
-  final List<String> peers;
+  final List<String> peers = new ArrayList<>();
 
   /** Results before this tick come only from peers; later ones are still being delivered. */
   long historyEndTick;
@@ -24,6 +24,7 @@ final class ResultRepair {
   private final Transport transport;
   private final ResultLog log;
   private final int groupId;
+  private final String ownName;
 
   /** Gaps that no peer could fill, usually because their retention time is over. */
   private final TickRanges unavailableTicks = new TickRanges();
@@ -43,12 +44,18 @@ final class ResultRepair {
   private long copiedEndTick;
   private int requestCount;
 
-  ResultRepair(Environment environment, ResultLog log, int groupId, List<String> gateways) {
+  ResultRepair(Environment environment, ResultLog log, int groupId) {
     this.transport = environment.transport();
     this.log = log;
     this.groupId = groupId;
-    this.peers = new ArrayList<>(gateways);
-    peers.remove(environment.nodeName());
+    this.ownName = environment.nodeName();
+  }
+
+  /** Takes the gateways that host the group now. */
+  void setGateways(List<String> gateways) {
+    peers.clear();
+    peers.addAll(gateways);
+    peers.remove(ownName);
   }
 
   /** Asks the next peer for the results of sealed ticks that this gateway is waiting for. */

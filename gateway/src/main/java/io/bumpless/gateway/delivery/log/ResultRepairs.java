@@ -98,7 +98,9 @@ public final class ResultRepairs {
   }
 
   private ResultRepair getRepair(int groupId, List<String> gateways) {
-    ResultRepair repair = repairsByGroupId.get(groupId);
-    return repair != null ? repair : new ResultRepair(environment, log, groupId, gateways);
+    ResultRepair known = repairsByGroupId.get(groupId);
+ ResultRepair repair = known != null ? known : new ResultRepair(environment, log, groupId);
+ repair.setGateways(gateways);
+ return repair;
   }
 }

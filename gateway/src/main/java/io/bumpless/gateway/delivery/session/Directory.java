@@ -62,7 +62,8 @@ final class Directory {
     for (int index = 0; isSame && index < groups.size(); index++) {
       isSame =
           groups.get(index).groupId() == others.get(index).groupId()
-              && groups.get(index).substations().equals(others.get(index).substations());
+              && groups.get(index).gateways().equals(others.get(index).gateways())
+ && groups.get(index).substations().equals(others.get(index).substations());
     }
     return isSame;
   }

@@ -1,0 +1,52 @@
+package io.bumpless.manager.membership;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.LogEntry;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the edits of the {@link MembershipPlanner}. None is part of an epoch or waits for a change. */
+public final class MembershipDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipDriver.class);
+
+  private enum RarePath {
+    MEMBER_CHANGE_STARTED,
+    MEMBER_CHANGE_FINISHED
+  }
+
+  private final LeaderContext context;
+  private final GatewayAvailability availability;
+
+  public MembershipDriver(LeaderContext context) {
+    this.context = context;
+    availability = new GatewayAvailability(context.settings().repairDelay());
+  }
+
+  /** Call it about once a second. */
+  public void advance() {
+    Observation observation = context.monitor().observe();
+    DesiredState desired = context.getState().getDesired();
+    long nowNs = context.environment().clock().getMonotonicNs();
+    var states = availability.updateStates(context.topology(), observation, nowNs);
+    List<LogEntry.MemberEdit> edits =
+        new MembershipPlanner(context.topology(), desired, observation, states).planEdits();
+    for (LogEntry.MemberEdit edit : edits) {
+      LOGGER.info(
+          "{} the change of groupId={} to {}",
+          edit.isFinished() ? "Finishing" : "Starting",
+          edit.groupId(),
+          edit.target().gateways());
+      context
+          .environment()
+          .pathCounter()
+          .countPath(edit.isFinished() ? RarePath.MEMBER_CHANGE_FINISHED : RarePath.MEMBER_CHANGE_STARTED);
+    }
+    if (!edits.isEmpty()) {
+      context.propose(
+          new LogEntry.ChangeMembers(edits, context.createOrigin(LogEntry.Origin.MANAGER)));
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.bumpless.manager.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.membership.GatewayAvailability.State;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.LogEntry.MemberEdit;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Membership;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Plans the next step in the members of each input group. It replaces lost and drained gateways,
+ * removes a lost one that has no replacement, and evens out zones and load.
+ *
+ * <p>A change has two steps. The first names the new members, and makes them host the group beside
+ * the old ones. The group then decides the change in its own seal log. The second step releases the
+ * former members.
+ */
+final class MembershipPlanner {
+  private final DesiredState desired;
+  private final Observation observation;
+  private final Map<String, State> states;
+  private final Map<String, String> zonesByGateway = new LinkedHashMap<>();
+  private final Map<String, Integer> groupCountsByGateway = new HashMap<>();
+
+  MembershipPlanner(
+      Topology topology, DesiredState desired, Observation observation, Map<String, State> states) {
+    this.desired = desired;
+    this.observation = observation;
+    this.states = states;
+    topology.nodes().stream()
+        .filter(node -> node.role() == NodeRole.GATEWAY)
+        .forEach(node -> zonesByGateway.put(node.name(), node.zone()));
+    listGroups().forEach(group -> addGroupCounts(group.targetMembership().gateways(), 1));
+  }
+
+  List<MemberEdit> planEdits() {
+    List<MemberEdit> edits = new ArrayList<>();
+    for (GroupPlan group : listGroups()) {
+      repairMembers(group).or(() -> finishChange(group)).ifPresent(edits::add);
+    }
+    // Balancing copies a group's history, so it moves one member at a time in a quiet cluster.
+    if (edits.isEmpty()
+        && desired.transitions().isEmpty()
+        && listGroups().stream().noneMatch(GroupPlan::isChangingMembers)) {
+      listGroups().stream().flatMap(this::listBalancingEdits).findFirst().ifPresent(edits::add);
+    }
+    return edits;
+  }
+
+  private Optional<MemberEdit> repairMembers(GroupPlan group) {
+    List<String> current = group.targetMembership().gateways();
+    List<String> members = new ArrayList<>(current);
+    members.removeIf(gateway -> getState(gateway).isLost());
+    if (!group.targetMembership().isMajority(members.size())) {
+ return Optional.empty();
+ }
+ if (members.size() < GroupPlan.MEMBER_COUNT) {
+      findSpare(members, members)
+          .filter(spare -> maySucceed(spare, members))
+          .ifPresent(members::add);
+    } else {
+      // A drained member stays until another can take its place, because it still masks a fault.
+      for (String drained : current.stream().filter(desired.drainedNodes()::contains).toList()) {
+        List<String> others = members.stream().filter(other -> !other.equals(drained)).toList();
+        Optional<String> spare = findSpare(others, members);
+        if (spare.isPresent() && !group.isChangingMembers()) {
+          members.set(members.indexOf(drained), spare.get());
+          break;
+        }
+      }
+    }
+    // The group decides on new members only while all of them are up.
+    boolean isPossible =
+        members.stream().allMatch(gateway -> getState(gateway).isUp());
+    return isPossible && !members.equals(current)
+        ? Optional.of(startChange(group, members))
+        : Optional.empty();
+  }
+
+  /** A spare shares a zone with a member only if no other zone is about to have one again. */
+  private boolean maySucceed(String spare, List<String> members) {
+    return isInOtherZone(spare, members)
+        || zonesByGateway.keySet().stream()
+            .filter(gateway -> isInOtherZone(gateway, members))
+            .filter(gateway -> !desired.drainedNodes().contains(gateway))
+            .allMatch(gateway -> getState(gateway) == State.ABANDONED);
+  }
+
+  /** Former members that are up stay until the new ones have copied the history. */
+  private Optional<MemberEdit> finishChange(GroupPlan group) {
+    if (!group.isChangingMembers()) {
+      return Optional.empty();
+    }
+    Membership target = group.targetMembership();
+    Map<String, GatewayReport.GroupStatus> reports = observation.getMembers(group);
+    boolean isHistoryAwaited =
+        group.gateways().stream()
+            .anyMatch(host -> !target.gateways().contains(host) && !getState(host).isLost());
+    for (String member : target.gateways()) {
+      GatewayReport.GroupStatus report = reports.get(member);
+      if (report == null
+          || !report.isVoter()
+          || report.membershipVersion() != target.version()
+          || (isHistoryAwaited && hasMissingHistory(member))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(new MemberEdit(group.groupId(), target, true));
+  }
+
+  /**
+   * Lists the replacements of one member that add a zone, or that even out the counts of groups.
+   * The latter keep a majority of the first members, which every client of the group has known.
+   */
+  private Stream<MemberEdit> listBalancingEdits(GroupPlan group) {
+    List<String> current = group.targetMembership().gateways();
+    if (!current.stream().allMatch(gateway -> getState(gateway) == State.STABLE)) {
+      return Stream.empty();
+    }
+    return current.stream()
+        .sorted(Comparator.comparing(this::getGroupCount).reversed())
+        .flatMap(leaving -> findBalancedMembers(group, leaving).stream())
+        .map(members -> startChange(group, members));
+  }
+
+  private Optional<List<String>> findBalancedMembers(GroupPlan group, String leaving) {
+    List<String> current = group.targetMembership().gateways();
+    List<String> members = new ArrayList<>(current);
+    members.remove(leaving);
+    String spare = findSpare(members, current).orElse(null);
+    if (spare == null || getState(spare) != State.STABLE) {
+      return Optional.empty();
+    }
+    members.add(spare);
+    long addedZoneCount = countZones(members) - countZones(current);
+    int initialCount = (int) members.stream().filter(group.initialGateways()::contains).count();
+    boolean isMoreEven =
+        getGroupCount(leaving) > getGroupCount(spare) + 1
+            && group.targetMembership().isMajority(initialCount);
+    return addedZoneCount > 0 || (addedZoneCount == 0 && isMoreEven)
+        ? Optional.of(members)
+        : Optional.empty();
+  }
+
+  /** Prefers a zone without one of {@code members}, and then few groups. */
+  private Optional<String> findSpare(List<String> members, List<String> excluded) {
+    return zonesByGateway.keySet().stream()
+        .filter(gateway -> getState(gateway).isUp() && !excluded.contains(gateway))
+        .filter(gateway -> !desired.drainedNodes().contains(gateway))
+        .min(
+            Comparator.<String, Boolean>comparing(gateway -> !isInOtherZone(gateway, members))
+                .thenComparing(this::getGroupCount));
+  }
+
+  private MemberEdit startChange(GroupPlan group, List<String> members) {
+    addGroupCounts(group.targetMembership().gateways(), -1);
+    addGroupCounts(members, 1);
+    Membership target = new Membership(group.targetMembership().version() + 1, List.copyOf(members));
+    return new MemberEdit(group.groupId(), target, false);
+  }
+
+  private boolean hasMissingHistory(String gateway) {
+    return requireNonNull(observation.gateways().get(gateway)).missingHistoryTickCount() > 0;
+  }
+
+  private boolean isInOtherZone(String gateway, List<String> members) {
+    String zone = requireNonNull(zonesByGateway.get(gateway));
+    return members.stream().noneMatch(member -> zone.equals(zonesByGateway.get(member)));
+  }
+
+  private long countZones(List<String> gateways) {
+    return gateways.stream().map(zonesByGateway::get).distinct().count();
+  }
+
+  private State getState(String gateway) {
+    return states.getOrDefault(gateway, State.ABANDONED);
+  }
+
+  private int getGroupCount(String gateway) {
+    return groupCountsByGateway.getOrDefault(gateway, 0);
+  }
+
+  private void addGroupCounts(List<String> gateways, int count) {
+    gateways.forEach(gateway -> groupCountsByGateway.merge(gateway, count, Integer::sum));
+  }
+
+  private Collection<GroupPlan> listGroups() {
+    return desired.deployment().groups().values();
+  }
+}

@@ -1,0 +1,159 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.NetworkHistory;
+import io.bumpless.protocol.api.Problem;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** The managers change the members of input groups while cycles run. Gateway i is in zone i % 3. */
+class GatewayMembershipTest {
+  private static final long LINK_DELAY_US = 5_000;
+
+  @Test
+  void spareReplacesADeadGatewaySoThatAnotherCanRestart() {
+    FaultFixture fixture = startCluster(6, 4);
+    for (int index = 0; index < 3; index++) {
+      String dead = "gateway-" + index;
+      fixture.simulation.getNode(dead).crash();
+      waitUntilUnused(fixture, dead);
+      fixture.restartNodes(List.of("gateway-" + (index + 1)));
+      fixture.runSeconds(3);
+    }
+
+    assertThat(listGroupGateways(fixture))
+        .containsOnly(Set.of("gateway-3", "gateway-4", "gateway-5"));
+    assertNoMiss(fixture);
+  }
+
+  @Test
+  void groupWithoutASpareContinuesWithTwoMembersUntilTheThirdReturns() {
+    FaultFixture fixture = startCluster(3, 2);
+    fixture.simulation.getNode("gateway-0").crash();
+    waitUntilUnused(fixture, "gateway-0");
+    assertThat(fixture.testbed.fetchStatus().problems())
+        .anyMatch(problem -> problem.kind() == Problem.Kind.GATEWAY_MISSING);
+    assertThat(fixture.testbed.callLeader(service -> service.checkSafeToStop("gateway-1")).isSafe())
+        .isFalse();
+
+    fixture.replaceDisk("gateway-1");
+    fixture.runSeconds(3);
+    long recoveredTick = fixture.testbed.getCurrentTick();
+    fixture.replaceDisk("gateway-0");
+    fixture.testbed.waitUntil(
+        () -> fixture.testbed.isSafeToStop("gateway-2"), () -> "gateway-2 must keep running");
+    fixture.simulation.getNode("gateway-2").crash();
+    fixture.runSeconds(2);
+
+    new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
+    fixture.testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+  }
+
+  @Test
+  void drainedGatewayHandsOverItsGroupsAndTheirHistory() {
+    FaultFixture fixture = startCluster(4, 2);
+    for (int index = 0; index < 4; index++) {
+      String gateway = "gateway-" + index;
+      setDrained(fixture, gateway, true);
+      waitUntilUnused(fixture, gateway);
+      fixture.replaceDisk(gateway);
+      setDrained(fixture, gateway, false);
+    }
+    fixture.testbed.waitUntilHealthy();
+
+    // The check of the history reads the absent links of all ticks from the gateways.
+    assertNoMiss(fixture);
+  }
+
+  @Test
+  void gatewayWithoutAReplacementStaysAMemberWhileItIsDrained() {
+    FaultFixture fixture = startCluster(3, 1);
+    setDrained(fixture, "gateway-0", true);
+    fixture.runSeconds(10);
+
+    assertThat(countGroups(fixture, "gateway-0")).isEqualTo(1);
+  }
+
+  @Test
+  void returningGatewayTakesItsShareOfTheGroupsAgain() {
+    FaultFixture fixture = startCluster(6, 4);
+    fixture.simulation.getNode("gateway-0").crash();
+    waitUntilUnused(fixture, "gateway-0");
+    assertThat(countGroups(fixture, "gateway-3")).isEqualTo(4);
+
+    fixture.simulation.getNode("gateway-0").start();
+    fixture.testbed.waitUntil(
+        () -> countGroups(fixture, "gateway-3") == 2, () -> "the groups are not balanced");
+    fixture.runSeconds(10);
+
+    assertThat(fixture.testbed.getNames(NodeRole.GATEWAY))
+        .allMatch(gateway -> countGroups(fixture, gateway) == 2);
+    assertNoMiss(fixture);
+  }
+
+  @Test
+  void shortOutageOfAZoneChangesNoMembers() {
+    FaultFixture fixture = startCluster(6, 2);
+    List<Set<String>> before = listGroupGateways(fixture);
+    fixture.testbed.cluster.getTopology().nodes().stream()
+        .filter(node -> node.zone().equals("zone-0"))
+        .forEach(node -> fixture.simulation.getNode(node.name()).crash());
+
+    fixture.runSeconds(20);
+    assertThat(listGroupGateways(fixture)).isEqualTo(before);
+
+    waitUntilUnused(fixture, "gateway-0");
+    assertThat(listGroupGateways(fixture)).allMatch(gateways -> gateways.size() >= 3);
+    assertNoMiss(fixture);
+  }
+
+  private static FaultFixture startCluster(int gatewayCount, int groupCount) {
+    Topology topology = SimulatedCluster.createTopology(gatewayCount, 3, 3, LINK_DELAY_US);
+    FaultFixture fixture = new FaultFixture(1, topology, SimulatedCluster.MANAGER_SETTINGS);
+    Network network =
+        new RegionalNetwork(groupCount, 2, 0)
+            .createNetwork(definition -> new ComponentSpec(definition, 3, List.of()));
+    fixture.applyNetwork(network);
+    fixture.runSeconds(3);
+    return fixture;
+  }
+
+  private static void setDrained(FaultFixture fixture, String gateway, boolean isDrained) {
+    fixture.testbed.callLeader(
+        service -> service.setDrained("operator", gateway, isDrained).thenApply(_ -> gateway));
+  }
+
+  private static void waitUntilUnused(FaultFixture fixture, String gateway) {
+    fixture.testbed.waitUntil(
+        () -> countGroups(fixture, gateway) == 0, () -> gateway + " still hosts a group");
+  }
+
+  private static int countGroups(FaultFixture fixture, String gateway) {
+    return fixture.testbed.fetchStatus().nodes().stream()
+        .filter(node -> node.name().equals(gateway))
+        .mapToInt(ClusterStatus.Node::replicaCount)
+        .sum();
+  }
+
+  /** Returns the gateways from which `explain` and `replay` read each group's history. */
+  private static List<Set<String>> listGroupGateways(FaultFixture fixture) {
+    NetworkHistory history =
+        fixture.testbed.callLeader(service -> service.getNetworkHistory(0, Long.MAX_VALUE));
+    return history.groups().stream()
+        .<Set<String>>map(group -> new TreeSet<>(group.gateways()))
+        .toList();
+  }
+
+  private static void assertNoMiss(FaultFixture fixture) {
+    new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
+    fixture.testbed.checkDeadlines(_ -> true);
+  }
+}
