@@ -19,7 +19,6 @@ class GatewayStopTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesTheGatewayThatMasksASlowDiskOrBrokenLink(boolean isLinkBroken) {
-    assumeTrue(isLinkBroken, "Bug 330: one quick sync of a slow disk hides its lag for 2 s");
     FaultFixture fixture = new FaultFixture(1, 3);
     fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
     List<String> linkEnds = isLinkBroken ? List.of("gateway-0", "gateway-1") : List.of();

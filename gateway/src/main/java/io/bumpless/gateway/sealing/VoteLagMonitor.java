@@ -13,6 +13,9 @@ import java.util.Map;
 final class VoteLagMonitor {
   private static final long MIN_LAG_DURATION_NS = 2_000_000_000L;
 
+  /** A slow disk still syncs quickly now and then, so one timely vote does not end a lag. */
+  private static final int MIN_TIMELY_VOTES = 4;
+
   private static final class Voter {
     long votedEndTick;
 
@@ -23,6 +26,14 @@ final class VoteLagMonitor {
 
     /** When the first tick after the last timely vote was decided. */
     long lagStartNs = Long.MAX_VALUE;
+
+    /** The timely votes that must still follow the last late one. */
+    int missingTimelyCount;
+
+    void countVote(boolean isTimely) {
+      missingTimelyCount = isTimely ? Math.max(0, missingTimelyCount - 1) : MIN_TIMELY_VOTES;
+      lagStartNs = missingTimelyCount == 0 ? Long.MAX_VALUE : lagStartNs;
+    }
   }
 
   private final Members members;
@@ -52,18 +63,20 @@ final class VoteLagMonitor {
       if (voter.votedEndTick >= voter.awaitedEndTick && endTick > voter.awaitedEndTick) {
         voter.awaitedEndTick = endTick;
         voter.decisionNs = nowNs;
-        voter.lagStartNs =
-            voter.votedEndTick >= endTick ? Long.MAX_VALUE : Math.min(voter.lagStartNs, nowNs);
+        voter.lagStartNs = Math.min(voter.lagStartNs, nowNs);
+ if (voter.votedEndTick >= endTick) {
+ voter.countVote(true);
+ }
       }
     }
   }
 
   void recordVote(String gateway, long endTick, long nowNs, Timing timing) {
     Voter voter = getVoter(gateway);
-    voter.votedEndTick = Math.max(voter.votedEndTick, endTick);
-    if (endTick >= voter.awaitedEndTick && nowNs - voter.decisionNs <= getMaxLagNs(timing)) {
-      voter.lagStartNs = Long.MAX_VALUE;
+    if (voter.votedEndTick < voter.awaitedEndTick && endTick >= voter.awaitedEndTick) {
+      voter.countVote(nowNs - voter.decisionNs <= getMaxLagNs(timing));
     }
+    voter.votedEndTick = Math.max(voter.votedEndTick, endTick);
   }
 
   List<String> listLaggingMembers(long nowNs, Timing timing) {
