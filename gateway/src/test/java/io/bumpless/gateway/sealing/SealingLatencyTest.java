@@ -1,0 +1,139 @@
+package io.bumpless.gateway.sealing;
+
+import static io.bumpless.gateway.sealing.InputFeed.ALL_PRESENT_MASK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.GatewayPeerMessage;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Counts the hops of sealing in virtual time. The period is shorter than a round trip. */
+class SealingLatencyTest {
+  private static final Timing TIMING = new Timing(60, 150_000, 30_000);
+  private static final long HOP_US = 10_000;
+
+  /** The fsyncs and the simulated network's own delays. */
+  private static final long OVERHEAD_US = 5_000;
+
+  private static final int WITHOUT_FIRST_MASK = ALL_PRESENT_MASK - 1;
+
+  private final SealingCluster cluster = startCluster();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void completeTickTakesOneHopWhileAnyMemberIsPaused(int gatewayIndex) {
+    cluster.gateways.get(gatewayIndex).setPaused(true);
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void activationWithASilentSubstationTakesTwoHopsWhileAnyMemberIsPaused(int gatewayIndex) {
+    cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
+    cluster.runForMs(100);
+    long firstTick = cluster.getTick();
+    long noGoCount = cluster.getCount(SealingCounters.Event.NO_GO);
+    cluster.gateways.get(gatewayIndex).setPaused(true);
+
+    for (int offsetMs = 0; offsetMs < 17; offsetMs++) {
+      cluster.runForMs(offsetMs);
+      cluster.applyEpoch();
+    }
+
+    assertThat(cluster.getCount(SealingCounters.Event.NO_GO)).isEqualTo(noGoCount);
+    cluster.assertReleasedSince(
+        firstTick, WITHOUT_FIRST_MASK, TIMING.inputWaitUs() + 2 * HOP_US + OVERHEAD_US);
+  }
+
+  @Test
+  void groupWaitsForASubstationOnlyWhileItIsConnected() {
+    cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
+    cluster.runForMs(10_000);
+    long tick = cluster.getTick();
+    cluster.runForMs(100);
+    assertThat(cluster.history.getReleasesBetween(tick, tick + 1))
+        .isNotEmpty()
+        .allMatch(release -> release.latencyUs() > TIMING.inputWaitUs());
+
+    cluster.feed.setConnectedMask(WITHOUT_FIRST_MASK);
+    cluster.runForMs(6_000);
+    assertLatency(WITHOUT_FIRST_MASK, HOP_US);
+
+    cluster.feed.setSentMask(ALL_PRESENT_MASK);
+    assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
+    cluster.runForMs(2_000);
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
+  }
+
+  @Test
+  void groupWithoutConnectedSubstationsSealsAtTheStartOfEachTick() {
+    cluster.feed.setSentMask(0);
+    cluster.feed.setConnectedMask(0);
+    cluster.runForMs(6_000);
+    assertLatency(0, HOP_US);
+  }
+
+  @Test
+  void substationThatOneMemberCannotHearIsStillSealed() {
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter((sender, receiver, _) -> !sender.equals("feed") || !receiver.equals("gateway-0"));
+    cluster.runForMs(6_000);
+    cluster.gateways.get(1).setPaused(true);
+    assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
+  }
+
+  @Test
+  void sendersWithDifferentPayloadsDoNotBlockTwoMembers() {
+    cluster.gateways.getFirst().crash();
+    cluster.feed.setSenderCount(2);
+    for (int second = 0; second < 5; second++) {
+      assertLatency(ALL_PRESENT_MASK, 3 * HOP_US + OVERHEAD_US);
+    }
+  }
+
+  @Test
+  void memberSendsOneBatchPerPeerAndTickForAllGroups() {
+    int[] batchCount = {0};
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) -> {
+              boolean isCounted =
+                  sender.equals("gateway-0")
+                      && receiver.equals("gateway-1")
+                      && message instanceof GatewayPeerMessage;
+              batchCount[0] += isCounted ? 1 : 0;
+              return true;
+            });
+
+    cluster.runForMs(1_000);
+
+    assertThat(batchCount[0]).isBetween(TIMING.rateHz(), TIMING.rateHz() + 1);
+  }
+
+  /** Returns a cluster whose configurations name the feed as the sender of all inputs. */
+  private static SealingCluster startCluster() {
+    SealingCluster cluster = new SealingCluster(1, 3, 2, Long.MAX_VALUE, TIMING);
+    var gateways = cluster.gateways.stream().map(SimulatedNode::getName).toList();
+    cluster
+        .simulation
+        .getNetwork()
+        .setLinkDelaysNs(
+            (sender, receiver) ->
+                gateways.contains(sender) && gateways.contains(receiver) ? 1000 * HOP_US : 0);
+    cluster.runForMs(5_000);
+    return cluster;
+  }
+
+  private void assertLatency(int expectedMask, long linkDelaysUs) {
+    long firstTick = cluster.getTick() + 2;
+    cluster.runForMs(1_000);
+    cluster.assertReleasedSince(firstTick, expectedMask, linkDelaysUs + OVERHEAD_US);
+  }
+}
