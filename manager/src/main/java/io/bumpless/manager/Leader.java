@@ -1,5 +1,4 @@
 package io.bumpless.manager;
-import io.bumpless.manager.membership.MembershipDriver;
 
 import io.bumpless.manager.change.AutomaticReverter;
 import io.bumpless.manager.change.ChangeScheduler;
@@ -8,6 +7,7 @@ import io.bumpless.manager.change.RunTimeTracker;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.health.HealthLog;
 import io.bumpless.manager.maintenance.Maintainer;
+import io.bumpless.manager.membership.MembershipDriver;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.state.DesiredState;
 import java.util.Optional;
@@ -48,7 +48,7 @@ public final class Leader {
     changes = new ChangeScheduler(context, planning);
     healthLog = new HealthLog(context);
     maintainer = new Maintainer(context);
- memberships = new MembershipDriver(context);
+    memberships = new MembershipDriver(context);
     reverter = new AutomaticReverter(context);
     runTimes = new RunTimeTracker(context);
     rollouts = new RolloutDriver(context, runTimes);
@@ -126,9 +126,9 @@ public final class Leader {
       findCurrentLayout().ifPresent(maintainer::startRound);
     }
     if (timerCount % TIMERS_PER_MEMBERSHIP_CHECK == 0 && findCurrentLayout().isPresent()) {
- memberships.advance();
- }
- if (timerCount % TIMERS_PER_HEALTH_LOG == 0) {
+      memberships.advance();
+    }
+    if (timerCount % TIMERS_PER_HEALTH_LOG == 0) {
       healthLog.startEvaluation();
     }
     context.environment().scheduler().schedule(TIMER_INTERVAL_NS, this::handleTimer);

@@ -65,10 +65,10 @@ public record GatewayAssignment(
       @Since(4) List<String> initialGateways,
       @Since(4) Membership targetMembership) {
     /** The members of a group, unless fewer gateways are available. */
- public static final int MEMBER_COUNT = 3;
+    public static final int MEMBER_COUNT = 3;
 
- public GroupPlan {
- if (initialGateways.isEmpty()) {
+    public GroupPlan {
+      if (initialGateways.isEmpty()) {
         initialGateways = gateways;
         targetMembership = new Membership(0, gateways);
       }
@@ -111,11 +111,30 @@ public record GatewayAssignment(
     }
 
     public GroupPlan withMembers(List<String> hosts, Membership target) {
-      return new GroupPlan(groupId, name, hosts, firstTick, cutTick, revisions, founderIncarnations, initialGateways, target);
+      return new GroupPlan(
+          groupId,
+          name,
+          hosts,
+          firstTick,
+          cutTick,
+          revisions,
+          founderIncarnations,
+          initialGateways,
+          target);
     }
 
-    public GroupPlan withRevisions(String newName, long newCutTick, List<GroupRevision> newRevisions) {
-      return new GroupPlan(groupId, newName, gateways, firstTick, newCutTick, newRevisions, founderIncarnations, initialGateways, targetMembership);
+    public GroupPlan withRevisions(
+        String newName, long newCutTick, List<GroupRevision> newRevisions) {
+      return new GroupPlan(
+          groupId,
+          newName,
+          gateways,
+          firstTick,
+          newCutTick,
+          newRevisions,
+          founderIncarnations,
+          initialGateways,
+          targetMembership);
     }
 
     /** Returns the count of a majority of the hosts, which intersects every majority of members. */

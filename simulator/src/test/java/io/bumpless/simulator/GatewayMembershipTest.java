@@ -44,6 +44,8 @@ class GatewayMembershipTest {
     assertThat(fixture.testbed.callLeader(service -> service.checkSafeToStop("gateway-1")).isSafe())
         .isFalse();
 
+    fixture.runSeconds(2);
+    long outageTick = fixture.testbed.getCurrentTick() - 1;
     fixture.replaceDisk("gateway-1");
     fixture.runSeconds(3);
     long recoveredTick = fixture.testbed.getCurrentTick();
@@ -54,7 +56,8 @@ class GatewayMembershipTest {
     fixture.runSeconds(2);
 
     new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
-    fixture.testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+    fixture.testbed.checkDeadlines(
+        result -> result.tick() < outageTick || result.tick() >= recoveredTick);
   }
 
   @Test

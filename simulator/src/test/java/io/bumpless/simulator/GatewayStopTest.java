@@ -1,7 +1,6 @@
 package io.bumpless.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.ResultPeerMessage;

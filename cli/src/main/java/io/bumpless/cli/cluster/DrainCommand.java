@@ -9,7 +9,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code bumpless node drain}. */
-@Command(name = "drain", description = "Start to move all replicas off a worker, or all groups off a gateway.")
+@Command(
+    name = "drain",
+    description = "Start to move all replicas off a worker, or all groups off a gateway.")
 final class DrainCommand extends OperatorCommand {
   @Parameters(paramLabel = "NODE", description = "The worker or gateway.")
   private String nodeName;

@@ -11,7 +11,10 @@ final class Substation {
   /** The substation's membership of one input group. */
   record Route(Substation substation, SubstationRequest.Binding binding, Group group) {}
 
-  /** An input group and the sessions with its gateways, as of one location. A change of them makes a new route. */
+  /**
+   * An input group and the sessions with its gateways, as of one location. A change of them makes a
+   * new route.
+   */
   record Group(int groupId, List<GatewaySession> sessions) {
     /** Avoids the generated equals of records, whose first call would stall the event loop. */
     boolean isSameGroup(Group other) {

@@ -55,7 +55,8 @@ final class ConfigurationProposer {
   GroupConfiguration.@Nullable Change proposeChange(long tick, long nowNs) {
     GroupConfiguration newest = decided.getConfigurations().getNewest();
     Membership target = timeline.getPlan().targetMembership();
-    if (target.version() > newest.membership().version() && mayChange(newest.membership(), target, nowNs)) {
+    if (target.version() > newest.membership().version()
+        && mayChange(newest.membership(), target, nowNs)) {
       return SealRecords.createChange(target, new TreeMap<>());
     }
     // One change per window bounds the stored configurations if members hear different senders.

@@ -64,9 +64,9 @@ final class VoteLagMonitor {
         voter.awaitedEndTick = endTick;
         voter.decisionNs = nowNs;
         voter.lagStartNs = Math.min(voter.lagStartNs, nowNs);
- if (voter.votedEndTick >= endTick) {
- voter.countVote(true);
- }
+        if (voter.votedEndTick >= endTick) {
+          voter.countVote(true);
+        }
       }
     }
   }

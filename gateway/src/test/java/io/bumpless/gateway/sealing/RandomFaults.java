@@ -48,7 +48,9 @@ final class RandomFaults {
             _ -> cluster.gateways.forEach(this::crashGateway),
             _ -> silenceSubstations(),
             _ -> interruptActivation(),
-            _ -> changeMembers(random.nextInt(cluster.manager.getGroups().size()), random.nextInt(2, 4)),
+            _ ->
+                changeMembers(
+                    random.nextInt(cluster.manager.getGroups().size()), random.nextInt(2, 4)),
             _ -> cluster.feed.setSenderCount(random.nextInt(1, 3)),
             _ -> cluster.feed.setConnectedMask(random.nextInt(InputFeed.ALL_PRESENT_MASK + 1)),
             _ -> cluster.manager.advanceCuts());
@@ -70,13 +72,13 @@ final class RandomFaults {
     cluster.runForMs(maxDurationMs);
     cluster.feed.setOmissionProbability(0);
     cluster.feed.setSenderCount(1);
- // A group whose members all work does not shrink.
- for (int index = 0; index < cluster.manager.getGroups().size(); index++) {
- if (cluster.manager.getGroups().get(index).target().gateways().size() < 3) {
- changeMembers(index, 3);
- }
- }
- }
+    // A group whose members all work does not shrink.
+    for (int index = 0; index < cluster.manager.getGroups().size(); index++) {
+      if (cluster.manager.getGroups().get(index).target().gateways().size() < 3) {
+        changeMembers(index, 3);
+      }
+    }
+  }
 
   private void crashGateway(SimulatedNode gateway) {
     gateway.crash();

@@ -81,7 +81,8 @@ class SealingLatencyTest {
     cluster
         .simulation
         .getNetwork()
-        .addFilter((sender, receiver, _) -> !sender.equals("feed") || !receiver.equals("gateway-0"));
+        .addFilter(
+            (sender, receiver, _) -> !sender.equals("feed") || !receiver.equals("gateway-0"));
     cluster.runForMs(6_000);
     cluster.gateways.get(1).setPaused(true);
     assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);

@@ -75,10 +75,14 @@ class TickInstanceTest {
 
   @Test
   void restartedMemberRepeatsOnlyAnEstimateThatIsAloneInItsRound() {
-    assertThat(describeEstimate(instance.deriveRecoveredEstimate(List.of(createVote(2, 1), createReport(1, 2)))))
+    assertThat(
+            describeEstimate(
+                instance.deriveRecoveredEstimate(List.of(createVote(2, 1), createReport(1, 2)))))
         .isEqualTo("2 vote [1]");
     addEstimates(createReport(2, 2), null, null);
-    assertThat(describeEstimate(instance.deriveRecoveredEstimate(List.of(createVote(2, 1), createReport(1, 2)))))
+    assertThat(
+            describeEstimate(
+                instance.deriveRecoveredEstimate(List.of(createVote(2, 1), createReport(1, 2)))))
         .isEqualTo("3 report [1]");
   }
 

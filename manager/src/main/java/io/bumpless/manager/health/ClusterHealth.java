@@ -245,7 +245,7 @@ public record ClusterHealth(
             + " is down"
             + (versionMismatches.containsKey(name) ? ": " + versionMismatches.get(name) : "");
     return Optional.of(
-        node.role() == NodeRole.GATEWAY
+        deployment.groups().values().stream().anyMatch(group -> group.gateways().contains(name))
             ? createProblem(
                 Problem.Kind.GATEWAY_DOWN,
                 name,

@@ -73,7 +73,8 @@ public final class GroupHealth {
   }
 
   boolean isDegraded() {
- return hasLostMember() || group.gateways().stream().anyMatch(gateway -> findDeficit(gateway).isPresent());
+    return hasLostMember()
+        || group.gateways().stream().anyMatch(gateway -> findDeficit(gateway).isPresent());
   }
 
   /** Returns true if the ticks of {@code group} are not being computed, whatever their outputs. */
@@ -112,10 +113,14 @@ public final class GroupHealth {
               .formatted(name, observation.getVoters(group).size(), group.gateways().size()));
     }
     if (hasLostMember()) {
-      problems.addProblem(Problem.Kind.GATEWAY_MISSING, name, "group %s lacks a gateway: it has only %s, and no other can join it".formatted(name, String.join(" and ", group.gateways())));
+      problems.addProblem(
+          Problem.Kind.GATEWAY_MISSING,
+          name,
+          "group %s lacks a gateway: it has only %s, and no other can join it"
+              .formatted(name, String.join(" and ", group.gateways())));
     }
     for (String gateway : group.gateways()) {
- findDeficit(gateway)
+      findDeficit(gateway)
           .or(() -> findVoteLag(gateway, null))
           .ifPresent(
               deficit ->
@@ -271,10 +276,10 @@ public final class GroupHealth {
   }
 
   private boolean hasLostMember() {
- return group.gateways().size() < group.initialGateways().size();
- }
+    return group.gateways().size() < group.initialGateways().size();
+  }
 
- private boolean hasMajority() {
+  private boolean hasMajority() {
     return group.targetMembership().isMajority(observation.getVoters(group).size());
   }
 

@@ -9,7 +9,9 @@ import java.util.Map;
 
 /** Follows for how long each gateway has been up or lost, as this leader has seen it. */
 final class GatewayAvailability {
-  /** In repair delays: how long a state lasts before groups give up or regain a balanced placement. */
+  /**
+   * In repair delays: how long a state lasts before groups give up or regain a balanced placement.
+   */
   private static final int LASTING_DELAY_FACTOR = 6;
 
   enum State {
@@ -73,13 +75,16 @@ final class GatewayAvailability {
   }
 
   /** A zone that is cut off usually returns whole, and changing all its groups twice costs more. */
-  private static State judgeLoss(Topology.Node gateway, Topology topology, Observation observation) {
+  private static State judgeLoss(
+      Topology.Node gateway, Topology topology, Observation observation) {
     var others =
         topology.nodes().stream()
             .filter(node -> node.role() != NodeRole.MANAGER && node.zone().equals(gateway.zone()))
             .map(Topology.Node::name)
             .filter(name -> !name.equals(gateway.name()))
             .toList();
-    return !others.isEmpty() && others.stream().noneMatch(observation::isUp) ? State.DOWN : State.LOST;
+    return !others.isEmpty() && others.stream().noneMatch(observation::isUp)
+        ? State.DOWN
+        : State.LOST;
   }
 }

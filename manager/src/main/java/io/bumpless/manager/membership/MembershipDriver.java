@@ -8,7 +8,9 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the edits of the {@link MembershipPlanner}. None is part of an epoch or waits for a change. */
+/**
+ * Logs the edits of the {@link MembershipPlanner}. None is part of an epoch or waits for a change.
+ */
 public final class MembershipDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipDriver.class);
 
@@ -42,7 +44,8 @@ public final class MembershipDriver {
       context
           .environment()
           .pathCounter()
-          .countPath(edit.isFinished() ? RarePath.MEMBER_CHANGE_FINISHED : RarePath.MEMBER_CHANGE_STARTED);
+          .countPath(
+              edit.isFinished() ? RarePath.MEMBER_CHANGE_FINISHED : RarePath.MEMBER_CHANGE_STARTED);
     }
     if (!edits.isEmpty()) {
       context.propose(

@@ -66,11 +66,12 @@ final class MembershipPlanner {
     List<String> members = new ArrayList<>(current);
     members.removeIf(gateway -> getState(gateway).isLost());
     if (!group.targetMembership().isMajority(members.size())) {
- return Optional.empty();
- }
- if (members.size() < GroupPlan.MEMBER_COUNT) {
+      return Optional.empty();
+    }
+    if (members.size() < GroupPlan.MEMBER_COUNT) {
       findSpare(members, members)
-          .filter(spare -> maySucceed(spare, members))
+          .filter(spare -> mayJoin(spare, members))
+          .or(() -> findDrainedSpare(members))
           .ifPresent(members::add);
     } else {
       // A drained member stays until another can take its place, because it still masks a fault.
@@ -84,15 +85,14 @@ final class MembershipPlanner {
       }
     }
     // The group decides on new members only while all of them are up.
-    boolean isPossible =
-        members.stream().allMatch(gateway -> getState(gateway).isUp());
+    boolean isPossible = members.stream().allMatch(gateway -> getState(gateway).isUp());
     return isPossible && !members.equals(current)
         ? Optional.of(startChange(group, members))
         : Optional.empty();
   }
 
   /** A spare shares a zone with a member only if no other zone is about to have one again. */
-  private boolean maySucceed(String spare, List<String> members) {
+  private boolean mayJoin(String spare, List<String> members) {
     return isInOtherZone(spare, members)
         || zonesByGateway.keySet().stream()
             .filter(gateway -> isInOtherZone(gateway, members))
@@ -166,10 +166,20 @@ final class MembershipPlanner {
                 .thenComparing(this::getGroupCount));
   }
 
+  /** A drained gateway that runs is better than no third member. */
+  private Optional<String> findDrainedSpare(List<String> members) {
+    return findSpare(members, members).isPresent()
+        ? Optional.empty()
+        : desired.drainedNodes().stream()
+            .filter(node -> getState(node).isUp() && !members.contains(node))
+            .findFirst();
+  }
+
   private MemberEdit startChange(GroupPlan group, List<String> members) {
     addGroupCounts(group.targetMembership().gateways(), -1);
     addGroupCounts(members, 1);
-    Membership target = new Membership(group.targetMembership().version() + 1, List.copyOf(members));
+    Membership target =
+        new Membership(group.targetMembership().version() + 1, List.copyOf(members));
     return new MemberEdit(group.groupId(), target, false);
   }
 

@@ -1,5 +1,4 @@
 package io.bumpless.manager.operator;
-import io.bumpless.model.NodeRole;
 
 import io.bumpless.manager.Leader;
 import io.bumpless.manager.state.Artifacts;
@@ -7,6 +6,7 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.tracing.CycleTimings;
 import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ApiException;
@@ -90,7 +90,12 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public CompletableFuture<NetworkHistory> getNetworkHistory(long fromTick, long toTick) {
     return requests.runQuery(
-        context -> context.getState().getHistory().selectTicks(fromTick, toTick).withGateways(context.getState().getDesired()::findGroupHosts));
+        context ->
+            context
+                .getState()
+                .getHistory()
+                .selectTicks(fromTick, toTick)
+                .withGateways(context.getState().getDesired()::findGroupHosts));
   }
 
   @Override
@@ -207,9 +212,11 @@ public final class ManagerOperatorService implements OperatorService {
   public CompletableFuture<?> setDrained(String user, String node, boolean isDrained) {
     return requests.runRequest(
         context -> {
-          if (!context.topology().getNames(NodeRole.GATEWAY).contains(node) && !context.topology().getNames(NodeRole.WORKER).contains(node)) {
- throw new ApiException(ApiException.Code.NOT_FOUND, node + " is not a worker or gateway of this cluster");
- }
+          if (!context.topology().getNames(NodeRole.GATEWAY).contains(node)
+              && !context.topology().getNames(NodeRole.WORKER).contains(node)) {
+            throw new ApiException(
+                ApiException.Code.NOT_FOUND, node + " is not a worker or gateway of this cluster");
+          }
           return requests.commitEntry(
               context, new LogEntry.Drain(node, isDrained, context.createOrigin(user)));
         });

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * Puts the substations and delayed inputs of a new network into groups, and new groups on gateways.
  */
 final class GroupPlanner {
-  
+
   private static final int MAX_AUTOMATIC_GROUP_SIZE = 64;
 
   private final PlanRequest request;
@@ -47,7 +47,10 @@ final class GroupPlanner {
     this.streamIds = streamIds;
     runningGroups = indexRunningGroups(request.desired().deployment());
     for (GroupPlan group : runningGroups.values()) {
-      group.targetMembership().gateways().forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
+      group
+          .targetMembership()
+          .gateways()
+          .forEach(gateway -> groupCountsByGateway.merge(gateway, 1, Integer::sum));
     }
     groupNamesBySubstation = getGroupNames(request.desired().deployment());
     assignNewSubstations();
@@ -228,7 +231,7 @@ final class GroupPlanner {
     Comparator<Topology.Node> preference =
         Comparator.<Topology.Node, Boolean>comparing(chosen::contains)
             .thenComparing(node -> !request.observation().gateways().containsKey(node.name()))
-.thenComparing(node -> request.desired().drainedNodes().contains(node.name()))
+            .thenComparing(node -> request.desired().drainedNodes().contains(node.name()))
             .thenComparing(
                 node -> chosen.stream().anyMatch(other -> other.zone().equals(node.zone())))
             .thenComparing(node -> groupCountsByGateway.getOrDefault(node.name(), 0));

@@ -243,8 +243,9 @@ public final class ClusterState {
           }
         }
       }
-      case LogEntry.ChangeMembers change -> desired = GroupMembers.applyEdits(index, desired, change, administration);
- case LogEntry.Drain(String node, boolean isDrained, Origin origin) -> {
+      case LogEntry.ChangeMembers change ->
+          desired = GroupMembers.applyEdits(index, desired, change, administration);
+      case LogEntry.Drain(String node, boolean isDrained, Origin origin) -> {
         if (desired.drainedNodes().contains(node) != isDrained) {
           desired = desired.withDrained(index, node, isDrained);
           administration.addAction(origin, (isDrained ? "drained " : "undrained ") + node, "");

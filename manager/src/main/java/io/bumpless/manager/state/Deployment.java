@@ -184,14 +184,15 @@ public record Deployment(
     }
     SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
     for (GroupPlan edit : transition.groups()) {
-      GroupPlan old = groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
+      GroupPlan old =
+          groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
       GroupRevision planned = edit.revisions().getFirst();
       GroupRevision revision =
           new GroupRevision(epoch, planned.timing(), planned.substations(), planned.delayedLinks());
       newGroups.put(
           edit.groupId(),
           old.withRevisions(edit.name(), old.cutTick(), append(old.revisions(), revision)));
-}
+    }
     return withholdNewVotes(
         new Deployment(
             newNetwork,
@@ -286,13 +287,15 @@ public record Deployment(
   }
 
   Deployment withGroups(SortedMap<Integer, GroupPlan> newGroups) {
- return new Deployment(network, epochs, components, newGroups);
- }
+    return new Deployment(network, epochs, components, newGroups);
+  }
 
- private static @Nullable GroupPlan retireGroup(GroupPlan group, long cutTick) {
+  private static @Nullable GroupPlan retireGroup(GroupPlan group, long cutTick) {
     List<GroupRevision> retained =
         retainFrom(group.revisions(), cutTick, revision -> revision.epoch().activationTick());
-    return retained.getFirst().substations().isEmpty() ? null : group.withRevisions(group.name(), cutTick, retained);
+    return retained.getFirst().substations().isEmpty()
+        ? null
+        : group.withRevisions(group.name(), cutTick, retained);
   }
 
   /** Returns the revision in force at {@code tick}, and all later ones. */

@@ -75,7 +75,12 @@ public record DesiredState(
   public Optional<List<String>> findGroupHosts(int groupId) {
     return Optional.ofNullable(deployment.groups().get(groupId))
         .map(GroupPlan::gateways)
-        .or(() -> endedGroups.stream().filter(group -> group.groupId() == groupId).findFirst().map(EndedGroup::gateways));
+        .or(
+            () ->
+                endedGroups.stream()
+                    .filter(group -> group.groupId() == groupId)
+                    .findFirst()
+                    .map(EndedGroup::gateways));
   }
 
   public Timing getTiming() {

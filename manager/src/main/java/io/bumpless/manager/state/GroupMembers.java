@@ -14,7 +14,10 @@ final class GroupMembers {
 
   /** Ignores each edit that was planned for other members than the group's. */
   static DesiredState applyEdits(
-      long index, DesiredState desired, LogEntry.ChangeMembers entry, AdministrationLog administration) {
+      long index,
+      DesiredState desired,
+      LogEntry.ChangeMembers entry,
+      AdministrationLog administration) {
     SortedMap<Integer, GroupPlan> groups = new TreeMap<>(desired.deployment().groups());
     List<String> descriptions = new ArrayList<>();
     boolean hasChanged = false;
@@ -23,7 +26,8 @@ final class GroupMembers {
       if (group != null && isApplicable(edit, group)) {
         Membership target = edit.target();
         Stream<String> keptHosts = edit.isFinished() ? Stream.empty() : group.gateways().stream();
-        List<String> hosts = Stream.concat(keptHosts, target.gateways().stream()).distinct().toList();
+        List<String> hosts =
+            Stream.concat(keptHosts, target.gateways().stream()).distinct().toList();
         groups.put(group.groupId(), group.withMembers(hosts, target));
         hasChanged = true;
         if (!edit.isFinished()) {
@@ -33,9 +37,13 @@ final class GroupMembers {
     }
     if (!descriptions.isEmpty()) {
       administration.addAction(
-          entry.origin(), "changed the gateways of group " + String.join("; of ", descriptions), "");
+          entry.origin(),
+          "changed the gateways of group " + String.join("; of ", descriptions),
+          "");
     }
-    return hasChanged ? desired.withDeployment(index, desired.deployment().withGroups(groups)) : desired;
+    return hasChanged
+        ? desired.withDeployment(index, desired.deployment().withGroups(groups))
+        : desired;
   }
 
   private static boolean isApplicable(LogEntry.MemberEdit edit, GroupPlan group) {

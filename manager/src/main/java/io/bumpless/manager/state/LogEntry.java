@@ -1,9 +1,9 @@
 package io.bumpless.manager.state;
-import io.bumpless.protocol.Membership;
 
 import io.bumpless.model.Since;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.FormatVersions;
+import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RestoreRequest;

@@ -1,6 +1,4 @@
 package io.bumpless.protocol.api;
-import java.util.Optional;
-import java.util.function.IntFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -55,10 +55,10 @@ public record NetworkHistory(
       long firstTick,
       long endTick) {
     GroupVersion withGateways(List<String> hosts) {
- return new GroupVersion(groupId, hosts, substations, delayedLinks, firstTick, endTick);
- }
+      return new GroupVersion(groupId, hosts, substations, delayedLinks, firstTick, endTick);
+    }
 
- public GroupVersion withEndTick(long tick) {
+    public GroupVersion withEndTick(long tick) {
       return new GroupVersion(groupId, gateways, substations, delayedLinks, firstTick, tick);
     }
   }
@@ -72,7 +72,16 @@ public record NetworkHistory(
 
   /** Names the gateways that have each group's history now, because it moves with the members. */
   public NetworkHistory withGateways(IntFunction<Optional<List<String>>> hostsByGroupId) {
-    return new NetworkHistory(timing, firstTick, components, groups.stream().map(group -> group.withGateways(hostsByGroupId.apply(group.groupId()).orElse(group.gateways()))).toList());
+    return new NetworkHistory(
+        timing,
+        firstTick,
+        components,
+        groups.stream()
+            .map(
+                group ->
+                    group.withGateways(
+                        hostsByGroupId.apply(group.groupId()).orElse(group.gateways())))
+            .toList());
   }
 
   public NetworkHistory selectVersions(

@@ -99,8 +99,8 @@ public final class ResultRepairs {
 
   private ResultRepair getRepair(int groupId, List<String> gateways) {
     ResultRepair known = repairsByGroupId.get(groupId);
- ResultRepair repair = known != null ? known : new ResultRepair(environment, log, groupId);
- repair.setGateways(gateways);
- return repair;
+    ResultRepair repair = known != null ? known : new ResultRepair(environment, log, groupId);
+    repair.setGateways(gateways);
+    return repair;
   }
 }

@@ -63,7 +63,7 @@ final class Directory {
       isSame =
           groups.get(index).groupId() == others.get(index).groupId()
               && groups.get(index).gateways().equals(others.get(index).gateways())
- && groups.get(index).substations().equals(others.get(index).substations());
+              && groups.get(index).substations().equals(others.get(index).substations());
     }
     return isSame;
   }
