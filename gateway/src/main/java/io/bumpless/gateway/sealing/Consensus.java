@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance whose tick lies inside a decided range is dropped, whatever it has decided.
  */
 final class Consensus {
-  /** A member that is further behind than this and the window drops estimates, and fetches. */
-  private static final int MAX_LAG_TICKS = 1024;
-
   /** No further tick is started while this member's undecided records have this size. */
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
 
@@ -164,17 +161,19 @@ final class Consensus {
     logEstimate(slot, new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
   }
 
+  /** A member that is more than two windows behind drops it, and fetches the decision later. */
   void handleEstimate(String peer, Estimate estimate) {
     long tick = estimate.getTick();
-    if (tick >= decided.getEndTick() && tick < getWindowEndTick() + MAX_LAG_TICKS) {
+    if (tick >= decided.getEndTick() && tick < getWindowEndTick() + decided.getConfigurations().getWindowTicks()) {
       traceVote(EventKind.VOTE_COUNTED, estimate, peer);
       Slot slot = getSlot(tick);
       slot.instance.addEstimate(peer, estimate, clock.getMonotonicNs());
       slot.isDerivationDue = true;
-    }
-  }
+ requestPoll.run();
+ }
+ }
 
-  /** Forgets the estimates of a peer that has restarted, and so may have lost them. */
+ /** Forgets the estimates of a peer that has restarted, and so may have lost them. */
   void discardEstimates(String peer) {
     slots.values().forEach(slot -> slot.instance.discardEstimate(peer));
   }
