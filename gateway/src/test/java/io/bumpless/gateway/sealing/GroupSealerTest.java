@@ -137,6 +137,32 @@ class GroupSealerTest {
   }
 
   @Test
+  void voteOfARestartedMemberNoLongerCounts() {
+    int pendingCount = 0;
+    for (int seed = 0; seed < 10; seed++) {
+      SealingCluster cluster = new SealingCluster(seed, 3, 1);
+      cluster.runForMs(3020);
+      long tick = cluster.getTick() + 1;
+      cluster.gateways.get(2).crash();
+      cluster.gateways.get(1).setMaxTaskNs(2_000_000_000L);
+      cluster.runForMs(60);
+
+      // The peer holds this member's vote, and waits for its own fsync.
+      cluster.gateways.get(0).crash();
+      cluster.gateways.get(0).setStorage(new MemoryStorage());
+      cluster.gateways.get(0).start();
+      cluster.runForMs(500);
+
+      if (!cluster.history.getReleases(0).containsKey(tick)) {
+        pendingCount++;
+        cluster.runForMs(5000);
+        assertThat(cluster.history.getReleases(0)).doesNotContainKey(tick);
+      }
+    }
+    assertThat(pendingCount).isPositive();
+  }
+
+  @Test
   void recoversWhenTheOnlyLearnerOfADecisionRestarts() {
     SealingCluster cluster = new SealingCluster(1, 3, 1);
     SimulatedNode learner = cluster.gateways.getFirst();
