@@ -71,6 +71,19 @@ real disk writes a sector whole or garbles it, and the simulated one now does so
 
 With one faulty gateway, `SingleFaultTest` now allows 8 ms of virtual time from a ready tick to its release, instead of 32.
 
+## Bugs planted in the Java code
+
+| planted bug | caught by |
+| --- | --- |
+| Send an estimate before its fsync | `SealingFaultTest`, seed 0 |
+| Vote without recovery; recover from one peer | Seeds 2 and 18 |
+| A merge ignores a vote | Seed 3 |
+| Start ticks beyond the window | Seed 7 |
+| Vote for the merge of two records | `TickInstanceTest` only |
+| Any sender makes a record complete | `SealingLatencyTest` |
+| Count the vote of a restarted member | Nothing at first; now `GroupSealerTest` |
+| Put an entry in the next tick | Nothing at first, because every member heard the manager at the same time; now `SealingLatencyTest` |
+
 ## Measurements
 
 In the simulator, `scripts/simulate --latency NETWORK --seconds 110 --seeds 1,2,3` stalls gateways and workers as contended machines do. Each run has 88,000 cycles, and frames are hedged.
@@ -81,6 +94,12 @@ In the simulator, `scripts/simulate --latency NETWORK --seconds 110 --seeds 1,2,
 | `stalls-large` | Without a leader | 0; 0; 0 | 30.3; 26.2; 26.2 | 78; 59; 58 |
 | `connected-stalls-large` | Paxos | 124; 0; 17 | 40.2; 35.7; 35.6 | 102; 81; 91 |
 | `connected-stalls-large` | Without a leader | 0; 0; 0 | 35.1; 31.0; 31.1 | 80; 66; 68 |
+
+A gateway's messages to its peers fell from 57 to 26 a second in `stalls-large`, which is one per peer and tick. They are a small part: it also sends about 24 batches of frames and 6 of results per tick.
+Since any two members include one that has sealed the tick, a worker could subscribe to two gateways instead of three. That is not built.
+
+With real processes on ten cores, `silent-feeds` missed 0 of 102,600 cycles, against 3,116 before. Its p50 was 43 ms and its slowest cycle 71 ms, with a deadline of 75. The ticks that carry an activation took 63 ms
+while a gateway was paused.
 
 ## A second log for delayed inputs
 

@@ -127,7 +127,13 @@ class SealingLatencyTest {
         .getNetwork()
         .setLinkDelaysNs(
             (sender, receiver) ->
-                gateways.contains(sender) && gateways.contains(receiver) ? 1000 * HOP_US : 0);
+                {
+ if (sender.equals("manager")) {
+ // The members learn of an activation at different times.
+ return 1000 * HOP_US * Math.max(0, gateways.indexOf(receiver)) / 2;
+ }
+ return gateways.contains(sender) && gateways.contains(receiver) ? 1000 * HOP_US : 0;
+ });
     cluster.runForMs(5_000);
     return cluster;
   }
