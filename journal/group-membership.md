@@ -28,4 +28,13 @@ The clients needed no change. Both already treated other gateways for a substati
 
 ## Measurements
 
-MEASUREMENTS
+With real processes on ten cores, `gateway-repair` missed 0 of 296,000 cycles, its slowest took 36 ms, and all three changes were applied. Each replacement took 3 to 4 s from the managers' first
+entry to their second, after the repair delay of 10 s.
+
+The simulator now drains a random gateway a few times per run. Eight of the first 300 seeds never became healthy again: a drained gateway was lost and removed, and could not rejoin its group of two
+when it returned. It now does, if there is no other spare.
+
+## Not built
+
+Leaving a *slow* gateway needs more than this. A replacement copies the group's whole history, which can take hours, while a machine is slow for about a minute. A group could instead keep a fourth host
+that never leaves, and change only which three vote. The gateways already allow that; a host that does not vote would need decisions pushed to it, because it fetches them only with each heartbeat.

@@ -164,16 +164,17 @@ final class Consensus {
   /** A member that is more than two windows behind drops it, and fetches the decision later. */
   void handleEstimate(String peer, Estimate estimate) {
     long tick = estimate.getTick();
-    if (tick >= decided.getEndTick() && tick < getWindowEndTick() + decided.getConfigurations().getWindowTicks()) {
+    if (tick >= decided.getEndTick()
+        && tick < getWindowEndTick() + decided.getConfigurations().getWindowTicks()) {
       traceVote(EventKind.VOTE_COUNTED, estimate, peer);
       Slot slot = getSlot(tick);
       slot.instance.addEstimate(peer, estimate, clock.getMonotonicNs());
       slot.isDerivationDue = true;
- requestPoll.run();
- }
- }
+      requestPoll.run();
+    }
+  }
 
- /** Forgets the estimates of a peer that has restarted, and so may have lost them. */
+  /** Forgets the estimates of a peer that has restarted, and so may have lost them. */
   void discardEstimates(String peer) {
     slots.values().forEach(slot -> slot.instance.discardEstimate(peer));
   }

@@ -142,11 +142,11 @@ final class GroupMember {
       case GroupMessage.Vote vote -> activation.handleVote(gateway, vote);
       case GroupMessage.Resolve resolve -> activation.handleResolve(resolve.outcome());
       case GroupMessage.ForwardActivate forward -> activation.handleActivate(forward.request());
- }
- // The third estimate of each tick arrives after the decision, and changes nothing.
- if (!(message instanceof GroupMessage.Estimate)) {
- requestPoll();
- }
+    }
+    // The third estimate of each tick arrives after the decision, and changes nothing.
+    if (!(message instanceof GroupMessage.Estimate)) {
+      requestPoll();
+    }
   }
 
   void handleActivate(GatewayCommand.Activate request) {

@@ -126,14 +126,13 @@ class SealingLatencyTest {
         .simulation
         .getNetwork()
         .setLinkDelaysNs(
-            (sender, receiver) ->
-                {
- if (sender.equals("manager")) {
- // The members learn of an activation at different times.
- return 1000 * HOP_US * Math.max(0, gateways.indexOf(receiver)) / 2;
- }
- return gateways.contains(sender) && gateways.contains(receiver) ? 1000 * HOP_US : 0;
- });
+            (sender, receiver) -> {
+              if (sender.equals("manager")) {
+                // The members learn of an activation at different times.
+                return 1000 * HOP_US * Math.max(0, gateways.indexOf(receiver)) / 2;
+              }
+              return gateways.contains(sender) && gateways.contains(receiver) ? 1000 * HOP_US : 0;
+            });
     cluster.runForMs(5_000);
     return cluster;
   }
