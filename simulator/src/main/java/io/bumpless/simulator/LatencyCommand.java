@@ -22,6 +22,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = "Runs a network's graph, with probes as components, on three simulated sites.")
 final class LatencyCommand implements Runnable {
+  private static final Duration OUTAGE_DELAY = Duration.ofSeconds(2);
+
   @Parameters(paramLabel = "NETWORK", description = "A network file.")
   private Path networkFile;
 
@@ -45,6 +47,9 @@ final class LatencyCommand implements Runnable {
 
   @Option(names = "--packet-loss", description = "The probability that a packet is lost.")
   private double packetLossProbability;
+
+  @Option(names = "--site-outage-seconds", description = "Cuts site 0 off, from second 2 on.")
+  private long siteOutageSeconds;
 
   @Option(names = "--step-time-factor", description = "A step's time as a share of wcet_us.")
   private double stepTimeFactor = 0.4;
@@ -75,9 +80,12 @@ final class LatencyCommand implements Runnable {
                 new Topology.Link("zone-1", "zone-2", linkDelaysUs[2])));
     LatencyRun.CpuCosts costs = new LatencyRun.CpuCosts(stepTimeFactor, 1000 * messageCpuUs);
     for (long seed : seeds) {
+      LatencyRun run = new LatencyRun(seed, topology, network, costs);
+      if (siteOutageSeconds > 0) {
+        run.scheduleZoneOutage("zone-0", OUTAGE_DELAY, Duration.ofSeconds(siteOutageSeconds));
+      }
       LatencyRun.Result result =
-          new LatencyRun(seed, topology, network, costs)
-              .measureCycles(
+          run.measureCycles(
                   new Disturbance(stallScale, packetLossProbability, Set.copyOf(stalledRoles)),
                   Duration.ofSeconds(durationSeconds));
       System.out.print("seed " + seed + ": " + result.formatReport());

@@ -1,5 +1,8 @@
 package io.bumpless.simulator;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.model.Network;
@@ -28,8 +31,17 @@ final class LatencyRun {
    * The figures of a measurement whose history is correct.
    *
    * @param latenciesUs ascending times from the start of the tick to the arrival of each command
+   * @param missedCountsBySecond only the seconds of the measurement that have a missed cycle
    */
-  record Result(long cycleCount, long missedCount, List<Long> latenciesUs, String traffic) {
+  record Result(
+      long cycleCount,
+      SortedMap<Long, Long> missedCountsBySecond,
+      List<Long> latenciesUs,
+      String traffic) {
+    long missedCount() {
+      return missedCountsBySecond.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     long getQuantileUs(double quantile) {
       return latenciesUs.get((int) (quantile * (latenciesUs.size() - 1)));
     }
@@ -37,14 +49,15 @@ final class LatencyRun {
     String formatReport() {
       return String.format(
           Locale.ROOT,
-          "%d of %d cycles missed (%.3f%%); p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms%n%s",
-          missedCount,
+          "%d of %d cycles missed (%.3f%%); p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms%n  missed by second: %s%n%s",
+          missedCount(),
           cycleCount,
-          100.0 * missedCount / cycleCount,
+          100.0 * missedCount() / cycleCount,
           getQuantileUs(0.5) / 1e3,
           getQuantileUs(0.99) / 1e3,
           getQuantileUs(0.999) / 1e3,
           getQuantileUs(1) / 1e3,
+          missedCountsBySecond,
           traffic);
     }
   }
@@ -76,6 +89,13 @@ final class LatencyRun {
             .toList());
   }
 
+  /** Cuts {@code zone} off from all other nodes and the client, from {@code delay} on. */
+  void scheduleZoneOutage(String zone, Duration delay, Duration duration) {
+    testbed.simulation.schedule(
+        delay.toNanos(),
+        () -> testbed.simulation.schedule(duration.toNanos(), testbed.cluster.isolateZone(zone)));
+  }
+
   /**
    * Runs for {@code duration} under {@code disturbance}, ends the load, and checks the history.
    *
@@ -98,7 +118,10 @@ final class LatencyRun {
             .toList();
     return new Result(
         cycles.size(),
-        cycles.stream().filter(cycle -> SubstationFeed.isMissed(cycle, network.timing())).count(),
+        cycles.stream().filter(cycle -> SubstationFeed.isMissed(cycle, network.timing())).collect(Collectors.groupingBy(
+                    cycle -> (cycle.tick() - firstTick) / network.timing().rateHz(),
+                    TreeMap::new,
+                    Collectors.counting())),
         cycles.stream()
             .<Long>mapMulti(
                 (cycle, latenciesUs) -> {

@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.Gateway;
@@ -109,10 +110,24 @@ final class SimulatedCluster {
 
   /** Cuts {@code node} off, also from the manager log, and returns the action that heals it. */
   Runnable isolateNode(String node, boolean isOneWay) {
-    isolatedNodes.add(node);
-    Runnable healNetwork = simulation.getNetwork().partitionNodes(List.of(node), isOneWay);
+    return isolateNodes(Set.of(node), isOneWay);
+  }
+
+  /** Like {@link #isolateNode}, for all nodes of {@code zone}, which still reach each other. */
+  Runnable isolateZone(String zone) {
+    return isolateNodes(
+        topology.nodes().stream()
+            .filter(node -> node.zone().equals(zone))
+            .map(Topology.Node::name)
+            .collect(Collectors.toSet()),
+        false);
+  }
+
+  private Runnable isolateNodes(Set<String> nodes, boolean isOneWay) {
+    isolatedNodes.addAll(nodes);
+    Runnable healNetwork = simulation.getNetwork().partitionNodes(nodes, isOneWay);
     return () -> {
-      isolatedNodes.remove(node);
+      isolatedNodes.removeAll(nodes);
       healNetwork.run();
     };
   }
