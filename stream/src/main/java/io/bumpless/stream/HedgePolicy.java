@@ -71,7 +71,7 @@ final class HedgePolicy {
     earliestPhaseNs =
         Math.min(earliestPhaseNs + PHASE_DRIFT_NS, acceptedNs - (endTick - 1) * periodNs);
     overdueNs = endTick * periodNs + earliestPhaseNs + toleranceNs;
-    if (!isTimerPending && !isHolding(acceptedNs)) {
+    if (!isTimerPending) {
       checkOverdue();
     }
   }

@@ -91,7 +91,7 @@ public final class Subscription {
     this.onFrames = onFrames;
     firstEpoch = start.epoch();
     voter = new FrameVoter(route, start.skipsGaps(), hub.frameViews, this::handleOutvoted);
-    hedgePolicy = new HedgePolicy(hub, this::subscribeToAll);
+    hedgePolicy = new HedgePolicy(hub, this::handleOverdueFrame);
     if (start.tick() != StreamMessage.NEWEST_TICK) {
       voter.restartAt(start.tick());
     }
@@ -273,6 +273,10 @@ public final class Subscription {
     boolean isHedged = isHedgeable && hedgePolicy.isHolding(nowNs);
     // Nobody else may compare the copies of replicas that do not vote.
     boolean needsOtherPipelines = !isOwnPipelineCurrent || isHedged || route.hasUnvotedReplicas();
+    if (isRenewalDue) {
+      // The renewals carry the new window, so it seldom needs a message of its own.
+      windowEndTick = Math.max(windowEndTick, getAllowedEndTick());
+    }
     for (Publisher publisher : publishers) {
       if (!needsOtherPipelines && !publisher.isInOwnPipeline) {
         sendUnsubscribe(publisher);
@@ -352,6 +356,19 @@ public final class Subscription {
         route.quorum() > 1
             && updated.stream().anyMatch(publisher -> publisher.isInOwnPipeline)
             && updated.stream().noneMatch(publisher -> publisher.peer.isLocal);
+    subscribeToAll();
+  }
+
+  /**
+   * Also probes the own pipeline, in case its packet was lost. TCP retransmits that as soon as the
+   * answer reveals the gap, and otherwise only after the next tick's frame.
+   */
+  private void handleOverdueFrame() {
+    for (Publisher publisher : publishers) {
+      if (publisher.isInOwnPipeline && publisher.isSubscribed) {
+        sendRequest(publisher, false, true);
+      }
+    }
     subscribeToAll();
   }
 

@@ -144,6 +144,18 @@ class HedgingTest {
     assertThat(getNode("consumer").hub.getReport().silentPublishers()).isEmpty();
   }
 
+  @Test
+  void lostPacketIsRetransmittedWithinItsTickIfNoQuorumOfOthersIsLeft() {
+    simulation.getNode("second").crash();
+    simulation.getNetwork().setPacketLossProbability(1);
+    simulation.schedule(1_000_000, () -> simulation.getNetwork().setPacketLossProbability(1e-9));
+
+    publishTicks(1);
+
+    assertThat(latenciesMs).hasSameSizeAs(publishedTimesNs);
+    assertThat(latenciesMs.getLast()).isBetween(5L, 10L);
+  }
+
   /** Stalls the own publisher for the first 40 ms of one tick. */
   private long measureLatencyMsInStall() {
     simulation.getNode("own").stallProcess(40_000_000);
