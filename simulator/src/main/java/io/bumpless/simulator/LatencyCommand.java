@@ -86,8 +86,8 @@ final class LatencyCommand implements Runnable {
       }
       LatencyRun.Result result =
           run.measureCycles(
-                  new Disturbance(stallScale, packetLossProbability, Set.copyOf(stalledRoles)),
-                  Duration.ofSeconds(durationSeconds));
+              new Disturbance(stallScale, packetLossProbability, Set.copyOf(stalledRoles)),
+              Duration.ofSeconds(durationSeconds));
       System.out.print("seed " + seed + ": " + result.formatReport());
     }
   }

@@ -1,8 +1,5 @@
 package io.bumpless.simulator;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.model.Network;
@@ -14,6 +11,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Measures the missed cycles and the latency of one network in virtual time. */
 final class LatencyRun {
@@ -118,7 +118,10 @@ final class LatencyRun {
             .toList();
     return new Result(
         cycles.size(),
-        cycles.stream().filter(cycle -> SubstationFeed.isMissed(cycle, network.timing())).collect(Collectors.groupingBy(
+        cycles.stream()
+            .filter(cycle -> SubstationFeed.isMissed(cycle, network.timing()))
+            .collect(
+                Collectors.groupingBy(
                     cycle -> (cycle.tick() - firstTick) / network.timing().rateHz(),
                     TreeMap::new,
                     Collectors.counting())),

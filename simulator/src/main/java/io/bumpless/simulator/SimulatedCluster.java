@@ -1,6 +1,5 @@
 package io.bumpless.simulator;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.Gateway;
@@ -25,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The production managers, gateways and workers on simulated machines. */
 final class SimulatedCluster {

@@ -69,6 +69,7 @@ final class Connection implements TlsSocket.Owner {
   private @Nullable FrameDecoder decoder;
   private @Nullable Object remoteAddress;
   private Runnable onClosed = () -> {};
+  private boolean isBetweenNodes;
   private boolean isClosed;
   private @Nullable Throwable rejection;
   private int rejectedCheckCount;
@@ -148,13 +149,16 @@ final class Connection implements TlsSocket.Owner {
   }
 
   void sendMessage(Message message) {
-    boolean isNode = dialedMember != null;
+    boolean isNode = dialedMember != null || isBetweenNodes;
     if (!isClosed
         && frames.getSizeBytes() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES)) {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
       addFrame(sink.toByteBuffer());
       progress.recordQueuedMessage();
+      if (isBetweenNodes) {
+        silence.recordNodeMessage();
+      }
     }
   }
 
@@ -173,6 +177,7 @@ final class Connection implements TlsSocket.Owner {
         && frames.getSizeBytes() == 0
         && sizeBytes <= EntriesCodec.MAX_BATCH_BYTES) {
       silence.recordQueuedFrame();
+      silence.recordNodeMessage();
       ByteBuffer plaintext = pool.buffers.unencrypted().clear();
       pool.entriesCodec.writeFrame(batch, sizeBytes, plaintext);
       socket.sendRecord(plaintext.flip());
@@ -208,7 +213,7 @@ final class Connection implements TlsSocket.Owner {
                 maxSilentCheckCount, socket != null && socket.hasReceivedData());
     if (isOverdue) {
       closeWithCause(new IOException("the peer does not respond"));
-    } else if (silence.owesReceipt()) {
+    } else if (silence.pollReceipt()) {
       addFrame(ByteBuffer.allocate(0));
     }
   }
@@ -303,9 +308,6 @@ final class Connection implements TlsSocket.Owner {
     } catch (ProtocolException | MalformedDataException | BufferUnderflowException e) {
       rejectPeer(e);
     }
-    if (peerName != null) {
-      silence.recordReceivedData(isUnflushed);
-    }
   }
 
   /** Parts of frames and records count too, because a large one takes long on a slow link. */
@@ -314,7 +316,7 @@ final class Connection implements TlsSocket.Owner {
     if (peerName != null
         && decoder != null
         && (isRecordIncomplete || decoder.isFrameIncomplete())) {
-      silence.recordReceivedData(isUnflushed);
+      silence.recordReceivedData(isBetweenNodes, isUnflushed);
       progress.recordIncompleteFrame(System.nanoTime());
     }
   }
@@ -334,6 +336,9 @@ final class Connection implements TlsSocket.Owner {
 
   private void handleFrame(ByteBuffer body) throws ProtocolException {
     String sender = peerName;
+    // This precedes the role's reply, which awaits a receipt of its own.
+    silence.recordReceivedData(
+        isBetweenNodes && sender != null && body.hasRemaining(), isUnflushed);
     progress.recordCompleteFrame();
     if (sender == null) {
       handleHello(body);
@@ -377,6 +382,7 @@ final class Connection implements TlsSocket.Owner {
     int maxFrameBytes = identity.kind().isNode() ? MAX_NODE_FRAME_BYTES : MAX_CLIENT_FRAME_BYTES;
     decoder = new FrameDecoder(maxFrameBytes);
     peer = identity;
+    isBetweenNodes = identity.kind().isNode() && endpoint.identity.kind().isNode();
     if (dialedMember == null) {
       addHello(identity);
     }

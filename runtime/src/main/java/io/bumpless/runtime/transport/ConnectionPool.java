@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connections of one traffic class, confined to that class's event loop unless a method says
- * otherwise. Messages to a node use a connection that this process opens; messages to a client use
- * the one that the client opened.
+ * otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages to a
+ * client use the one that the client opened.
  */
 final class ConnectionPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
@@ -76,7 +76,7 @@ final class ConnectionPool {
 
   void sendMessage(String peer, Message message) {
     Dialer dialer = findDialer(peer);
-    Connection connection = dialer != null ? dialer.openConnection() : inboundByName.get(peer);
+    Connection connection = dialer != null ? dialer.selectConnection() : inboundByName.get(peer);
     if (connection != null) {
       connection.sendMessage(message);
     }
@@ -111,6 +111,11 @@ final class ConnectionPool {
   @Nullable Identity findIdentity(String peer) {
     Connection connection = inboundByName.get(peer);
     return connection == null ? null : connection.getPeer();
+  }
+
+  /** Returns the connection that {@code peer} has opened. Any thread may call it. */
+  @Nullable Connection findInbound(String peer) {
+    return inboundByName.get(peer);
   }
 
   /** Takes over a socket that a peer opened. */

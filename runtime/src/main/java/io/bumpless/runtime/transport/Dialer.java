@@ -3,6 +3,7 @@ package io.bumpless.runtime.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.runtime.EntrySender;
+import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.AddressCache;
 import io.bumpless.runtime.cluster.Member;
 import java.net.InetAddress;
@@ -16,6 +17,7 @@ final class Dialer implements EntrySender {
   private final ConnectionPool pool;
   private final Endpoint endpoint;
   private final Member member;
+  private final boolean hasPeerPrecedence;
   private volatile @Nullable Connection connection;
   private volatile boolean hasFailed;
   private int failedAttemptCount;
@@ -26,6 +28,7 @@ final class Dialer implements EntrySender {
     this.pool = pool;
     this.endpoint = endpoint;
     this.member = member;
+    hasPeerPrecedence = member.name().compareTo(endpoint.identity.name()) < 0;
   }
 
   /** Returns the connection, which may still be opening, or null between attempts. */
@@ -46,12 +49,22 @@ final class Dialer implements EntrySender {
     return connection;
   }
 
+  /** Returns the connection for the next message, which may still be opening, or null. */
+  @Nullable Connection selectConnection() {
+    Connection shared = findSharedConnection();
+    return shared != null ? shared : openConnection();
+  }
+
   @Nullable Connection getConnection() {
     return connection;
   }
 
   /** Also reconnects, because a sender that waits for a writable connection sends nothing. */
   boolean isWritable() {
+    Connection shared = findSharedConnection();
+    if (shared != null) {
+      return shared.hasShortQueue();
+    }
     Connection current = connection;
     if (current == null) {
       if (isAttemptDue()) {
@@ -64,11 +77,21 @@ final class Dialer implements EntrySender {
 
   @Override
   public boolean sendEntries(byte[] batch, int sizeBytes) {
-    Connection current = openConnection();
+    Connection current = selectConnection();
     if (current != null) {
       current.sendEntries(batch, sizeBytes);
     }
     return isWritable();
+  }
+
+  /**
+   * Returns the peer's cycle connection if this side should send on it too, so that TCP's
+   * acknowledgements travel with the messages. If both have dialed, the lower name's is used.
+   */
+  private @Nullable Connection findSharedConnection() {
+    return pool.trafficClass == TrafficClass.CYCLE && (hasPeerPrecedence || connection == null)
+        ? pool.findInbound(member.name())
+        : null;
   }
 
   private boolean isAttemptDue() {
