@@ -42,6 +42,11 @@ public final class DeviceConnector {
 
   /** Connects in the background, and again after each failure, until the loop stops. */
   public void connect() {
+    InetAddress literal = AddressCache.parseLiteral(station.getSpec().host());
+    if (literal != null) {
+      openChannel(literal);
+      return;
+    }
     var _ =
         AddressCache.getShared()
             .lookUpHost(station.getSpec().host())

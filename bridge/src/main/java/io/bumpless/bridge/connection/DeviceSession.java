@@ -15,6 +15,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,10 @@ import org.slf4j.LoggerFactory;
 /** One TCP connection to a device: the part of the last handler that both protocols share. */
 public abstract class DeviceSession extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceSession.class);
+
+  /** How Netty starts the message of a failed system call. */
+  private static final Pattern SYSTEM_CALL_PREFIX =
+      Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
   protected final Station station;
   protected final StationSpec spec;
@@ -119,7 +124,7 @@ public abstract class DeviceSession extends ChannelInboundHandlerAdapter {
   static String describeFailure(Throwable failure) {
     Throwable cause = requireNonNullElse(failure.getCause(), failure);
     return cause instanceof IOException && cause.getMessage() != null
-        ? cause.getMessage()
+        ? SYSTEM_CALL_PREFIX.matcher(cause.getMessage()).replaceFirst("")
         : cause.toString();
   }
 

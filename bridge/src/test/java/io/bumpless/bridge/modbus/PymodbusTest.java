@@ -131,7 +131,7 @@ class PymodbusTest {
             "measurement wrong: Modbus exception 2 (ILLEGAL_DATA_ADDRESS) for addresses 30010 to 30010");
 
     server.destroyForcibly();
-    waitUntil(() -> !station.isOnline());
+    waitUntil(() -> station.listProblems(0).toString().matches(".*:\\d+: Connection refused.*"));
     assertThat(readMeasurements()[0]).isNaN();
   }
 

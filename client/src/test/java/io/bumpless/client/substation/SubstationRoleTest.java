@@ -7,6 +7,10 @@ import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
+import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
@@ -14,10 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Runs the client against a gateway that never answers. */
+/** Runs the client against a gateway that never answers by itself. */
 class SubstationRoleTest implements SubstationListener {
   private static final Timing TIMING = new Timing(20, 100_000, 40_000);
   private static final long TICK = TIMING.getTickAt(Simulation.START_UNIX_US);
@@ -26,6 +31,7 @@ class SubstationRoleTest implements SubstationListener {
   private final List<Message> requests = new ArrayList<>();
   private final List<CycleStatus> statuses = new ArrayList<>();
   private final Map<Long, Integer> resultCountsByTimeNs = new TreeMap<>();
+  private final List<SealedInput> seals = new ArrayList<>();
   private SubstationRole client;
 
   @BeforeEach
@@ -67,6 +73,36 @@ class SubstationRoleTest implements SubstationListener {
     assertThat(statuses).containsExactly(CycleStatus.LATE);
   }
 
+  @Test
+  void reportsWhoseInputWasSealedAndAnEmptyTickHoweverLate() {
+    sendQueuedInput(0);
+    long ownDigest = CycleRecord.computeInputDigest(new CRC32(), new byte[1], 0, 1);
+
+    receiveAnswer(TICK, ownDigest);
+    receiveAnswer(TICK + 1000, ownDigest);
+    receiveAnswer(TICK + 1000, ownDigest);
+    receiveAnswer(TICK + 1, CycleRecord.NO_INPUT);
+
+    assertThat(seals).containsExactly(SealedInput.OWN, SealedInput.OTHER, SealedInput.NONE);
+  }
+
+  @Test
+  void repeatsAnAlarmEverySecondUntilItIsCleared() {
+    sendQueuedInput(0);
+    executeOnClient(() -> client.setAlarm("a", "stuck"));
+    executeOnClient(() -> client.setAlarm("a", ""));
+
+    assertThat(listRequests(SubstationRequest.ReportAlarms.class))
+        .hasSizeBetween(2, 3)
+        .allMatch(
+            report -> report.alarms().equals(List.of(new SubstationRequest.Alarm(0, "stuck"))));
+  }
+
+  @Override
+  public void handleSeal(String substation, long tick, SealedInput input, long deadlineUs) {
+    seals.add(input);
+  }
+
   @Override
   public void handleStatus(String substation, long tick, CycleStatus status) {
     statuses.add(status);
@@ -86,6 +122,20 @@ class SubstationRoleTest implements SubstationListener {
               "gateway", new SubstationReply.Locations(1, List.of(location), List.of()));
           client.sendInput(new SensorInput("a", TICK, new byte[1]), queuedUs);
         });
+  }
+
+  private void receiveAnswer(long tick, long inputDigest) {
+    CycleRecord record = new CycleRecord();
+    record.setAnswer(inputDigest, InputHasher.NO_HASH);
+    BatchBuffer batch = new BatchBuffer();
+    ResultEntry.writeEntry(batch, 0, tick, TIMING.deadlineUs(), record);
+    long sessionId = listRequests(SubstationRequest.Attach.class).getFirst().sessionId();
+    var results = new SubstationReply.Results(sessionId, batch.takeBytes());
+    executeOnClient(() -> client.handleMessage("gateway", results));
+  }
+
+  private <T> List<T> listRequests(Class<T> type) {
+    return requests.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
   private void executeOnClient(Runnable action) {
