@@ -30,7 +30,7 @@ Now a bridge that is sending continues for 3 s, only one that has paused needs r
 ## What counts as a change
 
 The first command after a start has no predecessor. Writing it closes a breaker that field staff have opened; not writing it loses a trip that was raised during a restart.
-A change that is a minute old because a link was down poses the same question. So one key, `catch_up`, decides both, and the default operates nothing and raises an alarm.
+A change that is a minute old because a link was down poses the same question, and so does a command that may have been reset and raised again during an outage. So one key, `catch_up`, decides them all, and the default operates nothing and raises an alarm.
 
 ## Libraries
 
@@ -50,3 +50,9 @@ So the link layer and the ASDUs are the project's own, and the tests have Wiresh
 
 The first version closed the connection unless a Modbus response repeated the written value, as the specification says it does. pymodbus reads the coil back, and the example's trip coil resets itself.
 The write counted as unanswered, and with a stuck breaker it was repeated every 1.2 s. Now only the address must match, and an unanswered write is repeated once.
+
+## Checks outside the tests
+
+- Two bridges ran against a station on lib60870 (`7a388e3`): interrogation, 77,000 spontaneous ASDUs across the wrap of the sequence number, a refused and an accepted select with time tags, and an unknown type. The trip was executed once.
+- A firewall dropped only the Modbus write, and the bridge was paused or killed while that write was in the kernel's queue. When the rule was removed 2.5 s later, the station received nothing, in both cases.
+- Four planted bugs each fail `RedundancyTest`: no wait for another bridge, a hold-off of 0.3 s, no deadline, and sending without answers.

@@ -17,6 +17,9 @@ final class CommandPoint {
   /** The time for which a problem is shown after the command has changed. */
   private static final long PROBLEM_LIFETIME_US = 60_000_000;
 
+  /** In a longer time without commands, one can have been reset and raised again. */
+  private static final long MAX_GAP_US = 1_000_000;
+
   private final StationSpec station;
   private final CommandSpec command;
   private final SealHistory seals;
@@ -56,14 +59,18 @@ final class CommandPoint {
       return;
     }
     double word = readWord(payload);
+    boolean isAfterGap = tick - nextTick > timing.countTicks(MAX_GAP_US);
     switch (command.rule()) {
       case CommandSpec.Trigger trigger when word != trigger.when() -> withdrawCurrent();
       case CommandSpec.Trigger trigger ->
           setTarget(
-              command.point().convertToRaw(trigger.value()), trigger.expectedFeedback(), nowUs);
+              command.point().convertToRaw(trigger.value()),
+              trigger.expectedFeedback(),
+              isAfterGap,
+              nowUs);
       case CommandSpec.SetPoint _ -> {
         double rawValue = command.point().convertToRaw(word);
-        setTarget(rawValue, command.point().convertFromRaw(rawValue), nowUs);
+        setTarget(rawValue, command.point().convertFromRaw(rawValue), isAfterGap, nowUs);
       }
     }
     nextTick = tick + 1;
@@ -105,11 +112,14 @@ final class CommandPoint {
         .map(problem -> "command " + command.name() + ": " + problem);
   }
 
-  private void setTarget(double rawValue, double expectedFeedback, long nowUs) {
-    if (current == null || current.rawValue != rawValue) {
+  /** After a gap, a value that was confirmed before counts like the first one after a start. */
+  private void setTarget(double rawValue, double expectedFeedback, boolean isAfterGap, long nowUs) {
+    boolean isChange = current == null || current.rawValue != rawValue;
+    if (isChange || (isAfterGap && current != null && current.isConfirmed())) {
       withdrawCurrent();
+      long changeTick = isChange ? nextTick : Operation.UNKNOWN_TICK;
       long timeoutUs = TimeUnit.MILLISECONDS.toMicros(station.timeoutMs());
-      current = new Operation(command, rawValue, expectedFeedback, nextTick, timeoutUs, nowUs);
+      current = new Operation(command, rawValue, expectedFeedback, changeTick, timeoutUs, nowUs);
       operations.add(current);
     }
   }

@@ -11,7 +11,7 @@ final class Operation {
   /** The time for which a bridge tries to operate, after any wait for another bridge. */
   static final long RETRY_PERIOD_US = 10_000_000;
 
-  /** The {@link #changeTick} of a command that had its value when the bridge started. */
+  /** The {@link #changeTick} of a command that the bridge has not seen change. */
   static final long UNKNOWN_TICK = 0;
 
   private static final long SELECT_RETRY_INTERVAL_US = 500_000;
@@ -75,6 +75,10 @@ final class Operation {
   /** Returns why the operation has ended without its feedback, or null. */
   @Nullable String getFailure() {
     return failure;
+  }
+
+  boolean isConfirmed() {
+    return state == State.ENDED && failure == null;
   }
 
   /** Returns true while the device is reserved for this operation. */
@@ -198,7 +202,8 @@ final class Operation {
               .formatted(command.feedbackTimeoutMs(), describeValue(feedback), expectedFeedback));
     } else if (state == State.PENDING && !command.catchesUp()) {
       if (changeTick == UNKNOWN_TICK && ageUs > getHoldOffUs(seals)) {
-        endOperation("it differs from its feedback since the bridge started, and has no catch_up");
+        endOperation(
+            "it differs from its feedback after a start or an outage, and has no catch_up");
       } else if (ageUs > getHoldOffUs(seals) + RETRY_PERIOD_US) {
         endOperation("it has expired: " + describeObstacle());
       }

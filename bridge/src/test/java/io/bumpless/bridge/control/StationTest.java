@@ -204,7 +204,7 @@ class StationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 1, 0, since the bridge started",
+    "false, 1, 0, after a start",
     "false, 0, 0, ''",
     "true, 1, 1, it was written",
     "true, 0, 0, ''"
@@ -234,6 +234,22 @@ class StationTest {
     station.setOnline();
     runTicks(1, SealedInput.OWN, 2);
     assertThat(requests).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, 2, 0", "true, 0, 1, 0", "false, 1, 1, 1"})
+  void commandThatMayHaveBeenRaisedAgainDuringAnOutageCountsAsAFirstOne(
+      boolean catchesUp, double breaker, int expectedCount, int expectedProblemCount) {
+    startStation(TRIP.formatted(", select: false, catch_up: " + catchesUp));
+    runTicks(1, SealedInput.OWN, 0);
+    runTicks(1, SealedInput.OWN, 2);
+    setValue(BREAKER, 0);
+    tick += 200;
+    setValue(BREAKER, breaker);
+    runTicks(HOLD_OFF_TICKS + 2, SealedInput.OWN, 2);
+
+    assertThat(requests).hasSize(expectedCount);
+    assertThat(listProblems()).hasSize(expectedProblemCount);
   }
 
   @Test
