@@ -19,6 +19,7 @@ None of the rejected options was built; the reasons are arguments.
 | How a newcomer learns decisions | It fetches them | From the members' votes. The model refutes it: a restarted member fences its old messages only at the members |
 | A whole zone is down | Wait a further minute | Repairing after ten seconds. It moves a third of the load onto the other gateways, and changes every worker's routes four times, for a link that usually returns |
 | A drained gateway without a spare | It stays | Shrinking to two, which gives up a fault for nothing while the gateway runs |
+| A restart before the dead member is removed | An audited command through the managers, for one process | A start option or a marker file. It would stay in a service unit or a disk image, and then trust an old disk |
 | Balancing | It keeps two of a group's first three members | Any move. A client with three fixed addresses could lose its group although nothing had failed |
 
 The managers keep two lists per group. The hosts get the assignment, the routes and the clients. The target members are what the group is asked to decide. So the managers never need to know

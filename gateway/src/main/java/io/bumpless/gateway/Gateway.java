@@ -121,6 +121,7 @@ public final class Gateway implements Role {
     switch (command) {
       case GatewayCommand.Assign(long version, byte[] assignment) ->
           assignments.receive(version, assignment);
+      case GatewayCommand.TrustDisk(long incarnation) -> sealer.trustDisk(incarnation);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll(long sequence, boolean isMasked, long referenceUnixUs) -> {
         sealer.addReferenceTime(sender, referenceUnixUs);

@@ -28,4 +28,7 @@ public sealed interface GatewayCommand extends Message {
    */
   record Activate(long epoch, int decidingGroupId, int[] scopeGroupIds, long minimumTick)
       implements GatewayCommand {}
+
+  /** An operator vouches that the process {@code incarnation} has started on a current disk. */
+  record TrustDisk(long incarnation) implements GatewayCommand {}
 }

@@ -118,6 +118,43 @@ class GatewayMembershipTest {
     assertNoMiss(fixture);
   }
 
+  @Test
+  void operatorVouchesForTheDisksOfTheSurvivorsOfAPowerLoss() {
+    FaultFixture fixture = startCluster(4, 1);
+    fixture.crashNodes(NodeRole.GATEWAY);
+    List<String> survivors = List.of("gateway-1", "gateway-2");
+    fixture.restartNodes(List.of("gateway-1", "gateway-2", "gateway-3"));
+    fixture.runSeconds(10);
+    fixture.waitForProblem(Problem.Kind.GATEWAY_CANNOT_VOTE);
+
+    survivors.forEach(gateway -> trustDisk(fixture, gateway));
+    fixture.runSeconds(3);
+    long recoveredTick = fixture.testbed.getCurrentTick();
+    waitUntilUnused(fixture, "gateway-0");
+
+    new HistoryChecker(fixture.testbed.feed).checkHistory(fixture.activations);
+    fixture.testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+  }
+
+  @Test
+  void gatewayTrustsNoEmptyDisk() {
+    FaultFixture fixture = startCluster(3, 1);
+    fixture.simulation.getNode("gateway-0").crash();
+    fixture.replaceDisk("gateway-1");
+    fixture.runSeconds(2);
+
+    trustDisk(fixture, "gateway-1");
+    fixture.runSeconds(2);
+
+    assertThat(fixture.testbed.fetchStatus().problems())
+        .anyMatch(problem -> problem.kind() == Problem.Kind.GATEWAY_CANNOT_VOTE);
+  }
+
+  private static void trustDisk(FaultFixture fixture, String gateway) {
+    fixture.testbed.callLeader(
+        service -> service.trustDisk("operator", gateway).thenApply(_ -> gateway));
+  }
+
   private static FaultFixture startCluster(int gatewayCount, int groupCount) {
     Topology topology = SimulatedCluster.createTopology(gatewayCount, 3, 3, LINK_DELAY_US);
     FaultFixture fixture = new FaultFixture(1, topology, SimulatedCluster.MANAGER_SETTINGS);

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       NodeAddCommand.class,
       NodeReplaceCommand.class,
       DrainCommand.class,
+      TrustDiskCommand.class,
       SafeToStopCommand.class
     })
 public final class NodeCommand {}

@@ -232,6 +232,12 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void refusesToTrustTheDiskOfAGatewayThatVotes() {
+    assertThat(runCommand(ExitCode.FAILURE, "node", "trust-disk", "gateway-0"))
+        .contains("gateway-0 does not wait for a gateway that is down");
+  }
+
+  @Test
   void exportsImportsAndRestoresState() throws IOException {
     String file = temporaryDirectory.resolve("relay.state").toString();
     assertThat(runCommand(ExitCode.SUCCESS, "state", "export", "relay", file))

@@ -236,6 +236,14 @@ public final class OperatorClient implements AutoCloseable {
     connections.sendCall(Call.createEmpty(isDrained ? "PUT" : "DELETE", path, Duration.ZERO));
   }
 
+  /**
+   * Vouches that a restarted gateway has its current disk, so that it votes without a dead peer.
+   */
+  public void trustDisk(String gateway) throws IOException {
+    String path = "/nodes/" + encodeSegment(gateway) + "/trust-disk";
+    connections.sendCall(Call.createEmpty("POST", path, Duration.ZERO));
+  }
+
   public Administration setSafeguard(SafeguardRequest request) throws IOException {
     return connections.postJson("/safeguards", request, Duration.ZERO, Administration.class);
   }

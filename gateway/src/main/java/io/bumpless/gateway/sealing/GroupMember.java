@@ -80,7 +80,7 @@ final class GroupMember {
     awaitedInputs =
         new AwaitedInputs(decided, timeline, collector, sources, delayedInputs, stalledLinks);
     consensus = new Consensus(members, decided, stored, context, this::requestPoll);
-    recovery = new VoterRecovery(members, consensus, decided, timeline, context);
+    recovery = new VoterRecovery(members, consensus, decided, timeline, stored, context);
     fetcher = new DecisionFetcher(members, decided, consensus);
     activation = new ActivationParticipant(groupId, decided, members, context);
     configurationProposer =
@@ -151,6 +151,11 @@ final class GroupMember {
 
   void handleActivate(GatewayCommand.Activate request) {
     activation.handleActivate(request);
+    requestPoll();
+  }
+
+  void trustDisk() {
+    recovery.trustDisk();
     requestPoll();
   }
 

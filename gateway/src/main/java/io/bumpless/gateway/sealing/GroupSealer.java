@@ -114,6 +114,13 @@ public final class GroupSealer implements Sealer {
         .addReference(node, unixUs, context.environment().clock().getMonotonicNs());
   }
 
+  /** Lets the hosted groups vote without recovery, if this process is {@code incarnation}. */
+  public void trustDisk(long incarnation) {
+    if (incarnation == getIncarnation()) {
+      groups.values().forEach(GroupMember::trustDisk);
+    }
+  }
+
   public void handleActivate(GatewayCommand.Activate request) {
     GroupMember group = groups.get(request.decidingGroupId());
     if (group != null) {

@@ -37,6 +37,10 @@ final class SealLogIntegrity {
     }
   }
 
+  boolean hasBitFlip() {
+    return hasBitFlip;
+  }
+
   /** Throws if a group whose replay ended at {@code endTick} may have decided further ticks. */
   void checkComplete(GatewayAssignment.GroupPlan plan, long endTick) {
     if (hasBitFlip || decidedTicksByGroupId.getOrDefault(plan.groupId(), -1L) >= endTick) {

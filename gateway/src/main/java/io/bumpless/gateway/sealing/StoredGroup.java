@@ -23,6 +23,9 @@ final class StoredGroup {
 
   SealLogEntry.@Nullable Base base;
 
+  /** Whether the log has any record of this group. */
+  boolean hasRecords;
+
   StoredGroup(int groupId) {
     this.groupId = groupId;
   }
@@ -65,6 +68,7 @@ final class StoredGroup {
   }
 
   private void addEstimate(Estimate estimate, long position) {
+    hasRecords = true;
     undecided.put(estimate.getTick(), new Logged(estimate, position));
   }
 

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a gateway from voting until it knows everything that an earlier process may have voted for.
@@ -20,11 +22,14 @@ import java.util.Map;
  * earlier process can have known of these.
  */
 final class VoterRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VoterRecovery.class);
+
   private final Members members;
   private final Consensus consensus;
   private final DecidedLog decided;
   private final GroupTimeline timeline;
   private final SealingContext context;
+  private final boolean hasIntactLog;
   private final Map<String, GroupMessage.VoterState> answersByGateway = new HashMap<>();
 
   /** No earlier process has learned a decision from this tick on, among the recovered members. */
@@ -33,12 +38,16 @@ final class VoterRecovery {
   /** The newest version of the members whose recovery is fsynced. */
   private long durableVersion = -1;
 
+  private boolean isDiskTrusted;
+
   VoterRecovery(
       Members members,
       Consensus consensus,
       DecidedLog decided,
       GroupTimeline timeline,
+      StoredGroup stored,
       SealingContext context) {
+    hasIntactLog = stored.hasRecords && !context.sealLog().getIntegrity().hasBitFlip();
     this.members = members;
     this.consensus = consensus;
     this.decided = decided;
@@ -49,6 +58,19 @@ final class VoterRecovery {
   /** Returns true if this gateway may vote in the oldest undecided tick, or could as a member. */
   boolean isRecovered() {
     return durableVersion >= members.getCurrent().version();
+  }
+
+  /** Continues from the own log alone, which an operator knows to be current. */
+  void trustDisk() {
+    if (isRecovered()) {
+      return;
+    }
+    isDiskTrusted = hasIntactLog;
+    if (!isDiskTrusted) {
+      LOGGER.warn(
+          "Not trusting the disk for group {}: its seal log was empty or corrupt at the start",
+          timeline.getPlan().name());
+    }
   }
 
   void requestStates() {
@@ -96,7 +118,7 @@ final class VoterRecovery {
       Membership membership = configuration.membership();
       if (membership.version() > consensus.getRecoveredVersion()) {
         long entryTick = configuration.firstTick() - configurations.getWindowTicks();
-        if (followsRecovered && entryTick >= recoveredEndTick) {
+        if (isDiskTrusted || (followsRecovered && entryTick >= recoveredEndTick)) {
           finishRecovery(membership, List.of());
         } else if (hasEnoughAnswers(membership) && hasReportedDecisions()) {
           List<Estimate> answers = listAnsweredEstimates(membership);

@@ -274,7 +274,9 @@ public record ClusterHealth(
                         + " has restarted, and cannot vote while "
                         + peer
                         + " is down. "
-                        + describeRemedy(peer)));
+                        + describeRemedy(peer)
+                        + ". If the disk of %s is current, `bumpless node trust-disk %s` lets it vote now"
+                            .formatted(gateway, gateway)));
   }
 
   private static String describeRemedy(String gateway) {

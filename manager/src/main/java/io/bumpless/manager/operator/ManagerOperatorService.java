@@ -223,6 +223,12 @@ public final class ManagerOperatorService implements OperatorService {
   }
 
   @Override
+  public CompletableFuture<?> trustDisk(String user, String gateway) {
+    return requests.runRequest(
+        context -> GatewayRequests.trustDisk(requests, context, user, gateway));
+  }
+
+  @Override
   public CompletableFuture<StopVerdict> checkSafeToStop(String node) {
     return requests.runRequest(
         context -> {

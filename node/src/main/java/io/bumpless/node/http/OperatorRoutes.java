@@ -153,6 +153,12 @@ final class OperatorRoutes {
         request -> setDrained(request, false));
     addRoute(
         "POST",
+        "/nodes/{name}/trust-disk",
+        Permission.ADMINISTER,
+        request ->
+            service.trustDisk(request.user(), request.getPathParameter()).thenApply(_ -> Map.of()));
+    addRoute(
+        "POST",
         "/safeguards",
         Permission.ADMINISTER,
         request -> service.setSafeguard(request.user(), request.readJson(SafeguardRequest.class)));

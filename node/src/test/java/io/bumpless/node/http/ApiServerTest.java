@@ -167,6 +167,7 @@ class ApiServerTest {
         .forEach(operation -> allowedKinds.put(operation, "operator approver administrator"));
     Stream.of(
             "PUT /v1/nodes/worker-0/drain",
+            "POST /v1/nodes/gateway-0/trust-disk",
             "DELETE /v1/nodes/worker-0/drain",
             "PUT /v1/audit-record",
             "POST /v1/restores",

@@ -92,8 +92,11 @@ public interface OperatorService {
   /** Returns the first nodes, regions, substations and components that match {@code query}. */
   CompletableFuture<List<SearchResult>> searchNames(String query);
 
-  /** Moves all replicas off {@code node}, or lets it take replicas again. */
+  /** Moves all replicas or groups off {@code node}, or lets it take them again. */
   CompletableFuture<?> setDrained(String user, String node, boolean isDrained);
+
+  /** Lets a restarted gateway vote without the answer of a member that is down. */
+  CompletableFuture<?> trustDisk(String user, String gateway);
 
   CompletableFuture<StopVerdict> checkSafeToStop(String node);
 
