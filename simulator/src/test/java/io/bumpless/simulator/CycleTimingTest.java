@@ -16,10 +16,13 @@ import io.bumpless.protocol.api.LatencyStatus.LateCause;
 import io.bumpless.protocol.api.LatencyStatus.NodeLateness;
 import io.bumpless.protocol.api.PhaseLatency;
 import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.runtime.simulation.StallGenerator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the leader concludes from the traces of a cluster in three zones, 2 ms apart. */
@@ -62,6 +65,31 @@ class CycleTimingTest {
   }
 
   @Test
+  void pathsOfAStalledGridWithMissingInputsAndDelayedLinksAreComplete() {
+    fixture.applyNetwork(
+        new RegionalNetwork(2, 4, 0)
+            .createNetwork(definition -> new ComponentSpec(definition, 3, List.of())));
+    testbed.feed.setDropProbability(0.1);
+    Stream.of(NodeRole.GATEWAY, NodeRole.WORKER)
+        .flatMap(role -> testbed.getNames(role).stream())
+        .forEach(node -> StallGenerator.startStalls(fixture.simulation, getNode(node), 1));
+    fixture.runSeconds(3);
+
+    List<CyclePath> paths = new ArrayList<>();
+    for (int count = 0; count < 60; count++) {
+      fixture.simulation.runFor(Duration.ofMillis(50));
+      long tick = testbed.getCurrentTick() - 6;
+      paths.add(testbed.callLeader(service -> service.getCycleTiming("r0-s0", tick)).measured());
+    }
+
+    assertThat(paths).allMatch(path -> path.missingNode().isEmpty());
+    assertThat(paths.stream().flatMap(path -> path.segments().stream()))
+        .allMatch(segment -> segment.activity() == Activity.INPUT || segment.durationUs() >= -2)
+        .anyMatch(segment -> segment.activity() == Activity.INPUT_WAIT);
+    assertThat(paths).anyMatch(path -> path.segments().getFirst().tick() < path.tick());
+  }
+
+  @Test
   void lateCycleNamesTheStalledWorkerDespiteItsWrongClock() {
     startChain(1);
     getNode("worker-0").setClockOffsetUs(-3_000_000);
@@ -93,6 +121,39 @@ class CycleTimingTest {
     assertThat(fetchTiming(causes.getLast().tick()).measured().waitedFor()).isEqualTo("worker-3");
     fixture.runSeconds(60);
     assertThat(fetchLatency().lateCauses()).isEmpty();
+  }
+
+  @Test
+  void shortStallOutweighsStepsThatAlwaysTakeLonger() {
+    startChain(1);
+    getNode("worker-0").setStepTimeFactor(10);
+    fixture.runSeconds(1);
+    long tick = testbed.getCurrentTick() + 2;
+    fixture.runUntilJustBefore(tick);
+    stall("worker-3", Duration.ofMillis(40));
+    fixture.simulation.runFor(Duration.ofMillis(200));
+
+    CyclePath path = fetchTiming(tick).measured();
+
+    assertThat(path.waitedFor()).isEqualTo("worker-3");
+    assertThat(path.waitedUs()).isLessThan(10 * STEP_US);
+  }
+
+  @Test
+  void hedgedFrameNamesTheStalledProducerAndNotItsSubstitutes() {
+    startChain(3);
+    fixture.runSeconds(8);
+    long tick = testbed.getCurrentTick() + 2;
+    fixture.runUntilJustBefore(tick);
+    getNode("worker-4").setPaused(true);
+    stall("worker-0", LONG_STALL);
+    getNode("worker-4").setPaused(false);
+
+    CyclePath path = fetchTiming(tick).measured();
+
+    assertThat(path.isLate()).isFalse();
+    assertThat(path.segments()).anyMatch(segment -> segment.activity() == Activity.HEDGE_WAIT);
+    assertThat(path.waitedFor()).isEqualTo("worker-0");
   }
 
   @Test

@@ -111,6 +111,7 @@ final class TimingText {
       case DECIDING -> "decision";
       case QUEUE -> "queue";
       case STEPS -> "steps";
+      case HEDGE_WAIT -> "wait before hedging";
       case SENDING -> "sending";
     };
   }

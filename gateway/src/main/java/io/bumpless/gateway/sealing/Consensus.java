@@ -166,7 +166,7 @@ final class Consensus {
     long tick = estimate.getTick();
     if (tick >= decided.getEndTick()
         && tick < getWindowEndTick() + decided.getConfigurations().getWindowTicks()) {
-      traceVote(EventKind.VOTE_COUNTED, estimate, peer);
+      tracer.recordEvent(EventKind.VOTE_COUNTED, groupId, estimate.getTick(), peer);
       Slot slot = getSlot(tick);
       slot.instance.addEstimate(peer, estimate, clock.getMonotonicNs());
       slot.isDerivationDue = true;
@@ -310,7 +310,7 @@ final class Consensus {
   private void logEstimate(Slot slot, Estimate next) {
     Estimate previous = slot.instance.getOwnEstimate();
     Estimate own = slot.instance.setOwnEstimate(next, clock.getMonotonicNs());
-    traceVote(EventKind.VOTE_STARTED, own, members.getOwnName());
+    tracer.recordEvent(EventKind.VOTE_STARTED, groupId, own.getTick(), members.getOwnName());
     if (previous != null && TickInstance.isSameRecord(previous, own)) {
       sealLog.append(
           new SealLogEntry.Advanced(
@@ -323,17 +323,11 @@ final class Consensus {
     slot.isDerivationDue = true;
     sealLog.runWhenDurable(
         () -> {
-          traceVote(EventKind.VOTE_COUNTED, own, members.getOwnName());
+          tracer.recordEvent(EventKind.VOTE_COUNTED, groupId, own.getTick(), members.getOwnName());
           slot.durable = own;
           slot.isSendDue = true;
           requestPoll.run();
         });
-  }
-
-  private void traceVote(EventKind kind, Estimate estimate, String peer) {
-    if (estimate.isVote()) {
-      tracer.recordEvent(kind, groupId, estimate.getTick(), peer);
-    }
   }
 
   private Slot getSlot(long tick) {

@@ -1,11 +1,9 @@
 package io.bumpless.manager.tracing;
 
-import io.bumpless.model.NodeRole;
-import io.bumpless.model.Topology;
 import io.bumpless.protocol.api.LatencyStatus.NodeLateness;
 import io.bumpless.protocol.trace.TraceSummary;
 import io.bumpless.protocol.trace.TraceSummary.Total;
-import io.bumpless.runtime.trace.LinkDelays;
+import io.bumpless.runtime.trace.TopologyIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Compares the delays that each node adds by itself with those of its peers. */
 final class LatenessTracker {
@@ -35,8 +32,9 @@ final class LatenessTracker {
 
   private record Sample(long receivedNs, long oneWayUs, List<TraceSummary> summaries) {}
 
-  /** One node's means over the window. */
-  private record Means(String node, long wakeupUs, long linkUs, Map<Integer, Total> tasks) {}
+  /** One node's means over the window. {@code workUs} is the time of its tasks in one tick. */
+  private record Means(
+      String node, long wakeupUs, long linkUs, long workUs, Map<Integer, Total> tasks) {}
 
   private static final class History {
     final Deque<Sample> samples = new ArrayDeque<>();
@@ -46,16 +44,15 @@ final class LatenessTracker {
     int contraryCount;
   }
 
-  private final LinkDelays links;
+  private final TopologyIndex topologyIndex;
   private final String leader;
-  private final Set<String> gateways;
+
   private final Map<String, History> historiesByNode = new LinkedHashMap<>();
   private List<NodeLateness> latenesses = List.of();
 
-  LatenessTracker(Topology topology, LinkDelays links, String leader) {
-    this.links = links;
+  LatenessTracker(TopologyIndex topologyIndex, String leader) {
+    this.topologyIndex = topologyIndex;
     this.leader = leader;
-    gateways = Set.copyOf(topology.getNames(NodeRole.GATEWAY));
   }
 
   void addReport(String node, long nowNs, long oneWayUs, List<TraceSummary> summaries) {
@@ -81,7 +78,7 @@ final class LatenessTracker {
     List<Long> wakeupsUs = new ArrayList<>();
     List<Long> allLinksUs = new ArrayList<>();
     Map<String, List<Long>> linksUsByZone = new HashMap<>();
-    Map<Integer, List<Long>> durationsUsByTask = new HashMap<>();
+    Map<Integer, List<Long>> durationsNsByTask = new HashMap<>();
     historiesByNode.forEach(
         (node, history) -> {
           Means means = computeMeans(node, history);
@@ -89,26 +86,27 @@ final class LatenessTracker {
           wakeupsUs.add(means.wakeupUs);
           allLinksUs.add(means.linkUs);
           linksUsByZone
-              .computeIfAbsent(links.getZone(node), _ -> new ArrayList<>())
+              .computeIfAbsent(topologyIndex.getZone(node), _ -> new ArrayList<>())
               .add(means.linkUs);
           means.tasks.forEach(
               (id, total) ->
-                  durationsUsByTask
+                  durationsNsByTask
                       .computeIfAbsent(id, _ -> new ArrayList<>())
-                      .add(total.getMeanUs()));
+                      .add(getMeanNs(total)));
         });
     Collections.sort(wakeupsUs);
     Collections.sort(allLinksUs);
     linksUsByZone.values().forEach(Collections::sort);
     linksUsByZone.values().removeIf(zoneLinksUs -> zoneLinksUs.size() < MIN_ZONE_NODES);
-    durationsUsByTask.values().forEach(Collections::sort);
+    durationsNsByTask.values().forEach(Collections::sort);
     List<NodeLateness> evaluated = new ArrayList<>();
     for (Means means : meansByNode.values()) {
       long wakeupUs = getExcessUs(means.wakeupUs, wakeupsUs);
-      long taskUs = computeTaskExcessUs(means, durationsUsByTask);
+      long taskUs = computeTaskExcessUs(means, durationsNsByTask);
       long linkUs =
           getExcessUs(
-              means.linkUs, linksUsByZone.getOrDefault(links.getZone(means.node), allLinksUs));
+              means.linkUs,
+              linksUsByZone.getOrDefault(topologyIndex.getZone(means.node), allLinksUs));
       boolean isSlow = updateState(means.node, wakeupUs + taskUs + linkUs, deadlineUs);
       evaluated.add(new NodeLateness(means.node, wakeupUs, taskUs, linkUs, isSlow));
     }
@@ -122,34 +120,49 @@ final class LatenessTracker {
   /** The shortest round trip has no stall in it, so it shows the link alone. */
   private Means computeMeans(String node, History history) {
     Total wakeupDelay = Total.ZERO;
+    Total work = Total.ZERO;
     long oneWayUs = Long.MAX_VALUE;
     Map<Integer, Total> tasks = new HashMap<>();
     for (Sample sample : history.samples) {
       oneWayUs = Math.min(oneWayUs, sample.oneWayUs);
       for (TraceSummary summary : sample.summaries) {
         wakeupDelay = wakeupDelay.add(summary.wakeupDelay());
+        // A worker runs its fragments one after another, and a gateway syncs its votes together.
+        Total taskMeans = summary.taskMeans();
+        work =
+            work.add(
+                new Total(
+                    topologyIndex.isGateway(node) ? taskMeans.getMeanUs() : taskMeans.sumUs(), 1));
         summary.tasks().forEach(task -> tasks.merge(task.id(), task.duration(), Total::add));
       }
     }
     return new Means(
         node,
         wakeupDelay.getMeanUs(),
-        Math.max(0, oneWayUs - links.getDelayUs(leader, node)),
+        Math.max(0, oneWayUs - topologyIndex.getDelayUs(leader, node)),
+        work.getMeanUs(),
         tasks);
   }
 
   /**
-   * A worker runs its fragments one after another, and a gateway syncs its groups' votes together.
+   * Returns the time that the node's tasks would save at its peers' speed. The median ratio ignores
+   * single stalls.
    */
-  private long computeTaskExcessUs(Means means, Map<Integer, List<Long>> durationsUsByTask) {
-    long sumUs = 0;
-    for (Map.Entry<Integer, Total> task : means.tasks.entrySet()) {
-      sumUs +=
-          task.getValue().getMeanUs()
-              - getMedian(durationsUsByTask.getOrDefault(task.getKey(), List.of(0L)));
-    }
-    return Math.max(
-        0, gateways.contains(means.node) ? sumUs / Math.max(1, means.tasks.size()) : sumUs);
+  private static long computeTaskExcessUs(Means means, Map<Integer, List<Long>> durationsNsByTask) {
+    List<Double> speeds = new ArrayList<>();
+    means.tasks.forEach(
+        (id, total) -> {
+          List<Long> durationsNs = durationsNsByTask.getOrDefault(id, List.of());
+          if (durationsNs.size() > 1) {
+            speeds.add((getMedian(durationsNs) + 1.0) / (getMeanNs(total) + 1));
+          }
+        });
+    speeds.sort(Comparator.reverseOrder());
+    return speeds.isEmpty() ? 0 : Math.round(Math.max(0, 1 - getMedian(speeds)) * means.workUs);
+  }
+
+  private static long getMeanNs(Total total) {
+    return 1000 * total.sumUs() / Math.max(1, total.count());
   }
 
   private boolean updateState(String node, long latenessUs, long deadlineUs) {
@@ -171,8 +184,8 @@ final class LatenessTracker {
     return Math.max(0, valueUs - getMedian(sortedUs));
   }
 
-  /** Of two values, it returns the lower. */
-  private static long getMedian(List<Long> sorted) {
+  /** Of two values, it returns the first. */
+  private static <T> T getMedian(List<T> sorted) {
     return sorted.get((sorted.size() - 1) / 2);
   }
 }

@@ -7,8 +7,8 @@ import io.bumpless.protocol.api.CyclePath;
 import io.bumpless.protocol.trace.TraceBlock;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.trace.CyclePathBuilder;
-import io.bumpless.runtime.trace.LinkDelays;
 import io.bumpless.runtime.trace.NodeTrace;
+import io.bumpless.runtime.trace.TopologyIndex;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,13 +33,13 @@ final class PathFetcher {
   private static final long MAX_LATENESS_US = 10_000_000;
 
   private final Environment environment;
-  private final LinkDelays links;
+  private final TopologyIndex topologyIndex;
   private final Predicate<String> isReachable;
   private final Map<Long, Consumer<@Nullable TraceBlock>> receiversByRequest = new HashMap<>();
 
-  PathFetcher(Environment environment, LinkDelays links, Predicate<String> isReachable) {
+  PathFetcher(Environment environment, TopologyIndex topologyIndex, Predicate<String> isReachable) {
     this.environment = environment;
-    this.links = links;
+    this.topologyIndex = topologyIndex;
     this.isReachable = isReachable;
   }
 
@@ -120,7 +120,7 @@ final class PathFetcher {
               tick,
               gateways,
               timing,
-              links,
+              topologyIndex,
               name -> tracesByNode.getOrDefault(name, NodeTrace.EMPTY));
       path.map(CyclePath::missingNode)
           .filter(missing -> !missing.isEmpty() && !tracesByNode.containsKey(missing))

@@ -15,7 +15,7 @@ import io.bumpless.protocol.api.PhaseLatency;
 import io.bumpless.protocol.trace.ClockEstimate;
 import io.bumpless.protocol.trace.TraceSummary;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.trace.LinkDelays;
+import io.bumpless.runtime.trace.TopologyIndex;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +62,9 @@ public final class TraceCollector {
         .filter(node -> node.role() != NodeRole.MANAGER)
         .forEach(node -> nodes.put(node.name(), new NodeState()));
     names = List.copyOf(nodes.keySet());
-    LinkDelays links = new LinkDelays(topology);
-    lateness = new LatenessTracker(topology, links, environment.nodeName());
-    paths = new PathFetcher(environment, links, this::isReachable);
+    TopologyIndex topologyIndex = new TopologyIndex(topology);
+    lateness = new LatenessTracker(topologyIndex, environment.nodeName());
+    paths = new PathFetcher(environment, topologyIndex, this::isReachable);
     lateCycles =
         new LateCycles(
             environment.random(),

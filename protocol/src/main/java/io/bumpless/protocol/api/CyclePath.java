@@ -46,6 +46,9 @@ public record CyclePath(
     QUEUE,
     STEPS,
 
+    /** The node's frame was overdue, and its consumer had not yet asked the other pipelines. */
+    HEDGE_WAIT,
+
     /** The node had a frame or command, and had not sent it. */
     SENDING
   }

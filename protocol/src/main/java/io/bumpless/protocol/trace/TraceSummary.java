@@ -8,13 +8,19 @@ import java.util.List;
  *
  * @param phases those with a sample
  * @param wakeupDelay the delays of the event loop's probes, each limited to a maximum
- * @param tasks the work that the node's peers do too, and that waits for no other node
+ * @param tasks a bounded sample of the work that the node's peers do too, and that waits for no
+ *     other node
+ * @param taskMeans the mean duration of each of all its tasks
  * @param lateTicks the ticks of which a gateway sent a command after the deadline
  */
 public record TraceSummary(
-    List<PhaseLatency> phases, Total wakeupDelay, List<Task> tasks, List<LateTick> lateTicks) {
+    List<PhaseLatency> phases,
+    Total wakeupDelay,
+    List<Task> tasks,
+    Total taskMeans,
+    List<LateTick> lateTicks) {
   public static final TraceSummary EMPTY =
-      new TraceSummary(List.of(), Total.ZERO, List.of(), List.of());
+      new TraceSummary(List.of(), Total.ZERO, List.of(), Total.ZERO, List.of());
 
   /** The sum of {@code count} durations. */
   public record Total(long sumUs, long count) {

@@ -8,8 +8,8 @@ import io.bumpless.rig.timing.CycleSamples.Cycle;
 import io.bumpless.runtime.trace.CyclePathBuilder;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.EventVisitor;
-import io.bumpless.runtime.trace.LinkDelays;
 import io.bumpless.runtime.trace.NodeTrace;
+import io.bumpless.runtime.trace.TopologyIndex;
 import io.bumpless.runtime.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +39,7 @@ final class CriticalPaths {
     TRANSIT("Transit beyond those delays, and waiting for the receiver", false),
     SEALING("Proposing and deciding", false),
     QUEUE("A ready fragment waits for its worker", false),
+    HEDGE_WAIT("Waiting for the own pipeline before hedging", false),
     SENDING("A frame or command waits to be sent", false),
     UNKNOWN("Not in the traces", false);
 
@@ -56,7 +57,7 @@ final class CriticalPaths {
 
   private final Timing timing;
   private final Topology topology;
-  private final LinkDelays links;
+  private final TopologyIndex topologyIndex;
   private final List<Sample> typicalSamples;
   private final List<Sample> slowSamples;
   private final Long2ObjectHashMap<List<Sample>> samplesByTick = new Long2ObjectHashMap<>();
@@ -65,7 +66,7 @@ final class CriticalPaths {
       Timing timing, Topology topology, List<CycleSamples.Tick> ticks, long eventsPerTick) {
     this.timing = timing;
     this.topology = topology;
-    links = new LinkDelays(topology);
+    topologyIndex = new TopologyIndex(topology);
     long eventsPerSample = (CyclePathBuilder.MAX_EARLIER_TICKS + 1) * Math.max(1, eventsPerTick);
     int sampleCount =
         Math.clamp(MAX_RETAINED_EVENTS / 2 / eventsPerSample, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
@@ -148,7 +149,7 @@ final class CriticalPaths {
                     sample.cycle.tick(),
                     gateways,
                     timing,
-                    links,
+                    topologyIndex,
                     node -> new NodeTrace(sample.eventsByNode.getOrDefault(node, List.of()), 0))
                     .stream())
         .toList();
@@ -172,7 +173,8 @@ final class CriticalPaths {
       long durationUs =
           Math.max(0, segment.endUs()) - Math.max(0, segment.endUs() - segment.durationUs());
       long linkUs =
-          Math.max(0, Math.min(durationUs, links.getDelayUs(segment.sender(), segment.node())));
+          Math.max(
+              0, Math.min(durationUs, topologyIndex.getDelayUs(segment.sender(), segment.node())));
       sumUs +=
           part == Part.LINKS ? linkUs : part == classifySegment(segment) ? durationUs - linkUs : 0;
       knownUs += durationUs;
@@ -239,6 +241,7 @@ final class CriticalPaths {
       case VOTE_SYNC -> Part.VOTE_SYNC;
       case QUEUE -> Part.QUEUE;
       case STEPS -> Part.STEPS;
+      case HEDGE_WAIT -> Part.HEDGE_WAIT;
       case SENDING -> Part.SENDING;
     };
   }

@@ -24,8 +24,10 @@ final class CauseFinder {
   private static final long TURN_US = 500;
 
   private final Function<String, NodeTrace> traces;
+  private final TopologyIndex topologyIndex;
 
-  CauseFinder(Function<String, NodeTrace> traces) {
+  CauseFinder(Function<String, NodeTrace> traces, TopologyIndex topologyIndex) {
+    this.topologyIndex = topologyIndex;
     this.traces = traces;
   }
 
@@ -35,6 +37,17 @@ final class CauseFinder {
       case FRAME_ACCEPTED, VOTE_COUNTED -> event.peer();
       default -> event.node();
     };
+  }
+
+  /**
+   * Returns the publisher of the same subscription's oldest traced frame before {@code accepted}.
+   */
+  String findUsualPublisher(TraceEvent accepted) {
+    return traces.apply(accepted.node()).events().stream()
+        .filter(other -> other.kind() == FRAME_ACCEPTED && other.id() == accepted.id())
+        .findFirst()
+        .orElse(accepted)
+        .peer();
   }
 
   /** Returns null for an input, and if the cause is not in the traces. */
@@ -89,18 +102,26 @@ final class CauseFinder {
   }
 
   /**
-   * Returns the last event of its peer that is not after {@code event} and passes {@code filter}.
+   * Returns the send, among the events of the peer that pass {@code filter}, that {@code receipt}
+   * belongs to. The n-th receipt is of the n-th send, unless a later one had the time to arrive, as
+   * after a loss.
    */
-  private @Nullable TraceEvent findAtPeer(TraceEvent event, Predicate<TraceEvent> filter) {
-    if (event.peer().equals(event.node())) {
-      return findEarlier(event, filter);
+  private @Nullable TraceEvent findAtPeer(TraceEvent receipt, Predicate<TraceEvent> filter) {
+    if (receipt.peer().equals(receipt.node())) {
+      return findEarlier(receipt, filter);
     }
-    NodeTrace peer = traces.apply(event.peer());
-    long limitUs = event.unixUs() + peer.clockErrorUs() + traces.apply(event.node()).clockErrorUs();
+    long earlierCount =
+        traces.apply(receipt.node()).events().stream()
+            .takeWhile(other -> !other.equals(receipt))
+            .filter(
+                other ->
+                    isOfTask(other, receipt.kind(), receipt) && other.peer().equals(receipt.peer()))
+            .count();
+    long limitUs = receipt.unixUs() - topologyIndex.getDelayUs(receipt.peer(), receipt.node());
     TraceEvent found = null;
-    for (TraceEvent other : peer.events()) {
-      if (filter.test(other) && (found == null || other.unixUs() <= limitUs)) {
-        found = other;
+    for (TraceEvent send : traces.apply(receipt.peer()).events()) {
+      if (filter.test(send) && (earlierCount-- >= 0 || send.unixUs() <= limitUs)) {
+        found = send;
       }
     }
     return found;

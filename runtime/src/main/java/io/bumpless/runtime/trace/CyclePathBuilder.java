@@ -28,20 +28,23 @@ public final class CyclePathBuilder {
   private static final long MIN_SEGMENT_US = 200;
 
   private final Timing timing;
-  private final LinkDelays links;
+  private final TopologyIndex topologyIndex;
   private final Function<String, NodeTrace> traces;
   private final Collection<String> gateways;
   private final long tick;
   private final Deque<Segment> segments = new ArrayDeque<>();
 
+  /** By worker, the time that the path's fragments take there at least. */
+  private final Map<String, Long> usualStepsUs = new HashMap<>();
+
   private CyclePathBuilder(
       Timing timing,
-      LinkDelays links,
+      TopologyIndex topologyIndex,
       Function<String, NodeTrace> traces,
       Collection<String> gateways,
       long tick) {
     this.timing = timing;
-    this.links = links;
+    this.topologyIndex = topologyIndex;
     this.traces = traces;
     this.gateways = gateways;
     this.tick = tick;
@@ -58,7 +61,7 @@ public final class CyclePathBuilder {
       long tick,
       Collection<String> gateways,
       Timing timing,
-      LinkDelays links,
+      TopologyIndex topologyIndex,
       Function<String, NodeTrace> traces) {
     return gateways.stream()
         .flatMap(gateway -> traces.apply(gateway).events().stream())
@@ -68,12 +71,13 @@ public final class CyclePathBuilder {
                     && event.tick() == tick
                     && event.peer().equals(substation))
         .min(Comparator.comparingLong(TraceEvent::unixUs))
-        .map(new CyclePathBuilder(timing, links, traces, gateways, tick)::followCauses);
+        .map(new CyclePathBuilder(timing, topologyIndex, traces, gateways, tick)::followCauses);
   }
 
   private CyclePath followCauses(TraceEvent command) {
-    CauseFinder causes = new CauseFinder(traces);
+    CauseFinder causes = new CauseFinder(traces, topologyIndex);
     TraceEvent event = command;
+    String overduePublisher = "";
     long clockErrorUs = traces.apply(event.node()).clockErrorUs();
     // Within the clock error, two votes can each seem to follow the other.
     for (Set<TraceEvent> visited = new HashSet<>(); visited.add(event); ) {
@@ -82,12 +86,27 @@ public final class CyclePathBuilder {
         break;
       }
       boolean isTransit = !cause.node().equals(event.node());
-      addSegment(
-          isTransit ? Activity.TRANSIT : getActivity(event),
-          event,
-          isTransit ? cause.node() : "",
-          cause.unixUs());
+      if (!overduePublisher.isEmpty() && event.unixUs() - cause.unixUs() >= MIN_SEGMENT_US) {
+        // This publisher had the frame, and sent it only on request.
+        addSegment(
+            Activity.HEDGE_WAIT,
+            overduePublisher,
+            "",
+            event.tick(),
+            cause.unixUs(),
+            event.unixUs());
+      } else {
+        addSegment(
+            isTransit ? Activity.TRANSIT : getActivity(event),
+            event,
+            isTransit ? cause.node() : "",
+            cause.unixUs());
+      }
+      overduePublisher = isHedged(event, causes) ? causes.findUsualPublisher(event) : "";
       clockErrorUs = Math.max(clockErrorUs, traces.apply(cause.node()).clockErrorUs());
+      if (event.kind() == EventKind.FRAGMENT_FINISHED) {
+        usualStepsUs.merge(event.node(), findShortestStepsUs(event), Long::sum);
+      }
       event = cause;
     }
     String missingNode = addFirstSegments(event) ? "" : CauseFinder.getCauseNode(event);
@@ -107,6 +126,16 @@ public final class CyclePathBuilder {
         waitedFor.isEmpty() ? 0 : timesUs.getOrDefault(waitedFor, 0L),
         clockErrorUs,
         missingNode);
+  }
+
+  /**
+   * Returns true if a worker has taken another worker's frame, and not from the usual publisher.
+   */
+  private boolean isHedged(TraceEvent event, CauseFinder causes) {
+    return event.kind() == EventKind.FRAME_ACCEPTED
+        && !topologyIndex.isGateway(event.node())
+        && !topologyIndex.isGateway(event.peer())
+        && !causes.findUsualPublisher(event).equals(event.peer());
   }
 
   /** Returns false unless {@code first} starts a tick, or the path has reached its oldest tick. */
@@ -150,6 +179,24 @@ public final class CyclePathBuilder {
         .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * Returns the shortest run, among the traced ticks, of the fragment that has {@code finished}.
+   */
+  private long findShortestStepsUs(TraceEvent finished) {
+    long shortestUs = Long.MAX_VALUE;
+    TraceEvent start = null;
+    for (TraceEvent event : traces.apply(finished.node()).events()) {
+      if (event.id() == finished.id() && event.kind() == EventKind.FRAGMENT_STARTED) {
+        start = event;
+      } else if (event.id() == finished.id()
+          && event.kind() == EventKind.FRAGMENT_FINISHED
+          && start != null) {
+        shortestUs = Math.min(shortestUs, event.unixUs() - start.unixUs());
+      }
+    }
+    return shortestUs;
+  }
+
   private void addSegment(Activity activity, TraceEvent end, String sender, long startUs) {
     addSegment(activity, end.node(), sender, end.tick(), startUs, end.unixUs());
   }
@@ -182,17 +229,20 @@ public final class CyclePathBuilder {
 
   /**
    * A slow transit is mostly a receiver that did not run. Its sender gets half the weight, so that
-   * the node with a slow link is named, and not the next one.
+   * the node with a slow link is named, and not the next one. Steps that always take their time get
+   * a quarter, so that a stall elsewhere outweighs them.
    */
   private String findLongestWait(Map<String, Long> timesUs) {
     Map<String, Long> scores = new TreeMap<>();
     for (Segment segment : segments) {
       long excessUs =
-          Math.max(0, segment.durationUs() - links.getDelayUs(segment.sender(), segment.node()));
+          Math.max(
+              0, segment.durationUs() - topologyIndex.getDelayUs(segment.sender(), segment.node()));
       timesUs.merge(segment.node(), excessUs, Long::sum);
       scores.merge(segment.node(), excessUs, Long::sum);
       scores.merge(segment.sender(), excessUs / 2, Long::sum);
     }
+    usualStepsUs.forEach((worker, stepsUs) -> scores.merge(worker, -stepsUs * 3 / 4, Long::sum));
     scores.remove("");
     return scores.entrySet().stream()
         .max(Map.Entry.comparingByValue())

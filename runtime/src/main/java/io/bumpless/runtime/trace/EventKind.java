@@ -22,12 +22,15 @@ public enum EventKind {
   /** Like {@link #PROPOSED}, after the input wait has ended with an input missing. */
   PROPOSED_INCOMPLETE,
 
-  /** A member of the group {@code id} starts to log a vote. The {@code peer} is that member. */
+  /**
+   * A member of the group {@code id} starts to log its estimate or vote of a round. The {@code
+   * peer} is that member.
+   */
   VOTE_STARTED,
 
   /**
-   * A member of the group {@code id} has counted the vote of {@code peer}. It counts its own when
-   * that is durable and about to be sent.
+   * A member of the group {@code id} has counted the estimate or vote of {@code peer}. It counts
+   * its own when that is durable and about to be sent.
    */
   VOTE_COUNTED,
 

@@ -8,10 +8,12 @@ import io.bumpless.protocol.trace.TraceSummary.LateTick;
 import io.bumpless.protocol.trace.TraceSummary.Total;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -25,6 +27,12 @@ final class TraceSummarizer implements EventVisitor {
   private static final long MAX_WAKEUP_SAMPLE_US = 20_000;
 
   private static final int MAX_LATE_TICKS = 1024;
+  private static final int MAX_REPORTED_TASKS = 16;
+
+  /** Replicas that sample the tasks with the lowest hashes mostly report the same ones. */
+  private static final Comparator<TraceSummary.Task> SAMPLING_ORDER =
+      Comparator.comparingInt(task -> Hashing.hash(task.id()));
+
   private static final long[] BOUNDS_US =
       PhaseLatency.BOUNDS_US.stream().mapToLong(Long::longValue).toArray();
 
@@ -85,10 +93,12 @@ final class TraceSummarizer implements EventVisitor {
   /** Returns the summary of the events since the previous call. */
   TraceSummary takeSummary() {
     List<TraceSummary.Task> tasks = new ArrayList<>();
+    long meanSumUs = 0;
     for (Iterator<Task> iterator = tasksById.values().iterator(); iterator.hasNext(); ) {
       Task task = iterator.next();
       if (task.count > 0) {
         tasks.add(new TraceSummary.Task(task.id, new Total(task.sumUs, task.count)));
+        meanSumUs += task.sumUs / task.count;
       } else if (!task.isActive) {
         iterator.remove();
       }
@@ -96,11 +106,13 @@ final class TraceSummarizer implements EventVisitor {
       task.count = 0;
       task.isActive = false;
     }
+    tasks.sort(SAMPLING_ORDER);
     var summary =
         new TraceSummary(
             takePhases(),
             new Total(wakeupSumUs, wakeupCount),
-            tasks,
+            List.copyOf(tasks.subList(0, Math.min(tasks.size(), MAX_REPORTED_TASKS))),
+            new Total(meanSumUs, tasks.size()),
             List.copyOf(lateTicks.values()));
     lateTicks.clear();
     wakeupSumUs = 0;
