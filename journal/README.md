@@ -31,6 +31,8 @@ time; the [manual](../README.md#documentation) describes today's.
 
 - [A deterministic execution budget that numeric code can afford](execution-budget.md)
 - [Semantics have versions](semantics-versions.md)
+- [Metering by the call graph of a JAR](call-graph-metering.md)
+- [Libraries that inspect their machine](single-core-machine.md)
 - [Determinism by construction, stack overflows and leaks](component-determinism.md)
 - [The state estimator](grid-components.md)
 - [The IEEE C37.118 adapter](pmu-adapter.md)
@@ -63,6 +65,7 @@ time; the [manual](../README.md#documentation) describes today's.
 
 - [CPU time of the cycle path](cycle-path-cpu.md)
 - [The cost of small fragments](fragment-cost.md)
+- [The cache misses of a step](step-cache-misses.md)
 - [Allocation on the cycle path](cycle-path-allocation.md)
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)

@@ -1,0 +1,37 @@
+# Metering by the call graph of a JAR
+
+## Problem
+
+A Kalman filter on Commons Math took 4.9 times as long in a component as in a plain JVM. Its matrices are reached through an interface, so every `getEntry` was a metered method:
+it looked up the thread's meter and had an exception handler, and the JIT compiler could not optimize the loops around it. The target was 1.6.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Meter no method without a loop | Unsound. A recursion without loops, or a tree of calls that doubles at each level, would run uncounted |
+| Pass the meter as an argument | Not built. It changes the descriptors of methods that the JDK calls back |
+| A call graph of all reachable code, in which a virtual call has an edge to every reachable override | Chosen |
+
+`CallGraphMetering` meters each method that has a loop, closes a cycle of calls, calls code without edges (a lambda, or a JDK method that takes an object), or can run more than 512 instructions
+in unmetered methods. So one counted iteration still bounds the work. The graph depends only on the JAR, so every worker chooses the same methods. Counts changed, so this is part of
+[semantics version 1](semantics-versions.md). In a JAR with ojAlgo, 7,048 of 10,024 reachable methods need no meter.
+
+## Results
+
+Time of a step at 20 Hz in a cluster, against the same code at the same rate in a plain JVM. This is one run, on a machine that was also running builds.
+
+| kernel | component | plain JVM | ratio |
+| --- | --- | --- | --- |
+| Kalman filter, Commons Math | 2,246 µs | 1,599 µs | 1.4 (4.9 before) |
+| Weighted least squares | | | 0.7 |
+| Power flow | | | 0.4 |
+| Relay logic with streams | 83 µs | 33 µs | 2.5 |
+
+A ratio under 1 shows how noisy that machine was, not a gain. In a tight loop, the Kalman filter went from 7,067 to 2,696 µs (plain: 1,508), least squares from 1,729 to 2,098 µs, the power flow
+from 50 to 54 µs, and the relay from 10.6 to 7.3 µs. Loading that JAR went from 2.8 to 3.0 s.
+
+**The relay misses the target.** The run has about 400 steps, so the optimizing compiler never sees it, and each stream has a charging stage and `pow` is `StrictMath`'s. Paced steps took 167 µs after 400 steps,
+118 after 1,200, 77 after 3,300 and 62 after 10,000, against 25 µs. Charging a stream over a small collection once, without that stage, was not tried.
+
+**Test.** `CallGraphMeteringTest`, and `InstrumentationTest` under both versions.
