@@ -19,6 +19,10 @@ Nanoseconds per step of 4,000 probes in shuffled order, with 64 MiB of other mem
 Two other runs showed no gain without the prefetch (641 and 630 ns before, 664 and 622 after), and 456 and 521 ns with it. A JAR component went from 644 to 621 ns, and to 551 with the prefetch.
 `scripts/microbenchmark StepBenchmark` generates this load.
 
+`Program` prefetches 32 steps at a time. In a cluster of 1,000 substations at 20 Hz on three workers, with about 90 steps per fragment, a temporary patch enabled that in a random half of the ticks.
+The time per step of `Program.run`, without calls over 300 µs, was 755 to 869 ns without it and 632 to 751 ns with it, in 18 windows of 10 s. The medians were 779 and 665 ns. The first seconds were no faster.
+The recorded duration of a step excludes the prefetch.
+
 ## Failed attempts
 
 - Caching a table's words in its `TableHandle` saves two objects, but took 693 ns against 664.

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Program implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Program.class);
+  private static final int PREFETCH_STEP_COUNT = 32;
 
   /** Input {@code i} is in slot {@code slots[i]} of {@code frames[i]}. */
   private record Step(
@@ -54,6 +55,7 @@ final class Program implements Runnable {
     final StepContext context = new StepContext();
     final Value output = new Value();
     final CRC32C crc = new CRC32C();
+    long prefetchSum;
     private Value[] inputs = {};
 
     Value[] getInputs(int minCount) {
@@ -76,6 +78,7 @@ final class Program implements Runnable {
   private int nextStepIndex;
   private long sliceEndNs;
 
+  private boolean isSingleTick;
   private boolean hasComputed;
   private boolean hasOverrun;
   private boolean hasCrashed;
@@ -132,7 +135,7 @@ final class Program implements Runnable {
   void start(long tick, long endTick, long epoch) {
     outputs.startFrame(tick, endTick, epoch, steps.length);
     nextStepIndex = 0;
-
+    isSingleTick = endTick == tick + 1;
     hasComputed = false;
     hasOverrun = false;
   }
@@ -162,6 +165,10 @@ final class Program implements Runnable {
     long nowNs = clock.getMonotonicNs();
     try {
       do {
+        if (nextStepIndex % PREFETCH_STEP_COUNT == 0 && isSingleTick) {
+          prefetchSteps(buffers);
+          nowNs = clock.getMonotonicNs();
+        }
         Step step = steps[nextStepIndex];
         long startNs = nowNs;
         boolean isCpuTimed = needsCpuTime[nextStepIndex];
@@ -255,6 +262,16 @@ final class Program implements Runnable {
 
   boolean hasCrashed() {
     return hasCrashed;
+  }
+
+  /** Lets the cache misses of the next steps overlap. */
+  private void prefetchSteps(Buffers buffers) {
+    int endIndex = Math.min(steps.length, nextStepIndex + PREFETCH_STEP_COUNT);
+    long sum = 0;
+    for (int index = nextStepIndex; index < endIndex; index++) {
+      sum += steps[index].instance().prefetch(steps[index].state());
+    }
+    buffers.prefetchSum = sum;
   }
 
   private void runStep(Step step, long tick, Buffers buffers) {
