@@ -5,9 +5,11 @@ A latch that a decrease of `reset_count` had released came back too.
 
 **Cause.** Workers recompute the ticks since the last cut, and the fixes of bugs 47, 50 and 177 changed what the stage and the dispatcher compute.
 
-**Open.** A fix needs a logged tick at which the upgrade happened, and the earlier code of every changed type for the ticks before it. That was not built. A stored state does not
-say where the delivered ticks end. Keeping the earlier behaviour until a component's next change would keep those bugs in every running network.
+**Fix.** [Semantics have versions](semantics-versions.md), so the ticks of `4210232e` and of later releases are replayed with their own behavior. The two releases before it have no version. If their log has a stage or a dispatcher,
+`ReplayCheck` asks a majority of each input group for its last input, and refuses to start if that follows the component's cut. Managers and gateways write to no log before that, so the earlier release can
+start again and complete a checkpoint.
 
-The upgrade procedure now waits for a checkpoint after the last input, so that no step is replayed. That also avoids the open parts of bugs 235 and 237.
+**Rejected.** A check by the leader needs no new message, but the managers have converted their log by then, and an operator without copies could start neither release. Refusing every network
+with an input after its cut would also refuse those whose replay is exact, which are most.
 
-**Test.** `EarlierStageStateTest.replaysASagAsTheEarlierReleaseDeliveredIt` is expected to fail.
+**Test.** `ReleasedClusterTest.refusesAProtectionStageWithInputsAfterItsCut` and `opensAProtectionStageAfterACheckpointHasFollowedTheLastInput`, on data that `3c718a5` wrote.

@@ -6,6 +6,7 @@ import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.health.UtilizationCheck;
 import io.bumpless.manager.maintenance.RepairCache;
 import io.bumpless.manager.migration.LogMigration;
+import io.bumpless.manager.migration.ReplayCheck;
 import io.bumpless.manager.operator.ManagerOperatorService;
 import io.bumpless.manager.operator.StateRelay;
 import io.bumpless.manager.operator.StateWatchers;
@@ -55,6 +56,7 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   private ClusterState state = new ClusterState(ClusterState.Snapshot.EMPTY);
   private @Nullable String leaderName;
   private @Nullable Leader leader;
+  private volatile @Nullable ReplayCheck replayCheck;
 
   public Manager(
       Environment environment, Topology topology, ReplicatedLog log, ManagerSettings settings) {
@@ -86,6 +88,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       handleArtifactMessage(sender, artifactMessage);
     } else if (message instanceof WorkerReport.StateReply reply) {
       stateRelay.handleReply(reply);
+    } else if (replayCheck != null && message instanceof LineageMessage.LastInput(long tick)) {
+      replayCheck.handleLastInput(sender, tick);
     } else if (leader != null && message instanceof TraceReply reply) {
       leader.getContext().traces().handleReply(sender, reply);
     } else if (leader != null) {
@@ -164,7 +168,17 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
 
   @Override
   public void checkStoredLog(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
-    LogMigration.checkStoredLog(snapshot, entries);
+    replayCheck = LogMigration.checkStoredLog(snapshot, entries);
+  }
+
+  @Override
+  public void runWhenLogIsWritable(Runnable action) {
+    ReplayCheck check = replayCheck;
+    if (check == null) {
+      action.run();
+    } else {
+      check.start(environment, action);
+    }
   }
 
   /** Adopts added and replaced nodes. */

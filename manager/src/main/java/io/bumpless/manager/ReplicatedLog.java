@@ -47,6 +47,11 @@ public interface ReplicatedLog {
      * any write.
      */
     default void checkStoredLog(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {}
+
+    /** Runs {@code action} once other nodes have completed the check of {@link #checkStoredLog}. */
+    default void runWhenLogIsWritable(Runnable action) {
+      action.run();
+    }
   }
 
   /** Starts replication. The node catches up with its peers before it votes. */

@@ -11,6 +11,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.host.DataDirectoryOwner;
 import io.bumpless.runtime.storage.AssignmentStore;
 import java.io.IOException;
@@ -58,6 +59,14 @@ final class LineageGuard implements Role {
             .max()
             .orElse(0);
     return tick == 0 ? role : new LineageGuard(role, environment, dataDirectory, tick);
+  }
+
+  /** Returns the revisions in a gateway's assignment of format 2 or earlier. Blocks on storage. */
+  static List<GatewayAssignment.GroupRevision> readUnownedRevisions(Storage storage)
+      throws IOException {
+    return AssignmentStore.readOutdated(storage, LAST_UNOWNED_FORMAT_VERSION)
+        .map(LineageGuard::decodeRevisions)
+        .orElse(List.of());
   }
 
   @Override
@@ -108,11 +117,15 @@ final class LineageGuard implements Role {
             .decodePrefix(assignment)
             .epochs()
             .stream()
-        : Codec.of(GatewayPrefix.class, LAST_UNOWNED_FORMAT_VERSION)
-            .decodePrefix(assignment)
-            .groups()
-            .stream()
-            .flatMap(group -> group.revisions().stream())
-            .map(GatewayAssignment.GroupRevision::epoch);
+        : decodeRevisions(assignment).stream().map(GatewayAssignment.GroupRevision::epoch);
+  }
+
+  private static List<GatewayAssignment.GroupRevision> decodeRevisions(byte[] assignment) {
+    return Codec.of(GatewayPrefix.class, LAST_UNOWNED_FORMAT_VERSION)
+        .decodePrefix(assignment)
+        .groups()
+        .stream()
+        .flatMap(group -> group.revisions().stream())
+        .toList();
   }
 }

@@ -53,7 +53,11 @@ public final class Node implements Closeable {
       switch (self.role()) {
         case GATEWAY ->
             node.startGuarded(
-                new Gateway(host.getEnvironment(), GatewaySettings.DEFAULT), self, dataDirectory);
+                new DeferredGateway(
+                    new Gateway(host.getEnvironment(), GatewaySettings.DEFAULT),
+                    host.getEnvironment()),
+                self,
+                dataDirectory);
         case WORKER ->
             node.startGuarded(
                 new Worker(host.getEnvironment(), cluster.getTopology()), self, dataDirectory);

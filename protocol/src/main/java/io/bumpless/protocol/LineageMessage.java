@@ -2,7 +2,7 @@ package io.bumpless.protocol;
 
 import io.bumpless.model.Since;
 
-/** How a gateway or worker finds out whether the data of an earlier release is this cluster's. */
+/** How nodes find out whether the data of an earlier release is this cluster's, and replayable. */
 @Since(3)
 public sealed interface LineageMessage extends Message {
   /** Asks the leader whether one of the cluster's changes has activated at {@code tick}. */
@@ -10,4 +10,12 @@ public sealed interface LineageMessage extends Message {
 
   /** The leader's answer. */
   record Activation(boolean isKnown) implements LineageMessage {}
+
+  /** Asks a gateway for the last input that a release of format 2 or earlier has sealed. */
+  @Since(4)
+  record QueryLastInput() implements LineageMessage {}
+
+  /** The gateway's answer, which is 0 once a leader has accepted the upgrade. */
+  @Since(4)
+  record LastInput(long tick) implements LineageMessage {}
 }

@@ -13,7 +13,6 @@ import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An {@code under-voltage} stage continues from a state that lacks the table "pickups". */
 class EarlierStageStateTest {
@@ -37,13 +36,6 @@ class EarlierStageStateTest {
   @Test
   void keepsTheTimerOfAMissingPhasor() {
     assertThat(runGapWithoutMigration(50)).isEqualTo(TRIPPED);
-  }
-
-  /** That release reset the timer at the missing sample. */
-  @Test
-  @ExpectedToFail("Bug 267: a replay does not know which release delivered its ticks")
-  void replaysASagAsTheEarlierReleaseDeliveredIt() {
-    assertThat(runGapWithoutMigration(2)).isNotEqualTo(TRIPPED);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.cli.Text;
+import io.bumpless.client.operator.NoAnswerException;
 import io.bumpless.model.NodeRole;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.node.launch.LocalCluster;
@@ -88,6 +89,9 @@ final class ClusterStartCommand implements Callable<Integer> {
               "Started %d nodes; the leader is %s. Logs: %s\nStatus page: %s"
                   .formatted(
                       started.size(), result.leader, cluster.getLogDirectory(), result.statusPage));
+    } catch (NoAnswerException e) {
+      cluster.checkStartedNodes();
+      throw e;
     }
     return ExitCode.SUCCESS;
   }

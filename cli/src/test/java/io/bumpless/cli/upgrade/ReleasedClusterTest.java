@@ -19,7 +19,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedClusterTest {
   private static final Path RELEASES = Path.of("src/test/resources/releases");
   private static final long DOWNTIME_US = 60_000_000;
+
+  /** When release 3c718a5 stopped the cluster in format-2-stage.zip. */
+  private static final long STAGE_STOP_US = 1_799_590_500_000_000L;
 
   @TempDir(factory = HistoryDirectoryFactory.class)
   private Path root;
@@ -130,6 +137,39 @@ class ReleasedClusterTest {
     }
   }
 
+  @Test
+  void refusesAProtectionStageWithInputsAfterItsCut() throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
+    copyArchive("format-2-stage.zip", root);
+    Path data = root.resolve("before-checkpoint");
+    Map<Path, String> expected = computeLogDigests(data);
+
+    try (Node _ = Node.start(directory, "gateway-0", data.resolve("gateway-0"));
+        Node _ = Node.start(directory, "gateway-1", data.resolve("gateway-1"));
+        Node manager = Node.start(directory, "manager-0", data.resolve("manager-0"))) {
+      assertThatThrownBy(() -> manager.getTermination().get(40, TimeUnit.SECONDS))
+          .hasMessageContaining("after the checkpoint of stage")
+          .hasMessageContaining("stop the inputs of all substations");
+    }
+
+    assertThat(computeLogDigests(data)).isEqualTo(expected);
+  }
+
+  @Test
+  void opensAProtectionStageAfterACheckpointHasFollowedTheLastInput() throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(ReleaseFixture.SIZE);
+    copyArchive("format-2-stage.zip", root);
+    copyFiles(root.resolve("after-checkpoint"), root.resolve("cluster/data"));
+    setClock(STAGE_STOP_US + DOWNTIME_US);
+
+    try (InProcessCluster cluster = new InProcessCluster(directory, ReleaseFixture.SIZE)) {
+      cluster.runForJson("history", "--timeout=60");
+      cluster.runCycles(10, "north");
+
+      assertThat(cluster.listAcceptedCycles("north")).anyMatch(cycle -> cycle.command() != null);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"format-1.zip, format-2.zip", "format-2.zip, format-1.zip"})
   void gatewayAndWorkerRefuseTheDataOfAnotherReleasedCluster(String own, String foreign)
@@ -200,6 +240,25 @@ class ReleasedClusterTest {
       if (Files.exists(owner)) {
         Files.write(owner, new byte[0]);
       }
+    }
+  }
+
+  private static Map<Path, String> computeLogDigests(Path data) throws Exception {
+    Map<Path, String> digests = new HashMap<>();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        if (file.getFileName().toString().matches("assignment|(seal-|results-|log_).*")) {
+          byte[] digest = MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(file));
+          digests.put(file, HexFormat.of().formatHex(digest));
+        }
+      }
+    }
+    return digests;
+  }
+
+  private static void copyArchive(String name, Path destination) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(name))) {
+      copyFiles(archive.getPath("/"), destination);
     }
   }
 
@@ -280,9 +339,7 @@ class ReleasedClusterTest {
   }
 
   private static ReleaseFixture.Expected extractArchive(String name, Path root) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(name))) {
-      copyFiles(archive.getPath("/"), root);
-    }
+    copyArchive(name, root);
     return new JsonMapper()
         .readValue(root.resolve("expected.json").toFile(), ReleaseFixture.Expected.class);
   }

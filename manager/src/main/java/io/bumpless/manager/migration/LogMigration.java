@@ -3,6 +3,7 @@ package io.bumpless.manager.migration;
 import io.bumpless.manager.dispute.DisputeRecord;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.VersionedCodec;
 import java.util.SortedMap;
@@ -47,15 +48,21 @@ public final class LogMigration {
    * Checks that this release can replay the last ticks of a log that only earlier ones have
    * written.
    *
+   * @return what the gateways must still confirm, or null
    * @throws IllegalStateException if it cannot; the message names the remedy
    */
-  public static void checkStoredLog(byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
-    if (Stream.concat(Stream.ofNullable(snapshot), entries.values().stream())
-        .anyMatch(stored -> VersionedCodec.getVersion(stored) >= 4)) {
-      return;
+  public static @Nullable ReplayCheck checkStoredLog(
+      byte @Nullable [] snapshot, SortedMap<Long, byte[]> entries) {
+    int latestVersion =
+        Stream.concat(Stream.ofNullable(snapshot), entries.values().stream())
+            .mapToInt(VersionedCodec::getVersion)
+            .max()
+            .orElse(0);
+    if (latestVersion >= 4) {
+      return null;
     }
-    for (DeployedComponent component :
-        replayLog(snapshot, entries).getDesired().deployment().components().values()) {
+    Deployment deployment = replayLog(snapshot, entries).getDesired().deployment();
+    for (DeployedComponent component : deployment.components().values()) {
       DisputeRecord disputes = component.trust().disputes();
       if (disputes.current() != null || !disputes.gaps().isEmpty()) {
         throw new IllegalStateException(
@@ -67,5 +74,6 @@ public final class LogMigration {
                     component.spec().name()));
       }
     }
+    return latestVersion < 3 ? ReplayCheck.fromDeployment(deployment) : null;
   }
 }

@@ -25,6 +25,7 @@ public final class LocalCluster {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
   private final ClusterDirectory directory;
+  private final Map<NodeLog, Process> startedProcesses = new LinkedHashMap<>();
 
   /** Opens the existing cluster directory at {@code path}. */
   public LocalCluster(Path path) throws IOException {
@@ -116,7 +117,17 @@ public final class LocalCluster {
       processes.values().forEach(Process::destroyForcibly);
       throw e;
     }
+    startedProcesses.putAll(processes);
     return members.stream().map(Member::name).toList();
+  }
+
+  /** Throws with the log of a node that has exited since {@link #startNodes}. */
+  public void checkStartedNodes() throws IOException {
+    for (Map.Entry<NodeLog, Process> started : startedProcesses.entrySet()) {
+      if (!started.getValue().isAlive()) {
+        throw started.getKey().createStartException();
+      }
+    }
   }
 
   /** Stops the running nodes with SIGTERM, or SIGKILL after a timeout, and returns their names. */

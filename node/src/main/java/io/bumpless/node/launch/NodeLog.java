@@ -32,11 +32,15 @@ public record NodeLog(Path file, long offsetBytes) {
     long startNs = System.nanoTime();
     while (!readLines().contains(READY_LINE)) {
       if (!isAlive.getAsBoolean() || System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
-        throw new IOException(
-            "a node did not start; " + file + " has:\n" + String.join("\n", readLines()));
+        throw createStartException();
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  IOException createStartException() throws IOException {
+    return new IOException(
+        "a node did not start; " + file + " has:\n" + String.join("\n", readLines()));
   }
 
   private List<String> readLines() throws IOException {

@@ -111,7 +111,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               }
               return content;
             },
-            content -> readLineage(content.image(), lineage -> startRecovery(content, lineage)));
+            content ->
+                stateMachine.runWhenLogIsWritable(
+                    () ->
+                        readLineage(content.image(), lineage -> startRecovery(content, lineage))));
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
     environment
         .scheduler()

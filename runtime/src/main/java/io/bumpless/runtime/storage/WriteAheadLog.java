@@ -3,6 +3,7 @@ package io.bumpless.runtime.storage;
 import io.bumpless.protocol.Codec;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -91,6 +92,15 @@ public final class WriteAheadLog {
       }
     }
     segments.create(segment, segmentBytes);
+  }
+
+  /** Passes every entry of the log {@code name} to {@code reader}, and writes nothing. Blocks. */
+  public static void scanStoredEntries(
+      Storage storage, String name, int formatVersion, Consumer<Entry> reader) throws IOException {
+    LogSegments stored = new LogSegments(storage, name, formatVersion);
+    for (int number : stored.list()) {
+      stored.scan(stored.getFileName(number), number, (entry, _) -> reader.accept(entry));
+    }
   }
 
   /** Returns, once, where {@link #open} skipped the rest of a segment. */

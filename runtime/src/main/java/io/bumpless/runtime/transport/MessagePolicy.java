@@ -35,6 +35,8 @@ final class MessagePolicy {
           sender == Kind.MANAGER && receiver == Kind.MANAGER;
       case LineageMessage.QueryActivation _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case LineageMessage.Activation _ -> sender == Kind.MANAGER && hasStreams(receiver);
+      case LineageMessage.QueryLastInput _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;
+      case LineageMessage.LastInput _ -> sender == Kind.GATEWAY && receiver == Kind.MANAGER;
       case TraceRequest _ -> sender == Kind.MANAGER && hasStreams(receiver);
       case TraceReply _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case ArtifactMessage.Request _ -> storesJars(sender) && receiver == Kind.MANAGER;

@@ -35,6 +35,8 @@ class MessagePolicyTest {
           Map.entry(WorkerPeerMessage.class, "WORKER>WORKER"),
           Map.entry(LineageMessage.QueryActivation.class, "(GATEWAY|WORKER)>MANAGER"),
           Map.entry(LineageMessage.Activation.class, "MANAGER>(GATEWAY|WORKER)"),
+          Map.entry(LineageMessage.QueryLastInput.class, "MANAGER>GATEWAY"),
+          Map.entry(LineageMessage.LastInput.class, "GATEWAY>MANAGER"),
           Map.entry(TraceRequest.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(TraceReply.class, "(GATEWAY|WORKER)>MANAGER"),
           Map.entry(ArtifactMessage.Request.class, "(MANAGER|WORKER)>MANAGER"),

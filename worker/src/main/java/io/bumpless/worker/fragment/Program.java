@@ -55,8 +55,10 @@ final class Program implements Runnable {
     final StepContext context = new StepContext();
     final Value output = new Value();
     final CRC32C crc = new CRC32C();
-    long prefetchSum;
     private Value[] inputs = {};
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the reads.
+    long prefetchSum;
 
     Value[] getInputs(int minCount) {
       if (inputs.length < minCount) {
