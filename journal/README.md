@@ -68,6 +68,9 @@ time; the [manual](../README.md#documentation) describes today's.
 - [The cache misses of a step](step-cache-misses.md)
 - [Allocation on the cycle path](cycle-path-allocation.md)
 - [JVM options and thread priorities of a node](node-jvm-options.md)
+- [The optimizing compiler in every role](trained-compiler.md)
+- [Slices and overload in the substation client](client-overload.md)
+- [Parallel tests](parallel-tests.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
 - [Deleting files without stalling fsyncs](file-deletion.md)
 - [What limits a move of 2 GiB](move-speed.md)

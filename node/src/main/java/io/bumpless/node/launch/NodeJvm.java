@@ -53,20 +53,12 @@ public final class NodeJvm {
           "-XX:MetaspaceSize=192m");
 
   /**
-   * The packages that a worker runs around its components' steps. The first change would deoptimize
-   * them on every replica at once, so only the baseline compiler compiles them.
+   * With the default limits on inlining, the optimizing compiler needs about twice the CPU time,
+   * and a deoptimization discards more code. The event loops would be about 5% faster. See
+   * journal/trained-compiler.md.
    */
-  private static final List<String> BASELINE_PACKAGES =
-      List.of(
-          "io.bumpless.worker",
-          "io.bumpless.stream",
-          "io.bumpless.runtime",
-          "io.bumpless.protocol",
-          "io.bumpless.model",
-          "io.bumpless.node",
-          "io.netty",
-          "org.agrona",
-          "org.objectweb");
+  private static final List<String> OPTIMIZING_OPTIONS =
+      List.of("-XX:InlineSmallCode=700", "-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=9");
 
   private static final List<String> BASELINE_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
@@ -103,7 +95,7 @@ public final class NodeJvm {
   private static List<String> getOptions(NodeRole role, long sameRoleCount) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     // Every process would compile the same code again, in time that the others' cycles need.
-    options.addAll(isSharingCores(sameRoleCount) ? BASELINE_OPTIONS : getCompilerOptions(role));
+    options.addAll(isSharingCores(sameRoleCount) ? BASELINE_OPTIONS : OPTIMIZING_OPTIONS);
     options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it. With one thread,
@@ -122,23 +114,6 @@ public final class NodeJvm {
       options.add("-D" + ThreadPriority.REAL_TIME_PROPERTY + "=true");
     }
     return options;
-  }
-
-  private static List<String> getCompilerOptions(NodeRole role) {
-    return switch (role) {
-      // Changes are too rare to warm the optimizing compiler, whose profiling made them slower.
-      case MANAGER -> BASELINE_OPTIONS;
-      // The optimizing compiler saves a third of a gateway's CPU time once warm. It is off because
-      // deoptimization in the first change made cycles late.
-      case GATEWAY -> BASELINE_OPTIONS;
-      // A method over its node limit is left to the baseline compiler, without profiling.
-      case WORKER ->
-          Stream.concat(
-                  Stream.of("-XX:CompileCommand=quiet"),
-                  BASELINE_PACKAGES.stream()
-                      .map(name -> "-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,1"))
-              .toList();
-    };
   }
 
   /** Returns the command that runs a node with this process's JDK and class path. */

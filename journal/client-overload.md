@@ -1,0 +1,25 @@
+# Slices and overload in the substation client
+
+## Results delayed inputs
+
+Every 100 ms, the client reported the final results of all due cycles in one turn: 4,000 at 2,000 substations. Whenever that met the start of a tick, the inputs
+left up to 12 ms late. It was the largest delay in 30 of the slowest 54 ticks of three traced runs.
+
+A turn now reports 32 results, and the loop polls its sockets and tasks between turns. A throwaway patch with slices of 50 had cut p99 from 28.9 to 23.3 ms, and p99.9 from 35.4 to 29.1; this
+version was not measured alone. A first draft enlarged each slice by the count of cycles added since the last one, so that reports could not fall behind. That put the whole backlog
+into the very turn that sends the inputs. Instead, a backlog that is still there at the next 100 ms timer is reported at once.
+
+## Bug 287: an overloaded client reported cycles late
+
+At 5,600 substations, 25,127 cycles were reported over 1 s after their deadline, the worst at 1.8 s. `sendInputs` queued without a bound, and timers ran behind that queue.
+
+| option | verdict |
+| --- | --- |
+| Check deadlines on another thread | Listeners are promised one thread |
+| Block the caller | The manual promises that no call blocks |
+| Transmit no input whose tick is overdue | A device with a fast clock would lose inputs that the gateways accept today |
+| Transmit no input that has waited longer than the deadline for the loop | Chosen. It needs only the monotonic clock, and such a cycle cannot be on time |
+
+The cycle is still reported, and its answer still comes from the gateways, because a redundant client may have sent the same input. If even that is too much, or a listener blocks, `sendInputs` throws at a million queued inputs.
+
+`SubstationRoleTest` and `ClientOverloadTest` cover the three rules.
