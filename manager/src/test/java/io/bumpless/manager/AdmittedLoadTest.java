@@ -6,6 +6,7 @@ import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,6 +66,47 @@ class AdmittedLoadTest {
     cluster.runSeconds(2 * ManagerFixture.REPAIR_DELAY.toSeconds());
     assertThat(cluster.getComponent("filter-1").hosting().targets())
         .containsExactly("worker-4", "worker-3");
+  }
+
+  @Test
+  void componentMovesBeforeAChangeThatItsWorkersCannotRun() {
+    growBothComponentsOfRegionOne();
+
+    assertThat(cluster.awaitResult(cluster.service.planChange(cluster.network.build())))
+        .satisfies(
+            plan -> assertThat(plan.refusals()).isEmpty(),
+            plan -> assertThat(plan.movedComponents()).isNotEmpty());
+    assertThat(cluster.applyChange("grow").warnings()).isEmpty();
+    assertThat(cluster.getHosts("filter-1"))
+        .doesNotContainAnyElementsOf(cluster.getHosts("other-1"));
+  }
+
+  @Test
+  void newLeaderFinishesAChangeWhoseComponentsWereMoving() {
+    growBothComponentsOfRegionOne();
+    cluster.submitChange("grow");
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> cluster.getHosts("filter-1").size() + cluster.getHosts("other-1").size() > 4,
+                Duration.ofSeconds(5)))
+        .isTrue();
+    assertThat(cluster.getDeployment().getEpoch().number()).isEqualTo(2);
+
+    cluster.replaceLeader();
+
+    cluster.awaitState("grow", ChangeState.PREPARING);
+    assertThat(cluster.getHosts("filter-1"))
+        .doesNotContainAnyElementsOf(cluster.getHosts("other-1"));
+    cluster.awaitState("grow", ChangeState.APPLIED);
+  }
+
+  /** Edits, but does not submit, two parallel components that no longer fit one worker together. */
+  private void growBothComponentsOfRegionOne() {
+    cluster.network.addComponent("other-1", "sub-1");
+    cluster.applyChange("add");
+    assertThat(cluster.getHosts("other-1")).isEqualTo(cluster.getHosts("filter-1"));
+    cluster.network.getComponent("filter-1").wcetUs = 30_000;
+    cluster.network.getComponent("other-1").wcetUs = 30_000;
   }
 
   @Test

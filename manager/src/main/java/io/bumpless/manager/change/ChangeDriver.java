@@ -16,6 +16,7 @@ import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.Network;
@@ -27,6 +28,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -57,6 +59,7 @@ final class ChangeDriver {
     INSPECTING,
     INSPECTED,
     PLACING,
+    MOVING,
     PLACED
   }
 
@@ -72,6 +75,8 @@ final class ChangeDriver {
   private long nextProposalNs;
   private PlanningStep planningStep = PlanningStep.NOT_STARTED;
   private @Nullable Inspected inspected;
+  private @Nullable Plan planWithMoves;
+  private @Nullable EarlyMoves earlyMoves;
   private boolean hasRequestedActivation;
 
   ChangeDriver(
@@ -147,6 +152,7 @@ final class ChangeDriver {
     switch (planningStep) {
       case NOT_STARTED -> startInspection();
       case INSPECTED, PLACED -> startPlacement(requireNonNull(inspected));
+      case MOVING -> advanceMoves(requireNonNull(earlyMoves), requireNonNull(planWithMoves));
       case INSPECTING, PLACING -> {}
     }
   }
@@ -211,6 +217,7 @@ final class ChangeDriver {
         change.request(),
         result.inspection(),
         result.epoch() == getRunningEpoch() ? result.inspection().network() : resolveNetwork(),
+        planWithMoves == null ? Map.of() : planWithMoves.targetTasks(),
         plan -> runStep(() -> finishPlanning(result.replacement(), plan)));
   }
 
@@ -239,6 +246,13 @@ final class ChangeDriver {
         checkTimeout(plan.transition(), waitReason.get());
         return;
       }
+      if (!plan.earlyMoves().isEmpty()) {
+        planningStep = PlanningStep.MOVING;
+        planWithMoves = plan;
+        earlyMoves = new EarlyMoves(plan.earlyMoves(), plan.transition().epoch() - 1);
+        advanceMoves(earlyMoves, plan);
+        return;
+      }
       HolderSelector holders = context.createHolderSelector();
       var originsByStream = replacement.getOriginsByStream(plan.transition());
       originsByStream.replaceAll((_, image) -> holders.addHolders(image));
@@ -255,6 +269,18 @@ final class ChangeDriver {
               listWarnings(plan.report(), replacement)));
     } else {
       refuse(plan.report().refusals());
+    }
+  }
+
+  private void advanceMoves(EarlyMoves moves, Plan plan) {
+    DesiredState desired = context.getState().getDesired();
+    if (moves.haveEnded(desired)) {
+      planningStep = PlanningStep.INSPECTED;
+      context.waitReasonsByQueuedChange().remove(change.getId());
+    } else {
+      context.waitReasonsByQueuedChange().put(change.getId(), moves.describeWait());
+      moves.createEntry(desired).ifPresent(this::propose);
+      checkTimeout(requireNonNull(plan.transition()), moves.describeWait());
     }
   }
 

@@ -81,11 +81,33 @@ final class AdmissionCheck {
     Placement placement = new Placement(request.topology(), workers);
     Placement.Result placed =
         request.desired().transitions().isEmpty()
-            ? placement.planChange(runningMode, newMode, placedNames, isInScope, cache)
+            ? planWithTarget(workers)
+                .orElseGet(
+                    () ->
+                        placement.planChange(
+                            runningMode,
+                            newMode,
+                            placedNames,
+                            isInScope,
+                            /* allowsEarlyMoves= */ !request.allowsUnproven(),
+                            cache))
             : planConcurrentChange(placement, isInScope);
     return request.allowsUnproven()
-        ? new Placement.Result(placed.mode(), placed.admission().waiveDeadlines())
+        ? placed.withAdmission(placed.admission().waiveDeadlines())
         : placed;
+  }
+
+  /** Returns the schedule for which early moves have made room, if that is still admitted. */
+  private Optional<Placement.Result> planWithTarget(Set<String> workers) {
+    Map<String, Mode.Task> targetTasks = request.targetTasks();
+    if (targetTasks.isEmpty()
+        || !targetTasks.values().stream().allMatch(task -> workers.containsAll(task.hosts()))) {
+      return Optional.empty();
+    }
+    Mode target = newMode.withSchedulesOf(targetTasks);
+    Admission admission = Admission.analyzeChange(request.topology(), runningMode, target, cache);
+    return Optional.of(new Placement.Result(target, admission, List.of()))
+        .filter(Placement.Result::isAdmitted);
   }
 
   /** The change must fit whether the changes in progress are applied or rolled back. */
@@ -99,6 +121,7 @@ final class AdmissionCheck {
             pendingMode.withEdits(runningMode, newMode),
             placedNames,
             isInScope,
+            /* allowsEarlyMoves= */ false,
             cache);
     Admission alone =
         Admission.analyzeChange(
@@ -110,8 +133,8 @@ final class AdmissionCheck {
         placed.admission().deadlineRefusals().isEmpty() && !alone.deadlineRefusals().isEmpty()
             ? alone
             : placed.admission();
-    return new Placement.Result(
-        placed.mode(), worse.withCapacityOf(request.topology(), runningMode, placed.mode()));
+    return placed.withAdmission(
+        worse.withCapacityOf(request.topology(), runningMode, placed.mode()));
   }
 
   private static SubstationSpec addGroupName(SubstationSpec spec, GroupPlanner groups) {

@@ -5,6 +5,7 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.Network;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.plan.NetworkDiff;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import java.util.SortedMap;
  * @param requestedNames the entries that a change with a base edits, even if the edits are in
  *     effect already
  * @param allowsUnproven admits the change even if the analysis cannot prove its deadlines
+ * @param targetTasks the {@link Plan#targetTasks} of the previous plan of this change, or none
  */
 record PlanRequest(
     Topology topology,
@@ -32,4 +34,5 @@ record PlanRequest(
     Set<String> resetNames,
     long unixUs,
     Set<String> requestedNames,
-    boolean allowsUnproven) {}
+    boolean allowsUnproven,
+    Map<String, Mode.Task> targetTasks) {}

@@ -8,6 +8,7 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.validation.NetworkValidator;
 import io.bumpless.protocol.WorkerReport;
@@ -67,6 +68,7 @@ public final class PlanningService {
    *
    * @param change null for a revert
    * @param network the change's edits in the network that runs now
+   * @param targetTasks the {@link Plan#targetTasks} of the previous plan of this change, or none
    */
   @SuppressWarnings("ReferenceEquality")
   public void placeChange(
@@ -74,6 +76,7 @@ public final class PlanningService {
       @Nullable ChangeRequest change,
       Inspection inspection,
       Network network,
+      Map<String, Mode.Task> targetTasks,
       Consumer<Plan> onPlan) {
     Observation observation = context.monitor().observe();
     PlanRequest request =
@@ -90,7 +93,8 @@ public final class PlanningService {
             change == null || change.base() == null
                 ? Set.of()
                 : NetworkDiff.compute(change.base(), change.network()).collectConnectedNames(),
-            change == null || change.allowsUnproven());
+            change == null || change.allowsUnproven(),
+            targetTasks);
     context
         .environment()
         .scheduler()
@@ -148,6 +152,7 @@ public final class PlanningService {
               request,
               inspection,
               network,
+              Map.of(),
               plan ->
                   onPreview.accept(
                       new ChangePreview(plan.report(), inspection.diff(), undoneEdits)));

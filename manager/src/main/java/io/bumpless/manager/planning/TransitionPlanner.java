@@ -7,7 +7,9 @@ import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.AnalysisCache;
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.plan.NetworkGraph;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +81,12 @@ final class TransitionPlanner {
     AdmissionCheck check =
         new AdmissionCheck(request, running, edited, this::getProfile, groups, analyses);
     Placement.Result placed = check.planChange(scope::contains);
-    List<Transition.Edit> edits =
-        createEdits(placed.mode().findTasksDifferingFrom(check.getRunningMode()));
+    Map<String, Mode.Task> differingTasks = new HashMap<>();
+    placed
+        .mode()
+        .findTasksDifferingFrom(check.getRunningMode())
+        .forEach(task -> differingTasks.put(task.name(), task));
+    List<Transition.Edit> edits = createEdits(differingTasks);
     Map<String, String> regionKeysByGroup = scope.listGroups();
     List<GatewayAssignment.GroupPlan> groupPlans =
         groups.createPlans(regionKeysByGroup.keySet(), epoch);
@@ -107,7 +114,49 @@ final class TransitionPlanner {
             findRegionNames(groupPlans, regionKeysByGroup));
 
     PlanReport report = reporter.createReport(transition, placed.admission(), checkPayloadTypes());
-    return new Plan(report, report.refusals().isEmpty() ? transition : null);
+    return new Plan(
+        report,
+        report.refusals().isEmpty() ? transition : null,
+        listEarlyMoves(placed),
+        differingTasks);
+  }
+
+  private List<Map<Integer, List<String>>> listEarlyMoves(Placement.Result placed) {
+    List<Map<Integer, List<String>>> steps = new ArrayList<>();
+    steps.add(findAwaitedMoves(placed.admission().marginDuringUs()));
+    for (Map<String, Mode.Task> tasksByName : placed.earlyMoves()) {
+      steps.add(new TreeMap<>());
+      tasksByName.forEach((name, task) -> steps.getLast().put(streamIds.get(name), task.hosts()));
+    }
+    steps.removeIf(Map::isEmpty);
+    return steps;
+  }
+
+  /**
+   * Admission counts a moving component on its new hosts, but the old ones would run its new
+   * version too. Returns the moves in progress if the time that this adds could matter.
+   */
+  private Map<Integer, List<String>> findAwaitedMoves(long marginUs) {
+    Map<Integer, List<String>> hostsByStream = new TreeMap<>();
+    long addedUs = 0;
+    for (ComponentSpec spec : edited) {
+      DeployedComponent old = findKeptComponent(spec.name());
+      if (old != null
+          && spec.definition().wcetUs() > old.spec().definition().wcetUs()
+          && old.hosting().hosts().stream()
+              .anyMatch(
+                  host ->
+                      request.observation().isUp(host)
+                          && !old.hosting().targets().contains(host))) {
+        hostsByStream.put(old.streamId(), old.hosting().targets());
+        addedUs += spec.definition().wcetUs() - old.spec().definition().wcetUs();
+      }
+    }
+    Timing timing = request.network().timing();
+    long idleUs = CostModel.getPeriodUs(timing) - CostModel.getMaxLoadUs(timing);
+    return request.allowsUnproven() || addedUs <= Math.min(marginUs, idleUs)
+        ? Map.of()
+        : hostsByStream;
   }
 
   /** A region has the name of its oldest group. */
@@ -158,9 +207,7 @@ final class TransitionPlanner {
     return graph.sortTopologically(names);
   }
 
-  private List<Transition.Edit> createEdits(List<Mode.Task> differingTasks) {
-    Map<String, Mode.Task> tasks = new HashMap<>();
-    differingTasks.forEach(task -> tasks.put(task.name(), task));
+  private List<Transition.Edit> createEdits(Map<String, Mode.Task> tasks) {
     List<Transition.Edit> edits = new ArrayList<>();
     for (ComponentSpec spec : listCandidates(tasks.keySet())) {
       Mode.Task task = tasks.get(spec.name());

@@ -116,6 +116,19 @@ public record Admission(
         Stream.concat(deadlineRefusals.stream(), warnings.stream()).toList());
   }
 
+  /** Returns this verdict for a change that began earlier, with moves. */
+  public Admission withMargins(long beforeUs, long duringUs) {
+    return new Admission(
+        deadlineRefusals,
+        capacityRefusals,
+        warnings,
+        beforeUs,
+        duringUs,
+        marginAfterUs,
+        workerLoadsUs,
+        criticalPath);
+  }
+
   private Admission withMessages(
       List<String> newDeadlineRefusals,
       List<String> newCapacityRefusals,

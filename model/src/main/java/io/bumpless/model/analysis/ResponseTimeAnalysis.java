@@ -7,7 +7,6 @@ import io.bumpless.model.plan.Regions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,8 @@ public final class ResponseTimeAnalysis {
   private ResponseTimeAnalysis() {}
 
   /**
-   * Bounds the time from the seal to the last step of whole regions, if each worker first runs
-   * {@code otherLoadsUs}.
+   * Bounds the time from the seal to the last step of whole regions, if each worker prepares a
+   * change and first runs {@code otherLoadsUs}.
    */
   public static long boundMakespanUs(
       CostModel costs, Timing timing, List<Mode.Task> tasks, ToLongFunction<String> otherLoadsUs) {
@@ -32,7 +31,8 @@ public final class ResponseTimeAnalysis {
     for (String worker : graph.workers.keySet()) {
       idleTimesUs.put(worker, startUs + otherLoadsUs.applyAsLong(worker));
     }
-    var _ = graph.computeBounds(new Overlap(Set.of(), Map.of(), idleTimesUs), _ -> false);
+    var _ =
+        graph.computeBounds(new Overlap(idleTimesUs.keySet(), Map.of(), idleTimesUs), _ -> false);
     return graph.workers.values().stream()
             .mapToLong(WorkerSchedule::getLastFinishUs)
             .max()

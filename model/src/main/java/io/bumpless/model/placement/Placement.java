@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,54 +27,49 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
   /** New tasks join running fragments if they add at most this share of the budget to a worker. */
   private static final int MAX_ATTACHED_LOAD_PERCENT = 10;
 
-  /** A larger state moves only if moving the smaller ones does not suffice. */
-  private static final long SMALL_STATE_BYTES = 16 << 20;
+  /**
+   * A placed network, and the verdict on the change that leads to it.
+   *
+   * @param earlyMoves steps that must end one after another before the change is planned again.
+   *     Each has running tasks on new hosts, by name
+   */
+  public record Result(Mode mode, Admission admission, List<Map<String, Mode.Task>> earlyMoves) {
+    public boolean isAdmitted() {
+      return admission.listRefusals().isEmpty();
+    }
 
-  /** A placed network, and the verdict on the change that leads to it. */
-  public record Result(Mode mode, Admission admission) {}
+    public Result withAdmission(Admission newAdmission) {
+      return new Result(mode, newAdmission, earlyMoves);
+    }
+  }
 
   /** Places and analyzes the first network of a cluster whose workers are all up. */
   public static Result planInitialNetwork(Topology topology, Mode mode) {
     Set<String> names = mode.indexTasks().keySet();
     return new Placement(topology, Set.copyOf(topology.getNames(NodeRole.WORKER)))
         .planChange(
-            Mode.createEmpty(mode.timing()), mode, names, names::contains, new AnalysisCache());
+            Mode.createEmpty(mode.timing()),
+            mode,
+            names,
+            names::contains,
+            /* allowsEarlyMoves= */ false,
+            new AnalysisCache());
   }
 
   /**
    * Places {@code placedNames} and analyzes the change. Only if that is refused are the regions
-   * that {@code isInScope} accepts scheduled again: first on their hosts, and then with moves.
+   * that {@code isInScope} accepts scheduled again, with {@link Result#earlyMoves} as the last
+   * resort.
    */
   public Result planChange(
       Mode oldMode,
       Mode newMode,
       Set<String> placedNames,
       Predicate<String> isInScope,
+      boolean allowsEarlyMoves,
       AnalysisCache cache) {
-    Result placed = analyzeChange(oldMode, placeTasks(newMode, placedNames), cache);
-    if (placed.admission.listRefusals().isEmpty()
-        || oldMode.tasks().stream().noneMatch(task -> isInScope.test(task.name()))) {
-      return placed;
-    }
-    Set<String> movableNames =
-        newMode.tasks().stream().map(Mode.Task::name).filter(isInScope).collect(Collectors.toSet());
-    Result best = placed;
-    Set<String> runningNames = oldMode.indexTasks().keySet();
-    Mode start =
-        placed.mode.mapTasks(
-            task ->
-                runningNames.contains(task.name()) || !isMovable(task, placedNames)
-                    ? task
-                    : task.withHosts(List.of()));
-    for (long maxStateBytes : listMovedStateLimits(placed.mode, movableNames)) {
-      Result next =
-          analyzeChange(oldMode, rescheduleTasks(start, movableNames, maxStateBytes), cache);
-      if (next.admission.listRefusals().isEmpty()) {
-        return next;
-      }
-      best = isBetterIfUnproven(next, best, oldMode) ? next : best;
-    }
-    return best;
+    return new ChangePlacement(this, oldMode, newMode, placedNames, isInScope, cache)
+        .findPlacement(allowsEarlyMoves);
   }
 
   /**
@@ -144,37 +138,8 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
         .rebalanceWorkers(mode);
   }
 
-  private Result analyzeChange(Mode oldMode, Mode newMode, AnalysisCache cache) {
-    return new Result(newMode, Admission.analyzeChange(topology, oldMode, newMode, cache));
-  }
-
-  /** Returns limits that let no task move, then those with small states, and then all. */
-  private static List<Long> listMovedStateLimits(Mode mode, Set<String> movableNames) {
-    return Stream.concat(
-            Stream.of(0L),
-            mode.tasks().stream()
-                .filter(task -> isMovable(task, movableNames))
-                .map(
-                    task ->
-                        task.stateBytes() < SMALL_STATE_BYTES ? SMALL_STATE_BYTES : Long.MAX_VALUE))
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
   private static boolean isMovable(Mode.Task task, Set<String> movableNames) {
     return movableNames.contains(task.name()) && task.spec().nodes().isEmpty();
-  }
-
-  /**
-   * An operator or a revert may accept unproven deadlines. The network should then be proven once
-   * the change has ended, or at least overload no worker, which would never catch up.
-   */
-  private static boolean isBetterIfUnproven(Result next, Result best, Mode oldMode) {
-    return next.admission.capacityRefusals().isEmpty()
-        && (!best.admission.capacityRefusals().isEmpty()
-            || (best.admission.marginAfterUs() < 0 && next.admission.marginAfterUs() >= 0)
-            || (addsOverload(best.mode, oldMode) && !addsOverload(next.mode, oldMode)));
   }
 
   private static List<List<Mode.Task>> findRegions(Mode mode, Set<String> names) {
@@ -226,15 +191,6 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
 
   private static boolean isNew(List<Mode.Task> region) {
     return region.stream().allMatch(task -> task.hosts().isEmpty());
-  }
-
-  private static boolean addsOverload(Mode mode, Mode oldMode) {
-    long periodUs = CostModel.getPeriodUs(mode.timing());
-    Map<String, Long> oldLoadsUs = oldMode.computeLoadsUs();
-    return mode.computeLoadsUs().entrySet().stream()
-        .anyMatch(
-            load ->
-                load.getValue() > Math.max(periodUs, oldLoadsUs.getOrDefault(load.getKey(), 0L)));
   }
 
   private static boolean isUnpinned(List<Mode.Task> region) {

@@ -33,8 +33,11 @@ final class ScheduleSearch {
   /** The share of the host lists that stays idle, for repair and for leaving slow machines. */
   private static final int SPARE_PERCENT = 12;
 
-  /** A schedule that takes more of the budget leaves little room for changes and stalls. */
-  private static final int TARGET_PERCENT = 75;
+  /**
+   * A schedule that takes more of the budget leaves little room for changes and stalls. One that
+   * takes more of the period soon delays the next tick.
+   */
+  private static final int TARGET_PERCENT = 85;
 
   /** The grains, as fractions of the mean load of a host list. */
   private static final List<Integer> GRAIN_DIVISORS = List.of(1, 3, 6, 12, 24);
@@ -57,7 +60,10 @@ final class ScheduleSearch {
     MEMORY
   }
 
-  /** {@code scoreUs} is the makespan, with the cost of the fragments if nothing is lacking. */
+  /**
+   * {@code makespanUs} holds while a change is prepared. {@code scoreUs} is that, with the cost of
+   * the fragments if nothing is lacking.
+   */
   private record Candidate(
       ListSchedule schedule, long makespanUs, Shortage shortage, long scoreUs) {}
 
@@ -138,11 +144,9 @@ final class ScheduleSearch {
         new long[] {
           Math.min(2L * width, maxWidth - 1), maxWidth - 1, maxWidth, canOverlap ? workerCount : 0
         }) {
-      boolean missesTarget =
-          !mayMoveRunningTasks && best.makespanUs > budgetUs * TARGET_PERCENT / 100;
       int nextWidth =
           limitWidth(best.shortage == Shortage.NONE ? Math.min(wider, ownWidth) : wider);
-      if (nextWidth > width && (best.shortage != Shortage.NONE || missesTarget)) {
+      if (nextWidth > width && !meetsTarget(best)) {
         width = nextWidth;
         best = chooseBest(List.of(best, searchVariants(width, GRAIN_DIVISORS)));
       }
@@ -151,6 +155,12 @@ final class ScheduleSearch {
       best = chooseBest(List.of(best, searchVariants(width, EXTRA_GRAIN_DIVISORS)));
     }
     return best;
+  }
+
+  private boolean meetsTarget(Candidate candidate) {
+    return candidate.shortage == Shortage.NONE
+        && candidate.makespanUs
+            <= Math.min(budgetUs, CostModel.getPeriodUs(timing)) * TARGET_PERCENT / 100;
   }
 
   /** Returns true if the mean load alone exceeds the budget or the period. */
@@ -172,9 +182,9 @@ final class ScheduleSearch {
     for (Variant variant : listVariants(width, grainDivisors)) {
       Candidate candidate = planSchedule(width, variant);
       // A finer grain would move more running tasks.
-      if (mayMoveRunningTasks && candidate.shortage == Shortage.NONE) {
+      if (mayMoveRunningTasks && meetsTarget(candidate)) {
         candidate = analyzeSchedule(candidate);
-        if (candidate.shortage == Shortage.NONE) {
+        if (meetsTarget(candidate)) {
           return candidate;
         }
       }
@@ -222,7 +232,7 @@ final class ScheduleSearch {
             meanLoadUs < maxLoadUs ? maxLoadUs : meanLoadUs + meanLoadUs / 50,
             variant);
     schedule.mergeFragments(budgetUs * MIN_LOAD_PERCENT / 100);
-    return rateSchedule(schedule, schedule.getMakespanUs());
+    return rateSchedule(schedule, CostModel.addPreparationLoad(schedule.getMakespanUs()));
   }
 
   /** Rates a schedule by the bound that admission will compute. */
@@ -252,7 +262,7 @@ final class ScheduleSearch {
     if (CostModel.addPreparationLoad(schedule.getMaxLoadUs()) > CostModel.getPeriodUs(timing)) {
       return Shortage.PERIOD;
     }
-    if (CostModel.addPreparationLoad(makespanUs) > budgetUs) {
+    if (makespanUs > budgetUs) {
       return Shortage.DEADLINE;
     }
     return schedule.getMaxLoadUs() > CostModel.getMaxLoadUs(timing)

@@ -14,9 +14,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.Mode;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -158,10 +160,10 @@ class PlacementTest {
 
     Placement.Result fitting =
         ALL_WORKERS.planChange(
-            running, createPair(21_000), Set.of(), _ -> true, new AnalysisCache());
+            running, createPair(21_000), Set.of(), _ -> true, false, new AnalysisCache());
     Placement.Result growing =
         ALL_WORKERS.planChange(
-            running, createPair(30_000), Set.of(), _ -> true, new AnalysisCache());
+            running, createPair(30_000), Set.of(), _ -> true, false, new AnalysisCache());
 
     assertThat(fitting.mode()).isEqualTo(createPair(21_000));
     assertThat(growing.admission().marginAfterUs()).isPositive();
@@ -170,6 +172,25 @@ class PlacementTest {
         .singleElement()
         .asString()
         .contains("during the change");
+  }
+
+  @Test
+  void componentsMoveBeforeAChangeThatTheirHostsCannotRun() {
+    Mode running = createPair(20_000);
+
+    Placement.Result growing =
+        ALL_WORKERS.planChange(
+            running, createPair(30_000), Set.of(), _ -> true, true, new AnalysisCache());
+
+    assertThat(growing.isAdmitted()).isTrue();
+    for (Map<String, Mode.Task> step : growing.earlyMoves()) {
+      Mode moved = running.withSchedulesOf(step);
+      assertThat(Admission.analyzeChange(TOPOLOGY, running, moved).marginDuringUs()).isPositive();
+      running = moved;
+    }
+    assertThat(running.tasks()).extracting(Mode.Task::hosts).doesNotHaveDuplicates();
+    assertThat(Admission.analyzeChange(TOPOLOGY, running, growing.mode()).marginDuringUs())
+        .isPositive();
   }
 
   private static Mode createPair(long wcetUs) {
