@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes, repair and rebalancing, where the workers' time is scarce. */
 class AdmittedLoadTest {
@@ -123,17 +122,26 @@ class AdmittedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 162: a revert is admitted although a later change has taken its workers' time")
-  void revertOfAProvenNetworkKeepsItsDeadlinesProven() {
-    assertThat(revertAfterNeighborHasGrown()).noneMatch(warning -> warning.contains("not proven"));
+  void revertIsRefusedIfALaterChangeHasTakenTheTimeOfItsPinnedWorkers() {
+    submitRevertAfterNeighborHasGrown();
+
+    assertThat(cluster.awaitState("revert", ChangeState.REFUSED).reason())
+        .contains("later changes have taken the time of worker worker-0");
+
+    cluster.submitRevert("revert-neighbor", "neighbor", false);
+    cluster.awaitState("revert-neighbor", ChangeState.APPLIED);
+    cluster.runSeconds(5);
+    cluster.submitRevert("second-revert", "fast", false);
+    assertThat(cluster.awaitState("second-revert", ChangeState.APPLIED).warnings()).isEmpty();
   }
 
   @Test
   void revertMovesAnUnpinnedComponentOffAnOverloadedWorker() {
     cluster.network.getComponent("filter-0").nodes = List.of();
 
-    assertThat(revertAfterNeighborHasGrown())
+    submitRevertAfterNeighborHasGrown();
+
+    assertThat(cluster.awaitState("revert", ChangeState.APPLIED).warnings())
         .noneMatch(warning -> warning.contains("its backlog has no bound"));
     cluster.runSeconds(5);
     assertThat(cluster.getHosts("filter-0"))
@@ -199,8 +207,7 @@ class AdmittedLoadTest {
     cluster.awaitState("allowed", ChangeState.APPLIED);
   }
 
-  /** Returns the warnings of the revert. */
-  private List<String> revertAfterNeighborHasGrown() {
+  private void submitRevertAfterNeighborHasGrown() {
     cluster.network.getComponent("filter-0").wcetUs = 30_000;
     cluster.applyChange("slow");
     cluster.network.getComponent("filter-0").wcetUs = 5;
@@ -210,7 +217,5 @@ class AdmittedLoadTest {
     cluster.applyChange("neighbor");
 
     cluster.submitRevert("revert", "fast", false);
-
-    return cluster.awaitState("revert", ChangeState.APPLIED).warnings();
   }
 }

@@ -196,7 +196,11 @@ final class ManagerFixture {
   }
 
   void updateTopology() {
-    manager.updateTopology(new Topology(List.copyOf(nodes), List.of()));
+    manager.updateTopology(getTopology());
+  }
+
+  Topology getTopology() {
+    return new Topology(List.copyOf(nodes), List.of());
   }
 
   void replaceLeader() {

@@ -20,6 +20,7 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.Network;
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayReport;
@@ -230,6 +231,7 @@ final class ChangeDriver {
     if (plan.transition() != null) {
       List<String> refusals = new ArrayList<>(describeSharedGroups(plan.transition()));
       refusals.addAll(describeUnconfirmedDeletions(plan.report()));
+      refusals.addAll(describeOverloadByRevert(plan));
       if (!refusals.isEmpty()) {
         refuse(refusals);
         return;
@@ -302,6 +304,30 @@ final class ChangeDriver {
             "the change would now delete state of "
                 + AdministrationLog.formatNames(names)
                 + ", which was not confirmed; submit it again");
+  }
+
+  /**
+   * A revert needs no proof, because it returns to a network that has run. After later changes it
+   * does not, and a worker that it overloaded would never catch up with any of its regions.
+   */
+  private List<String> describeOverloadByRevert(Plan plan) {
+    Change reverted =
+        change.isRevert()
+            ? context.getState().getChanges().find(change.submission().revertedId())
+            : null;
+    if (reverted == null
+        || reverted.result().epoch().number() == getRunningEpoch()
+        || plan.report().marginBeforeUs() < 0) {
+      return List.of();
+    }
+    long periodUs = CostModel.getPeriodUs(requireNonNull(plan.transition()).timing());
+    return plan.report().workerLoadsUs().entrySet().stream()
+        .filter(load -> load.getValue() > periodUs)
+        .map(
+            load ->
+                "later changes have taken the time of worker %s that the earlier version needs; revert those first, or apply that version with --allow-unproven"
+                    .formatted(load.getKey()))
+        .toList();
   }
 
   /** An approver has not seen the plan, and a revert has no preview. */

@@ -2,6 +2,7 @@ package io.bumpless.manager.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
@@ -22,12 +23,9 @@ public final class OfflinePlanner {
   /** {@code profiles} has what the code of each component declares, by name. */
   public static PlanReport planNetwork(
       Topology topology, Network network, Map<String, ComponentProfile> profiles) {
-    List<String> errors =
-        ChangeValidator.validate(
-            topology,
-            DesiredState.EMPTY.deployment(),
-            network,
-            NetworkDiff.compute(DesiredState.EMPTY.deployment().network(), network));
+    Deployment empty = DesiredState.EMPTY.deployment();
+    NetworkDiff diff = NetworkDiff.compute(empty.network(), network);
+    List<String> errors = ChangeValidator.validate(topology, empty, network, diff);
     errors.addAll(ChangeValidator.checkPayloadTypes(network.components(), profiles::get));
     if (!errors.isEmpty()) {
       return Plan.createRefusal(0, errors).report();
@@ -37,8 +35,10 @@ public final class OfflinePlanner {
       ComponentProfile profile = requireNonNull(profiles.get(spec.name()));
       tasks.add(new Mode.Task(spec, List.of(), profile.stateBytes(), profile.stateFormat()));
     }
-    return PlanReporter.reportInitialNetwork(
-        Placement.planInitialNetwork(
-            topology, new Mode(network.timing(), network.substations(), tasks)));
+    PlanReport report =
+        PlanReporter.reportInitialNetwork(
+            Placement.planInitialNetwork(
+                topology, new Mode(network.timing(), network.substations(), tasks)));
+    return PlanAdvice.addWarnings(report, topology, network, diff);
   }
 }

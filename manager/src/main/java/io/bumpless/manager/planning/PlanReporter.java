@@ -1,5 +1,6 @@
 package io.bumpless.manager.planning;
 
+import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.NodeRole;
@@ -12,6 +13,7 @@ import io.bumpless.model.placement.Placement;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -55,6 +57,9 @@ final class PlanReporter {
   PlanReport createReport(Transition transition, Admission admission, List<String> otherRefusals) {
     refusals.addAll(otherRefusals);
     refusals.addAll(describeRefusals(admission));
+    if (!admission.listRefusals().isEmpty()) {
+      describeUnusedWorkers().ifPresent(refusals::add);
+    }
     warnings.addAll(admission.warnings());
     return new PlanReport(
         request.desired().deployment().getEpoch().number(),
@@ -109,6 +114,23 @@ final class PlanReporter {
                 .map(refusal -> refusal + "; --allow-unproven accepts the risk of late cycles"),
             admission.capacityRefusals().stream())
         .toList();
+  }
+
+  /** These are why a cluster may refuse what {@code plan --inventory} has admitted. */
+  private Optional<String> describeUnusedWorkers() {
+    List<String> workers = request.topology().getNames(NodeRole.WORKER);
+    List<String> unused =
+        workers.stream()
+            .filter(
+                worker ->
+                    !request.observation().isUp(worker)
+                        || request.desired().drainedNodes().contains(worker))
+            .toList();
+    return unused.isEmpty() || unused.size() == workers.size()
+        ? Optional.empty()
+        : Optional.of(
+            "placement could not use %d of the %d workers, which are down or drained: %s"
+                .formatted(unused.size(), workers.size(), AdministrationLog.formatNames(unused)));
   }
 
   private static long estimateDurationUs(Timing timing, long preparedBytes) {

@@ -155,7 +155,13 @@ public final class PlanningService {
               Map.of(),
               plan ->
                   onPreview.accept(
-                      new ChangePreview(plan.report(), inspection.diff(), undoneEdits)));
+                      new ChangePreview(
+                          inspection.errors().isEmpty()
+                              ? PlanAdvice.addWarnings(
+                                  plan.report(), context.topology(), network, inspection.diff())
+                              : plan.report(),
+                          inspection.diff(),
+                          undoneEdits)));
         });
   }
 

@@ -70,7 +70,9 @@ public record Admission(
               && isOverlapAcceptable(before, during, onlyMoves ? after : before))) {
         warnings.add("no worse than the running network, but " + miss);
       } else {
-        refusals.add(miss);
+        refusals.add(
+            miss
+                + Diagnosis.describeWorkerShortage(topology, newMode).map("; "::concat).orElse(""));
       }
     }
     Diagnosis.describeSingleReplicas(newMode).ifPresent(warnings::add);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
+import io.bumpless.model.plan.Replication;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,7 +47,7 @@ public final class CostModel {
   private static final int SEALING_HOP_COUNT = 2;
 
   /** An input group has gateways in this many zones, if that many have one. */
-  private static final int ZONES_PER_GROUP = 3;
+  public static final int ZONES_PER_GROUP = 3;
 
   /** What an open snapshot, transfer or rehearsal fork may add to a state. */
   private static final int SNAPSHOT_OVERHEAD_PERCENT = 25;
@@ -54,6 +55,7 @@ public final class CostModel {
   private final Map<String, String> zonesByNode = new HashMap<>();
   private final Map<String, Map<String, Long>> delaysUsByZone = new HashMap<>();
   private final Set<String> gatewayZones = new HashSet<>();
+  private final Set<String> workerZones = new HashSet<>();
   private final long gatewayDelayUs;
 
   public CostModel(Topology topology) {
@@ -61,6 +63,8 @@ public final class CostModel {
       zonesByNode.put(node.name(), node.zone());
       if (node.role() == NodeRole.GATEWAY) {
         gatewayZones.add(node.zone());
+      } else if (node.role() == NodeRole.WORKER) {
+        workerZones.add(node.zone());
       }
     }
     for (Topology.Link link : topology.links()) {
@@ -118,9 +122,16 @@ public final class CostModel {
     return roundsUs + (keepsUp ? timing.inputWaitUs() : timing.deadlineUs());
   }
 
-  /** Returns the part of the deadline that is left to workers in the gateways' zones. */
+  /** Returns the part of the deadline that is left to the workers of the three nearest zones. */
   public long getWorkerBudgetUs(Timing timing) {
-    return timing.deadlineUs() - getSealedUs(timing) - gatewayDelayUs - 3 * HOP_US;
+    long transitUs =
+        workerZones.stream()
+            .mapToLong(zone -> getSealedInputHopUs(zone, false) + getDeliveryUs(zone))
+            .sorted()
+            .limit(Replication.MIN_VOTING_REPLICA_COUNT)
+            .max()
+            .orElse(0);
+    return timing.deadlineUs() - getSealedUs(timing) - transitUs;
   }
 
   String getZone(String node) {

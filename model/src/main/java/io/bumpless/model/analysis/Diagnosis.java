@@ -1,6 +1,8 @@
 package io.bumpless.model.analysis;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -26,6 +28,27 @@ final class Diagnosis {
       return describeOverload(times, mode);
     }
     return describePath(path, times.timing(), mode) + "; " + describeRemedies(times);
+  }
+
+  /**
+   * Says how many workers {@code mode} needs, if {@code topology} has too few for any placement.
+   */
+  static Optional<String> describeWorkerShortage(Topology topology, Mode mode) {
+    long loadUs = mode.computeLoadsUs().values().stream().mapToLong(Long::longValue).sum();
+    long availableUs =
+        Math.min(
+            new CostModel(topology).getWorkerBudgetUs(mode.timing()),
+            CostModel.getPeriodUs(mode.timing()));
+    int workerCount = topology.getNames(NodeRole.WORKER).size();
+    return availableUs <= 0 || loadUs <= availableUs * workerCount
+        ? Optional.empty()
+        : Optional.of(
+            "the replicas need %s per tick and each worker has %s for them, so no placement on %d workers can fit; it takes at least %d"
+                .formatted(
+                    formatDuration(loadUs),
+                    formatDuration(availableUs),
+                    workerCount,
+                    Math.ceilDiv(CostModel.addPreparationLoad(loadUs), availableUs)));
   }
 
   static Optional<String> describeSingleReplicas(Mode mode) {

@@ -2,7 +2,6 @@ package io.bumpless.model.analysis;
 
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
-import io.bumpless.model.plan.Fragments;
 import io.bumpless.model.plan.Regions;
 import java.util.HashMap;
 import java.util.List;
@@ -18,15 +17,22 @@ public final class ResponseTimeAnalysis {
   private ResponseTimeAnalysis() {}
 
   /**
-   * Bounds the time from the seal to the last step of whole regions, if each worker prepares a
-   * change and first runs {@code otherLoadsUs}.
+   * Bounds the time from the arrival of the sealed inputs to the last step of whole regions, if
+   * each worker prepares a change and first runs {@code otherLoadsUs}.
    */
   public static long boundMakespanUs(
       CostModel costs, Timing timing, List<Mode.Task> tasks, ToLongFunction<String> otherLoadsUs) {
-    long startUs = costs.getSealedUs(timing) + Fragments.HOP_US;
     JobGraph graph =
         new JobGraph(
             costs, timing, new Mode(timing, List.of(), tasks).splitIntoRegions(), Map.of());
+    long startUs =
+        costs.getSealedUs(timing)
+            + graph.workers.values().stream()
+                .map(worker -> worker.zone)
+                .distinct()
+                .mapToLong(zone -> costs.getSealedInputHopUs(zone, false))
+                .max()
+                .orElse(0);
     Map<String, Long> idleTimesUs = new HashMap<>();
     for (String worker : graph.workers.keySet()) {
       idleTimesUs.put(worker, startUs + otherLoadsUs.applyAsLong(worker));

@@ -155,6 +155,29 @@ class PlacementTest {
   }
 
   @Test
+  void networkBeyondTheCapacityIsRefusedWithTheCountOfWorkersItNeeds() {
+    Placement.Result placed =
+        Placement.planInitialNetwork(createTopology(12, 15_000), createGrid(3, 500));
+
+    assertThat(placed.admission().listRefusals())
+        .singleElement()
+        .asString()
+        .contains("no placement on 12 workers can fit");
+    assertThat(placed.mode().computeLoadsUs().values())
+        .hasSize(12)
+        .allMatch(loadUs -> Math.abs(loadUs - 48_900) < 2_500);
+  }
+
+  @Test
+  void regionsTakeTurnsSoThatWorkersDoNotIdleDuringTheirEstimators() {
+    // Each worker has 18 ms of steps, and the links leave it 24 ms.
+    Placement.Result placed =
+        Placement.planInitialNetwork(createTopology(108, 15_000), createGrid(10, 500));
+
+    assertThat(placed.admission().listRefusals()).isEmpty();
+  }
+
+  @Test
   void componentsMoveOnlyIfAChangeDoesNotFitTheirHosts() {
     Mode running = createPair(20_000);
 

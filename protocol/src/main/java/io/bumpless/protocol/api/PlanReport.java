@@ -35,6 +35,28 @@ public record PlanReport(
     long expectedDurationUs,
     SortedMap<String, Long> workerLoadsUs,
     @Nullable CriticalPath criticalPath) {
+  public PlanReport withWarnings(List<String> newWarnings) {
+    return new PlanReport(
+        baseEpoch,
+        refusals,
+        newWarnings,
+        addedComponents,
+        changedComponents,
+        movedComponents,
+        removedComponents,
+        affectedSubstations,
+        deletedState,
+        deletedTables,
+        movedStateBytes,
+        migratedStateBytes,
+        marginBeforeUs,
+        marginDuringUs,
+        marginAfterUs,
+        expectedDurationUs,
+        workerLoadsUs,
+        criticalPath);
+  }
+
   /** Names what deleting state of {@code component} needs in {@code deletable_components}. */
   public List<String> listDeletions(String component) {
     List<String> tables = deletedTables.get(component);

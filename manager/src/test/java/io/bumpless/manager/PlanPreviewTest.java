@@ -1,0 +1,124 @@
+package io.bumpless.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.manager.planning.OfflinePlanner;
+import io.bumpless.model.ComponentProfile;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.api.PlanReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PlanPreviewTest {
+  @Test
+  void offlinePlanEqualsThatOfTheCluster() {
+    ManagerFixture cluster = createUnevenCluster(800);
+
+    PlanReport live = planChange(cluster);
+    PlanReport offline = planOffline(cluster);
+
+    assertThat(live.refusals()).isEmpty();
+    assertThat(live.workerLoadsUs()).hasSizeGreaterThan(6).isEqualTo(offline.workerLoadsUs());
+    assertThat(live.criticalPath()).isEqualTo(offline.criticalPath());
+    assertThat(live.marginDuringUs()).isEqualTo(offline.marginDuringUs());
+    assertThat(live.warnings()).isEqualTo(offline.warnings());
+  }
+
+  @Test
+  void refusalNamesTheWorkersThatPlacementCouldNotUse() {
+    ManagerFixture cluster = createUnevenCluster(800);
+    cluster.crashNodes(
+        "worker-2",
+        "worker-3",
+        "worker-4",
+        "worker-5",
+        "worker-6",
+        "worker-7",
+        "worker-8",
+        "worker-9");
+
+    assertThat(planOffline(cluster).refusals()).isEmpty();
+    assertThat(planChange(cluster).refusals())
+        .last()
+        .asString()
+        .contains("could not use 8 of the 12 workers", "worker-2");
+  }
+
+  @Test
+  void onlyTheChangeThatChoosesTwoReplicasSaysWhatTheyGiveUp() {
+    ManagerFixture cluster = new ManagerFixture(4);
+    assertThat(planChange(cluster).warnings())
+        .singleElement()
+        .asString()
+        .contains("replicas=2", "cannot outvote a wrong value", "control-0 and 3 more");
+
+    cluster.applyChange("initial");
+    cluster.network.getComponent("filter-0").version = "2";
+
+    assertThat(planChange(cluster).warnings()).isEmpty();
+  }
+
+  @Test
+  void manySubstationsNeedMoreGateways() {
+    ManagerFixture cluster = createFastCluster(1_000, 20);
+
+    assertThat(planOffline(cluster).warnings())
+        .singleElement()
+        .asString()
+        .contains("1000 substations take about 97% of each of the 3 gateways", "use 6 gateways");
+  }
+
+  @Test
+  void largeGroupLeavesLittleTimeForItsInputs() {
+    ManagerFixture cluster = createFastCluster(500, 500);
+
+    assertThat(planOffline(cluster).warnings())
+        .singleElement()
+        .asString()
+        .contains("500 substations of group group-0", "over 240 bytes");
+    assertThat(planOffline(createFastCluster(500, 50)).warnings()).isEmpty();
+  }
+
+  /** Returns a cluster of 12 workers without a network, whose file has two uneven trees. */
+  private static ManagerFixture createUnevenCluster(long meanWcetUs) {
+    ManagerFixture cluster = new ManagerFixture(12);
+    Random random = new Random(1);
+    for (int index = 0; index < 150; index++) {
+      List<String> names = List.copyOf(cluster.network.components.keySet());
+      cluster.network.addComponent("step-" + index, names.get(random.nextInt(names.size())));
+      cluster.network.getComponent("step-" + index).wcetUs = random.nextLong(1, 2 * meanWcetUs);
+    }
+    return cluster;
+  }
+
+  private static ManagerFixture createFastCluster(int substationCount, int groupSize) {
+    ManagerFixture cluster = new ManagerFixture(3);
+    cluster.network.timing = new Timing(120, 25_000, 5_000);
+    cluster.network.components.clear();
+    cluster.network.addComponent("control", "sub-0");
+    cluster.network.getComponent("control").replicas = 3;
+    for (int index = 0; index < substationCount; index++) {
+      String name = "sub-" + index;
+      cluster.network.substations.put(
+          name, new SubstationSpec(name, "control", "group-" + index / groupSize));
+    }
+    return cluster;
+  }
+
+  private static PlanReport planChange(ManagerFixture cluster) {
+    cluster.runSeconds(5);
+    return cluster.awaitResult(cluster.service.planChange(cluster.network.build()));
+  }
+
+  private static PlanReport planOffline(ManagerFixture cluster) {
+    Map<String, ComponentProfile> profiles = new HashMap<>();
+    for (String name : cluster.network.components.keySet()) {
+      profiles.put(name, new ComponentProfile(8, true, "", "", List.of()));
+    }
+    return OfflinePlanner.planNetwork(cluster.getTopology(), cluster.network.build(), profiles);
+  }
+}
