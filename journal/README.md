@@ -44,6 +44,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Restarting a manager whose disk may be empty or old](manager-restart.md)
 - [Raft after a long partition, and after a torn write](raft-reconnection.md)
 - [Placement by list scheduling](placement.md)
+- [A stored schedule, planned by work stealing](planned-schedule.md)
+- [Planning from the edits](incremental-planning.md)
 - [Schedulability analysis](schedulability.md)
 - [Concurrent changes](concurrent-changes.md)
 - [Automatic revert and rollouts](automatic-revert.md)

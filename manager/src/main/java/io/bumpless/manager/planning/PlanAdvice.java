@@ -17,7 +17,7 @@ import java.util.TreeMap;
 
 /**
  * The warnings of a preview about what admission does not bound: the gateways' time, and wrong
- * values. The costs are those of a gateway's event loop, from journal/placement.md.
+ * values. The costs are those of a gateway's event loop, from journal/planned-schedule.md.
  */
 final class PlanAdvice {
   private static final long GROUP_COST_US = 60;

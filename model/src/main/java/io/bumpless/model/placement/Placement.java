@@ -10,6 +10,7 @@ import io.bumpless.model.placement.WorkerPool.Demand;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,8 +84,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
     CostModel costs = new CostModel(topology);
     long budgetUs = ScheduleSearch.getBudgetUs(costs, mode.timing());
-    long maxCheapLoadUs = budgetUs * ScheduleSearch.MIN_LOAD_PERCENT / 100;
-    List<List<Mode.Task>> regions = poolNewRegions(findRegions(mode, names), maxCheapLoadUs);
+    List<List<Mode.Task>> regions = poolNewRegions(findRegions(mode, names), budgetUs);
     List<RegionPlacement> placements = new ArrayList<>();
     for (List<Mode.Task> region : regions) {
       placements.add(new RegionPlacement(pool, region));
@@ -93,23 +93,34 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     long totalLoadUs = sumReplicaLoadsUs(mode.tasks());
     for (int index = 0; index < regions.size() && !pool.getEligibleWorkers().isEmpty(); index++) {
       List<Mode.Task> region = regions.get(index);
-      RegionPlacement placement = placements.get(index);
-      boolean isPlaced =
-          isNew(region)
-              ? isUnpinned(region)
-                  && Demand.sumTasks(region).loadUs() <= maxCheapLoadUs
-                  && placement.placeAsOneFragment(budgetUs)
-              : placement.getTasks().stream().noneMatch(task -> task.hosts().isEmpty())
-                  || placement.attachNewTasks(budgetUs * MAX_ATTACHED_LOAD_PERCENT / 100);
-      if (!isPlaced) {
-        placement.scheduleTasks(
-            costs,
-            mode.timing(),
-            task -> task.hosts().isEmpty(),
-            (double) sumReplicaLoadsUs(region) / totalLoadUs);
+      if (!placeWithoutSearch(region, placements.get(index), budgetUs)) {
+        placements
+            .get(index)
+            .scheduleTasks(
+                costs,
+                mode.timing(),
+                task -> task.hosts().isEmpty(),
+                (double) sumReplicaLoadsUs(region) / totalLoadUs);
       }
     }
     return collectTasks(mode, placements);
+  }
+
+  /** Gives planned finishes to the regions of {@code names}, and moves nothing. */
+  Mode planFinishes(Mode mode, Set<String> names) {
+    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    long budgetUs = ScheduleSearch.getBudgetUs(new CostModel(topology), mode.timing());
+    List<RegionPlacement> cheapRegions = new ArrayList<>();
+    Set<String> otherNames = new HashSet<>();
+    for (List<Mode.Task> region : findRegions(mode, names)) {
+      if (isCheap(region, budgetUs)) {
+        cheapRegions.add(new RegionPlacement(pool, region));
+        cheapRegions.getLast().planStages();
+      } else {
+        otherNames.add(region.getFirst().name());
+      }
+    }
+    return rescheduleTasks(collectTasks(mode, cheapRegions), otherNames, 0);
   }
 
   /**
@@ -136,6 +147,27 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
   public Mode rebalanceWorkers(Mode mode) {
     return new Rebalancer(new WorkerPool(topology, eligibleWorkers, mode), topology)
         .rebalanceWorkers(mode);
+  }
+
+  /** Returns false, and changes nothing, unless {@code region} is cheap or gains few tasks. */
+  private static boolean placeWithoutSearch(
+      List<Mode.Task> region, RegionPlacement placement, long budgetUs) {
+    boolean hasAllHosts = placement.getTasks().stream().noneMatch(task -> task.hosts().isEmpty());
+    if (!isNew(region)) {
+      return hasAllHosts || placement.attachNewTasks(budgetUs * MAX_ATTACHED_LOAD_PERCENT / 100);
+    }
+    if (!isCheap(region, budgetUs)) {
+      return false;
+    }
+    if (hasAllHosts) {
+      placement.planStages();
+      return true;
+    }
+    return isUnpinned(region) && placement.placeAsOneFragment(budgetUs);
+  }
+
+  private static boolean isCheap(List<Mode.Task> region, long budgetUs) {
+    return Demand.sumTasks(region).loadUs() <= budgetUs * ScheduleSearch.MIN_LOAD_PERCENT / 100;
   }
 
   private static boolean isMovable(Mode.Task task, Set<String> movableNames) {
@@ -165,13 +197,13 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
    * which the others wait for their longest steps.
    */
   private static List<List<Mode.Task>> poolNewRegions(
-      List<List<Mode.Task>> regions, long maxCheapLoadUs) {
+      List<List<Mode.Task>> regions, long budgetUs) {
     List<Mode.Task> pooled = new ArrayList<>();
     List<List<Mode.Task>> others = new ArrayList<>();
     for (List<Mode.Task> region : regions) {
       if (isNew(region)
           && region.stream().anyMatch(task -> task.spec().nodes().isEmpty())
-          && Demand.sumTasks(region).loadUs() > maxCheapLoadUs) {
+          && !isCheap(region, budgetUs)) {
         pooled.addAll(region);
       } else {
         others.add(region);

@@ -7,6 +7,7 @@ import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.HostRevision.Request;
 import io.bumpless.model.placement.WorkerPool.Demand;
+import io.bumpless.model.plan.Fragments;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,8 @@ import java.util.function.Predicate;
 final class RegionPlacement {
   /** A pinned task that joins a running region runs as early as its inputs allow. */
   private static final long EARLIEST_FINISH_US = 1;
+
+  private static final long STAGE_US = Fragments.HOP_US + CostModel.SLICE_US;
 
   private final WorkerPool pool;
   private final Pipelines pipelines;
@@ -99,6 +102,22 @@ final class RegionPlacement {
     }
     placed.forEach(this::addPlacedTask);
     return true;
+  }
+
+  /**
+   * Plans one fragment for the tasks with the same hosts and the same count of hops from the seal.
+   * For short steps, fewer messages gain more than a closer schedule.
+   */
+  void planStages() {
+    List<Fragments.Step> steps =
+        tasks.values().stream().map(task -> task.withSchedule(task.hosts(), 0).toStep()).toList();
+    for (Fragments.Fragment stage : Fragments.partition(steps)) {
+      long hopCount = -stage.priority();
+      for (Fragments.Step step : stage.steps()) {
+        tasks.computeIfPresent(
+            step.name(), (_, task) -> task.withSchedule(task.hosts(), (hopCount + 1) * STAGE_US));
+      }
+    }
   }
 
   /** Plans when each task runs, and chooses the hosts of those that {@code isMovable} accepts. */

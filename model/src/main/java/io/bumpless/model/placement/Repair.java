@@ -81,7 +81,7 @@ public final class Repair {
             .collect(Collectors.toSet());
     return unplannedNames.isEmpty()
         ? request.placement().rebalanceWorkers(admittedMode)
-        : request.placement().rescheduleTasks(admittedMode, unplannedNames, 0);
+        : request.placement().planFinishes(admittedMode, unplannedNames);
   }
 
   /** Bisects the regions, so that those that fit do not wait for those that do not. */

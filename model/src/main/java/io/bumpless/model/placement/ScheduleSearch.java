@@ -116,10 +116,7 @@ final class ScheduleSearch {
 
   private Candidate searchFixedHosts() {
     firstWidth = hostLists.listCapacities(0).size();
-    // A short schedule has nothing to gain from smaller fragments.
-    return loadUs <= budgetUs * MIN_LOAD_PERCENT / 100
-        ? planSchedule(0, new Variant(budgetUs, false))
-        : searchVariants(0, GRAIN_DIVISORS);
+    return searchVariants(0, GRAIN_DIVISORS);
   }
 
   private Candidate searchWidths(double loadShare) {
@@ -129,7 +126,7 @@ final class ScheduleSearch {
         maxWidth < MAX_OVERLAPPED_WIDTH && workerCount > maxWidth * hostLists.getReplicaCount();
     if (exceedsCapacity(workerCount)) {
       // An operator may still apply it unproven, so it needs an even placement.
-      int width = limitWidth(maxWidth);
+      int width = limitWidth((long) Math.ceil(maxWidth * loadShare));
       return planSchedule(width, createVariant(width, GRAIN_DIVISORS.get(2), false));
     }
     long minLoadUs = Math.max(graph.getCriticalPathUs(), budgetUs * MIN_LOAD_PERCENT / 100);
@@ -165,7 +162,7 @@ final class ScheduleSearch {
 
   /** Returns true if the mean load alone exceeds the budget or the period. */
   private boolean exceedsCapacity(int workerCount) {
-    long replicaLoadUs = 0;
+    long replicaLoadUs = pool.getEligibleWorkers().stream().mapToLong(pool::getLoadUs).sum();
     for (TaskGraph.Vertex vertex : graph.vertices) {
       replicaLoadUs += vertex.costUs * Math.min(workerCount, vertex.task.spec().replicas());
     }

@@ -74,6 +74,19 @@ class PlacementTest {
   }
 
   @Test
+  void cheapPinnedRegionHasOneFragmentPerStage() {
+    Mode mode =
+        createMode(
+            createTask(pinComponent(createComponent("fast", 5, 1, "sub"), "w0")),
+            createTask(pinComponent(createComponent("slow", 300, 1, "sub"), "w1")),
+            createTask(pinComponent(createComponent("early", 5, 1, "fast"), "w2")),
+            createTask(pinComponent(createComponent("late", 5, 1, "slow"), "w2")));
+
+    assertThat(partitionRegion(Placement.planInitialNetwork(TOPOLOGY, mode).mode().tasks()))
+        .hasSize(3);
+  }
+
+  @Test
   void addedComponentJoinsTheFragmentOfItsCheapRegion() {
     assertThat(
             chooseHosts(
