@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * The replica indexes that workers and zones have in one region. It chooses hosts so that pipelines
@@ -66,10 +67,14 @@ final class Pipelines {
 
   /** Returns 0 if {@code worker} suits pipeline {@code index}, and more the less it does. */
   int rateMismatch(String worker, int index) {
-    Set<Integer> zoneIndexes = indexesByZone.getOrDefault(pool.getZone(worker), Set.of());
-    boolean leavesZone = !zoneIndexes.contains(index);
     return Penalty.WORKER_OF_OTHER_PIPELINE.weighIf(isInOtherPipeline(worker, index))
-        + Penalty.ZONE_OF_OTHER_PIPELINE.weighIf(leavesZone && !zoneIndexes.isEmpty())
+        + rateZone(pool.getZone(worker), index);
+  }
+
+  private int rateZone(String zone, int index) {
+    Set<Integer> zoneIndexes = indexesByZone.getOrDefault(zone, Set.of());
+    boolean leavesZone = !zoneIndexes.contains(index);
+    return Penalty.ZONE_OF_OTHER_PIPELINE.weighIf(leavesZone && !zoneIndexes.isEmpty())
         + Penalty.LEAVES_PIPELINE_ZONE.weighIf(leavesZone);
   }
 
@@ -80,23 +85,33 @@ final class Pipelines {
   Optional<String> chooseHost(
       int index, Collection<String> peers, Demand demand, Set<String> avoidedWorkers) {
     List<String> peerZones = peers.stream().map(pool::getZone).toList();
+    ToIntFunction<String> zonePenalties =
+        zone ->
+            rateZone(zone, index) + Penalty.ZONE_OF_OTHER_REPLICA.weighIf(peerZones.contains(zone));
+    int minPenalty = pool.getEligibleZones().stream().mapToInt(zonePenalties).min().orElse(0);
     String best = null;
     int bestPenalty = Integer.MAX_VALUE;
-    for (String worker : pool.getEligibleWorkers()) {
-      if (peers.contains(worker)) {
-        continue;
-      }
-      int penalty =
-          rateMismatch(worker, index)
-              + Penalty.AVOIDED.weighIf(avoidedWorkers.contains(worker))
-              + Penalty.LACKS_TIME.weighIf(!pool.hasTimeFor(worker, demand))
-              + Penalty.ZONE_OF_OTHER_REPLICA.weighIf(peerZones.contains(pool.getZone(worker)))
-              + Penalty.LACKS_MEMORY.weighIf(!pool.hasMemoryFor(worker, demand));
-      if (best == null
-          || penalty < bestPenalty
-          || (penalty == bestPenalty && pool.getLoadUs(worker) < pool.getLoadUs(best))) {
-        best = worker;
-        bestPenalty = penalty;
+    // The first pass mostly finds an idle worker at once, and spares a large cluster the second.
+    for (boolean isAvoided : new boolean[] {false, true}) {
+      for (String worker : pool.getEligibleWorkers()) {
+        if (avoidedWorkers.contains(worker) != isAvoided || peers.contains(worker)) {
+          continue;
+        }
+        int penalty =
+            zonePenalties.applyAsInt(pool.getZone(worker))
+                + Penalty.WORKER_OF_OTHER_PIPELINE.weighIf(isInOtherPipeline(worker, index))
+                + Penalty.AVOIDED.weighIf(isAvoided)
+                + Penalty.LACKS_TIME.weighIf(!pool.hasTimeFor(worker, demand))
+                + Penalty.LACKS_MEMORY.weighIf(!pool.hasMemoryFor(worker, demand));
+        if (penalty == minPenalty && pool.getLoadUs(worker) == 0) {
+          return Optional.of(worker);
+        }
+        if (best == null
+            || penalty < bestPenalty
+            || (penalty == bestPenalty && pool.getLoadUs(worker) < pool.getLoadUs(best))) {
+          best = worker;
+          bestPenalty = penalty;
+        }
       }
     }
     return Optional.ofNullable(best);

@@ -8,6 +8,7 @@ import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class WorkerPool {
 
   private final Map<String, Topology.Node> nodes = new HashMap<>();
   private final Set<String> eligibleWorkers = new LinkedHashSet<>();
+  private final Set<String> eligibleZones = new HashSet<>();
   private final Map<String, Demand> demands = new HashMap<>();
   private final long maxLoadUs;
 
@@ -47,6 +49,7 @@ final class WorkerPool {
     topology.getNames(NodeRole.WORKER).stream()
         .filter(eligibleNames::contains)
         .forEach(eligibleWorkers::add);
+    eligibleWorkers.forEach(worker -> eligibleZones.add(getZone(worker)));
     maxLoadUs = CostModel.getMaxLoadUs(mode.timing());
     mode.tasks().forEach(task -> moveDemand(Demand.of(task), List.of(), task.hosts()));
   }
@@ -54,6 +57,10 @@ final class WorkerPool {
   /** Returns the eligible workers in the order of the topology, which breaks all ties. */
   Set<String> getEligibleWorkers() {
     return eligibleWorkers;
+  }
+
+  Set<String> getEligibleZones() {
+    return eligibleZones;
   }
 
   String getZone(String worker) {
