@@ -3,10 +3,12 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +34,35 @@ class IncrementalPlanningTest {
       uncached.applyChange("edit-" + index);
       assertThat(describeComponents(cached)).isEqualTo(describeComponents(uncached));
     }
+  }
+
+  @Test
+  void locksFollowRegionsThatJoinAndSplit() {
+    ManagerFixture cluster = ManagerFixture.createRunning();
+    assertThat(editBesideHeldChange(cluster, "apart")).isEqualTo(ChangeState.APPLIED);
+
+    cluster.network.getComponent("control-1").inputs = List.of("filter-1", "filter-0");
+    cluster.applyChange("join");
+    assertThat(editBesideHeldChange(cluster, "joined")).isEqualTo(ChangeState.QUEUED);
+
+    cluster.network.getComponent("control-1").inputs = List.of("filter-1");
+    cluster.applyChange("split");
+    var _ = cluster.takeCheckpoint();
+    assertThat(editBesideHeldChange(cluster, "apart-again")).isEqualTo(ChangeState.APPLIED);
+  }
+
+  /** Returns the state that an edit of region 1 reaches while one of region 0 is held. */
+  private static ChangeState editBesideHeldChange(ManagerFixture cluster, String id) {
+    String heldId = id + "-held";
+    cluster.submitNextEdit(heldId, true, network -> network.getComponent("filter-0").version = id);
+    cluster.awaitState(heldId, ChangeState.HELD);
+    cluster.submitNextEdit(id, false, network -> network.getComponent("filter-1").version = id);
+    cluster.runSeconds(5);
+    ChangeState state = cluster.getChange(id).state();
+    cluster.awaitResult(cluster.service.commitChange(ManagerFixture.USER, heldId));
+    cluster.awaitState(id, ChangeState.APPLIED);
+    cluster.awaitState(heldId, ChangeState.APPLIED);
+    return state;
   }
 
   private static PlanReport planChange(ManagerFixture cluster) {

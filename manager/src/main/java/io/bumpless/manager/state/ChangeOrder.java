@@ -4,8 +4,6 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.Collections;
@@ -24,15 +22,14 @@ import org.jspecify.annotations.Nullable;
  * activation.
  */
 public final class ChangeOrder {
-  /** No component or substation name starts with a space. */
-  private static final String GROUP_PREFIX = " group ";
-
   private final ChangeQueue changes;
   private final Deployment deployment;
+  private final RegionIndex regions;
   private final Map<String, ChangeScope> scopesById = new HashMap<>();
   private @Nullable Map<String, String> regionKeysByName;
 
-  ChangeOrder(ChangeQueue changes, Deployment deployment) {
+  ChangeOrder(ChangeQueue changes, Deployment deployment, RegionIndex regions) {
+    this.regions = regions;
     this.changes = changes;
     this.deployment = deployment;
   }
@@ -95,22 +92,27 @@ public final class ChangeOrder {
       for (SubstationSpec substation : entries.substations()) {
 
         names.add(
-            GROUP_PREFIX
+            RegionIndex.GROUP_PREFIX
                 + Objects.requireNonNullElse(
                     substation.group(), Deployment.AUTOMATIC_GROUP_PREFIX + substation.name()));
       }
     }
     names.addAll(replacedNames);
-    for (ComponentSpec component : deployment.network().components()) {
-      if (!Collections.disjoint(replacedNames, component.definition().delayedInputs())) {
-        names.add(component.name());
-      }
+    if (!replacedNames.isEmpty()) {
+      names.addAll(findDelayedConsumers(replacedNames));
     }
     return new ChangeScope(
         false,
         names.stream().map(this::getRegionKey).collect(Collectors.toSet()),
         replacedNames,
         delayedProducerNames);
+  }
+
+  private List<String> findDelayedConsumers(Set<String> producerNames) {
+    return deployment.network().components().stream()
+        .filter(spec -> !Collections.disjoint(producerNames, spec.definition().delayedInputs()))
+        .map(ComponentSpec::name)
+        .toList();
   }
 
   private ChangeScope computeRevertScope(Change revert) {
@@ -134,29 +136,8 @@ public final class ChangeOrder {
 
   private String getRegionKey(String name) {
     if (regionKeysByName == null) {
-      regionKeysByName = indexRegions();
+      regionKeysByName = regions.getKeysByName(deployment);
     }
     return regionKeysByName.getOrDefault(name, name);
-  }
-
-  private Map<String, String> indexRegions() {
-    Map<String, String> keysByName = new HashMap<>();
-    for (Region region : Region.findAll(deployment)) {
-      String key = " region " + region.getId();
-      // A name that was removed and added again belongs to the region in which it runs.
-      for (DeployedComponent component : region.components()) {
-        if (!component.isRemoved()) {
-          keysByName.put(component.spec().name(), key);
-        }
-      }
-      for (GroupPlan group : region.groups()) {
-        for (GatewayAssignment.SubstationPlan substation :
-            group.revisions().getLast().substations()) {
-          keysByName.put(substation.name(), key);
-          keysByName.put(GROUP_PREFIX + group.name(), key);
-        }
-      }
-    }
-    return keysByName;
   }
 }

@@ -69,6 +69,7 @@ public final class ClusterState {
   private NetworkHistory history;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
   private @Nullable ChangeOrder order;
+  private final RegionIndex regions = new RegionIndex();
 
   public ClusterState(Snapshot snapshot) {
     desired = snapshot.desired();
@@ -138,7 +139,7 @@ public final class ClusterState {
 
   public ChangeOrder getOrder() {
     if (order == null) {
-      order = new ChangeOrder(changes, desired.deployment());
+      order = new ChangeOrder(changes, desired.deployment(), regions);
     }
     return order;
   }
