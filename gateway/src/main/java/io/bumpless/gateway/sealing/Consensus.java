@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class Consensus {
   private final Clock clock;
   private final Tracer tracer;
   private final Runnable requestPoll;
+  private final ToLongFunction<String> delaysNs;
   private final NavigableMap<Long, Slot> slots = new TreeMap<>();
 
   /** This member may vote among the members of the versions up to this one. */
@@ -75,6 +77,7 @@ final class Consensus {
     this.members = members;
     this.decided = decided;
     this.requestPoll = requestPoll;
+    delaysNs = members::getDelayNs;
     groupId = stored.groupId;
     sealLog = context.sealLog();
     counters = context.counters();
@@ -269,8 +272,7 @@ final class Consensus {
     if (merged == null) {
       return;
     }
-    long timeoutNs =
-        slot.instance.estimateRoundEndNs(membership, members::getDelayNs) + ROUND_TOLERANCE_NS;
+    long timeoutNs = slot.instance.estimateRoundEndNs(membership, delaysNs) + ROUND_TOLERANCE_NS;
     if (nowNs >= timeoutNs) {
       counters.increment(SealingCounters.Event.ROUND_TIMED_OUT);
       logEstimate(slot, merged);

@@ -28,6 +28,9 @@ final class SealRecords {
   private static final BinaryOperator<Membership> LATER_MEMBERSHIP =
       BinaryOperator.maxBy(Comparator.comparingLong(Membership::version));
 
+  private static final BinaryOperator<GroupConfiguration.Change> MERGED_CHANGE =
+      SealRecords::mergeChanges;
+
   private SealRecords() {}
 
   static boolean areEqual(SealRecord first, SealRecord second) {
@@ -62,7 +65,7 @@ final class SealRecords {
         .withEntries(
             mergeEntries(first.outcome(), second.outcome(), LATER_OUTCOME),
             mergeEntries(first.attempt(), second.attempt(), LATER_ATTEMPT),
-            mergeEntries(first.change(), second.change(), SealRecords::mergeChanges));
+            mergeEntries(first.change(), second.change(), MERGED_CHANGE));
   }
 
   static SealRecord removeInputs(SealRecord sealed) {

@@ -129,7 +129,13 @@ final class TickInstance {
     if (round.size() == membership.gateways().size()) {
       return new Estimate(own.round() + 1, true, mergeRecords(round));
     }
-    List<Estimate> votes = round.stream().filter(Estimate::isVote).toList();
+    // No stream or lambda: this path first runs during a fault, and linking one takes milliseconds.
+    List<Estimate> votes = new ArrayList<>();
+    for (Estimate estimate : round) {
+      if (estimate.isVote()) {
+        votes.add(estimate);
+      }
+    }
     // Two votes differ only if a sender gave two inputs for the tick. Either may be decided.
     return hasTimedOut && votes.size() <= 1
         ? new Estimate(own.round() + 1, false, mergeRecords(votes.isEmpty() ? round : votes))
@@ -198,7 +204,11 @@ final class TickInstance {
   }
 
   private static SealRecord mergeRecords(List<Estimate> estimates) {
-    return estimates.stream().map(Estimate::sealRecord).reduce(SealRecords::merge).orElseThrow();
+    SealRecord merged = estimates.getFirst().sealRecord();
+    for (Estimate estimate : estimates.subList(1, estimates.size())) {
+      merged = SealRecords.merge(merged, estimate.sealRecord());
+    }
+    return merged;
   }
 
   /** For two estimates of {@link #estimates}. */

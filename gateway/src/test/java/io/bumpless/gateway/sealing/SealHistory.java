@@ -5,6 +5,7 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.simulation.Simulation;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class SealHistory {
   private final Simulation simulation;
   private final Timing timing;
   private final Map<Integer, NavigableMap<Long, Release>> releasesByGroup = new TreeMap<>();
+  private final Map<Integer, Long> firstActiveTicksByGroup = new HashMap<>();
   private final Map<Input, Byte> senderIndexes = new HashMap<>();
   private final NavigableMap<Long, Long> epochsByTick = new TreeMap<>();
 
@@ -42,9 +44,27 @@ final class SealHistory {
       checkInvariant(
           epochsByTick.getOrDefault(tick, 0L) < firstEpoch, "no epoch is active", groupId, tick);
     } else {
+      firstActiveTicksByGroup.merge(groupId, tick, Math::min);
       long epoch = revision.epoch().number();
       checkInvariant(
           epochsByTick.computeIfAbsent(tick, _ -> epoch) == epoch, "epochs differ", groupId, tick);
+    }
+  }
+
+  /** A record may have inputs before the group's first epoch, which are released as absent. */
+  void checkArchived(int groupId, SealRecord sealed) {
+    int presentMask = 0;
+    for (int streamId : sealed.streamIds()) {
+      presentMask |= 1 << (streamId - InputFeed.getHandle(groupId, 0));
+    }
+    for (var entry : getReleases(groupId).subMap(sealed.tick(), sealed.getEndTick()).entrySet()) {
+      boolean isActive =
+          entry.getKey() >= firstActiveTicksByGroup.getOrDefault(groupId, Long.MAX_VALUE);
+      checkInvariant(
+          !isActive || entry.getValue().presentMask() == presentMask,
+          "the archive differs",
+          groupId,
+          entry.getKey());
     }
   }
 

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.gateway.GatewaySettings;
+import io.bumpless.gateway.delivery.log.InputHistory;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.ResultPeerMessage.FetchResults;
+import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -133,6 +136,34 @@ final class SealingCluster {
         .filteredOn(
             release -> release.presentMask() != expectedMask || release.latencyUs() > maxLatencyUs)
         .isEmpty();
+  }
+
+  /** Asserts that each archive has the decided records since the cut, and no estimate that lost. */
+  void assertArchivesMatchReleases() {
+    for (ScriptedManager.Group group : List.copyOf(manager.getGroups())) {
+      for (String name : group.gateways()) {
+        GroupSealer sealer = requireNonNull(newestRoles.get(name)).getSealer();
+        var range = new FetchResults(group.id(), sealer.getFirstTick(group.id()), getTick() - 5);
+        List<InputHistory.Page> pages = new ArrayList<>();
+        InputHistory archive = sealer.getInputHistory();
+        simulation
+            .getNode(name)
+            .execute(
+                () ->
+                    archive.runWhenDurable(
+                        () -> archive.readPage(List.of(range), Integer.MAX_VALUE, pages::add)));
+        waitUntil("the archive is read", () -> !pages.isEmpty());
+        long tick = range.firstTick();
+        for (SealRecord sealed : pages.getFirst().getRecords(group.id())) {
+          assertThat(sealed.tick())
+              .as("%s: no gap at %s", simulation.describeMoment(), name)
+              .isLessThanOrEqualTo(tick);
+          history.checkArchived(group.id(), sealed);
+          tick = Math.max(tick, sealed.getEndTick());
+        }
+        assertThat(tick).isGreaterThanOrEqualTo(range.endTick());
+      }
+    }
   }
 
   private void waitUntil(String description, BooleanSupplier condition) {

@@ -2,7 +2,9 @@ package io.bumpless.gateway.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.Timing;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -12,6 +14,18 @@ import org.junit.jupiter.api.Test;
  */
 class SealingFaultTest {
   private static final int[] GATEWAY_COUNTS = {3, 3, 3, 5, 1, 2, 4, 9};
+
+  /**
+   * At the lowest rate the window is four ticks; at the highest, several wait for inputs at once.
+   */
+  private static final List<Timing> TIMINGS =
+      List.of(
+          ScriptedManager.TIMING,
+          ScriptedManager.TIMING,
+          ScriptedManager.TIMING,
+          new Timing(4, 100_000, 40_000),
+          new Timing(120, 100_000, 40_000));
+
   private static final int ACTION_COUNT = 150;
 
   @Test
@@ -29,7 +43,13 @@ class SealingFaultTest {
 
   static SealingCluster runSeed(long seed) {
     int gatewayCount = GATEWAY_COUNTS[Math.floorMod(seed, GATEWAY_COUNTS.length)];
-    SealingCluster cluster = new SealingCluster(seed, gatewayCount, 1 + Math.floorMod(seed, 3));
+    SealingCluster cluster =
+        new SealingCluster(
+            seed,
+            gatewayCount,
+            1 + Math.floorMod(seed, 3),
+            Long.MAX_VALUE,
+            TIMINGS.get(Math.floorMod(seed, TIMINGS.size())));
     new RandomFaults(cluster).injectFaults(ACTION_COUNT);
     cluster.waitUntilMembersChanged();
     cluster.waitUntilRecovered();
@@ -37,8 +57,9 @@ class SealingFaultTest {
     // This activation follows any ticks that a majority of fast clocks has sealed in advance.
     cluster.applyEpoch();
     long firstTick = cluster.getTick() + 10;
-    cluster.runForMs(1000);
+    cluster.runForMs(cluster.manager.timing.getStartUs(20) / 1000);
     cluster.assertReleasedSince(firstTick, InputFeed.ALL_PRESENT_MASK, 5_000);
+    cluster.assertArchivesMatchReleases();
     return cluster;
   }
 }
