@@ -65,7 +65,7 @@ disks with 3 rounds (14.2 million). An earlier form of the last model with 3 tic
 
 ## What the simulations found
 
-`SealingFaultTest` found no violation in 1,564 seeds, which also change members and let two sessions feed each substation. Its single gateway refused to start after a torn write, for two reasons. A range is logged again when it is decided, so a decision
+`SealingFaultTest` found no violation in 3,964 seeds, which also change members and let two sessions feed each substation. The last 2,400 also ran at 4 and 120 Hz, and compared the archives. Its single gateway refused to start after a torn write, for two reasons. A range is logged again when it is decided, so a decision
 could survive without its copy; the check now counts the estimate. And the simulated disk could tear an entry so that one bit was missing, which is taken for corruption. A
 real disk writes a sector whole or garbles it, and the simulated one now does so in that case.
 

@@ -171,14 +171,17 @@ final class ScriptedManager implements Role {
     return false;
   }
 
+  boolean hasTargetMembers(Group group) {
+    Membership target = group.target();
+    return getStatuses(group, target.gateways())
+            .filter(status -> status.isVoter() && status.membershipVersion() == target.version())
+            .count()
+        == target.gateways().size();
+  }
+
   private Group finishMemberChange(Group group) {
     Membership target = group.target();
-    if (!group.isChangingMembers()
-        || getStatuses(group, target.gateways())
-                .filter(
-                    status -> status.isVoter() && status.membershipVersion() == target.version())
-                .count()
-            < target.gateways().size()) {
+    if (!group.isChangingMembers() || !hasTargetMembers(group)) {
       return group;
     }
     version++;

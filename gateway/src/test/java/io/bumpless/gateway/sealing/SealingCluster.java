@@ -103,7 +103,9 @@ final class SealingCluster {
   void waitUntilMembersChanged() {
     waitUntil(
         "the members have changed",
-        () -> manager.getGroups().stream().noneMatch(ScriptedManager.Group::isChangingMembers));
+        () ->
+            manager.getGroups().stream()
+                .allMatch(group -> !group.isChangingMembers() && manager.hasTargetMembers(group)));
   }
 
   /** Returns true if {@code gateway} runs and votes in each of its groups. */
@@ -161,7 +163,7 @@ final class SealingCluster {
           history.checkArchived(group.id(), sealed);
           tick = Math.max(tick, sealed.getEndTick());
         }
-        assertThat(tick).isGreaterThanOrEqualTo(range.endTick());
+        assertThat(tick).as(simulation.describeMoment()).isGreaterThanOrEqualTo(range.endTick());
       }
     }
   }
