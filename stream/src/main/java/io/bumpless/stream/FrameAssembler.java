@@ -85,25 +85,48 @@ final class FrameAssembler {
    * missing or the values have different epochs.
    */
   @Nullable Frame assembleFrame(long tick) {
-    // A publication may have discarded its value while a later one was awaited.
-    awaitedTick = -1;
-    if (!hasArrived(tick)) {
-      return null;
+    Frame frame = hasArrived(tick) ? copyValues(tick) : null;
+    if (frame == null) {
+      // A publication may have discarded its value while a later one was awaited.
+      arrivedCount = 0;
+      frame = hasArrived(tick) ? copyValues(tick) : null;
     }
+    return frame;
+  }
+
+  /** A list that equals that of one publication needs no copy. */
+  private @Nullable Frame copyValues(long tick) {
     Frame assembled = builder.getFrame();
     builder.startFrame(tick, tick + Integer.MAX_VALUE, 0, streams.length);
+    Frame frame = null;
     for (int slot = 0; slot < streams.length; ) {
-      Publication source = requireNonNull(sources[slot]);
-      Frame frame = source.findFrame(tick);
+      if (slot == 0 || sources[slot] != sources[slot - 1]) {
+        frame = requireNonNull(sources[slot]).findFrame(tick);
+      }
       if (frame == null || (slot > 0 && frame.epoch != assembled.epoch)) {
         return null;
       }
-      assembled.setHeader(tick, Math.min(assembled.endTick, frame.endTick), frame.epoch);
-      for (; slot < streams.length && sources[slot] == source; slot++) {
-        builder.copySlot(frame, sourceSlots[slot]);
+      int slotCount = countAdjacentSlots(slot);
+      if (slotCount == streams.length && slotCount == frame.slotCount) {
+        frame.endTick = Math.min(assembled.endTick, frame.endTick);
+        return frame;
       }
+      assembled.setHeader(tick, Math.min(assembled.endTick, frame.endTick), frame.epoch);
+      builder.copySlots(frame, sourceSlots[slot], slotCount);
+      slot += slotCount;
     }
     return assembled;
+  }
+
+  /** Returns the count of slots from {@code firstSlot} on that are adjacent in one source too. */
+  private int countAdjacentSlots(int firstSlot) {
+    int slot = firstSlot + 1;
+    while (slot < streams.length
+        && sources[slot] == sources[firstSlot]
+        && sourceSlots[slot] == sourceSlots[slot - 1] + 1) {
+      slot++;
+    }
+    return slot - firstSlot;
   }
 
   /**

@@ -43,10 +43,20 @@ public final class FrameBuilder {
   }
 
   public void copySlot(Frame source, int slot) {
-    int sourceStart = source.getSlotStart(slot);
-    int sizeBytes = source.getSlotEnd(slot) - sourceStart;
-    int start = addSlot(sizeBytes);
-    System.arraycopy(source.bytes, sourceStart, frame.bytes, start, sizeBytes);
+    copySlots(source, slot, 1);
+  }
+
+  /** Adds {@code slotCount} adjacent slots of {@code source} in one copy. */
+  void copySlots(Frame source, int firstSlot, int slotCount) {
+    int start = frame.sizeBytes;
+    int sourceStart = source.getSlotStart(firstSlot);
+    int sourceEnd = sourceStart;
+    for (int slot = firstSlot; slot < firstSlot + slotCount; slot++) {
+      int slotEnd = source.getSlotEnd(slot);
+      addSlot(slotEnd - sourceEnd);
+      sourceEnd = slotEnd;
+    }
+    System.arraycopy(source.bytes, sourceStart, frame.bytes, start, sourceEnd - sourceStart);
   }
 
   /** Returns the offset of the new slot. */

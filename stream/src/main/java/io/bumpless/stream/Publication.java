@@ -68,6 +68,6 @@ public final class Publication {
 
   /** Returns the frame at {@code tick}, valid until the next call, or null. */
   @Nullable Frame findFrame(long tick) {
-    return source.readFrame(tick, view) ? view : null;
+    return state != State.CLOSED && source.readFrame(tick, view) ? view : null;
   }
 }
