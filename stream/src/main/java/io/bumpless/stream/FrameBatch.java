@@ -22,6 +22,8 @@ final class FrameBatch {
 
   private byte[] bytes = Frame.NO_BYTES;
   private int sizeBytes;
+  private long minTick;
+  private long maxTick;
 
   /**
    * Passes each frame to {@code receiver} as {@code view}, up to the first one with an invalid
@@ -51,7 +53,17 @@ final class FrameBatch {
     return sizeBytes;
   }
 
+  long getMinTick() {
+    return minTick;
+  }
+
+  long getMaxTick() {
+    return maxTick;
+  }
+
   void addFrame(int subscriptionId, int pipeline, Frame frame) {
+    minTick = sizeBytes == 0 ? frame.tick : Math.min(minTick, frame.tick);
+    maxTick = Math.max(sizeBytes == 0 ? 0 : maxTick, frame.endTick - 1);
     int end = sizeBytes + HEADER_BYTES + frame.sizeBytes;
     if (end > bytes.length) {
       bytes = Arrays.copyOf(bytes, end + end / 2);

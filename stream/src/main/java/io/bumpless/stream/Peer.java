@@ -43,6 +43,7 @@ final class Peer {
   private final List<StreamMessage.Control> controls = new ArrayList<>();
   private boolean isWritable = true;
   private boolean isFlushRequested;
+  private long lastFlushUs;
   private boolean hasEverAnswered;
   private long unansweredSinceNs = NO_REQUEST;
 
@@ -93,8 +94,18 @@ final class Peer {
         && (!hasEverAnswered || nowNs - unansweredSinceNs > ANSWER_TIMEOUT_NS);
   }
 
+  /** Returns true if there are only frames to send, and they may wait for further ones. */
+  boolean mayDelayFlush(long nowUs) {
+    return !isLocal
+        && isWritable
+        && controls.isEmpty()
+        && backlog.isEmpty()
+        && CoalescingPolicy.mayDelayBatch(batch, hub.getTiming(), lastFlushUs, nowUs);
+  }
+
   /** Sends what was collected, with some backlog. Returns true if more backlog can be sent now. */
-  boolean flush() {
+  boolean flush(long nowUs) {
+    lastFlushUs = nowUs;
     if (!isWritable) {
       isWritable = transport.isWritable(name, Transport.TrafficClass.CYCLE);
     }

@@ -58,6 +58,7 @@ public final class StreamHub {
   private long activeCheckCount;
   private long divergenceCount;
   private boolean hasReceivedFrames;
+  private boolean hasDelayedBatch;
 
   /** The total at the last timeout check, and what has been accepted since. */
   private long bufferedBytes;
@@ -150,15 +151,39 @@ public final class StreamHub {
 
   /** Sends one batch to each peer that has any. Returns true if more can be sent right away. */
   public boolean flush() {
+    return flush(false);
+  }
+
+  /**
+   * Like {@link #flush()}. If {@code mayDelay}, the role has further steps to run, and batches may
+   * wait for their frames. It must then call this again before any step that is longer than {@link
+   * #getMaxStepNs}.
+   */
+  public boolean flush(boolean mayDelay) {
+    hasDelayedBatch = false;
+    if (unflushedPeers.isEmpty()) {
+      return false;
+    }
+    long nowUs = environment.clock().getUnixUs();
     boolean hasMore = false;
     for (int count = unflushedPeers.size(); count > 0; count--) {
       Peer peer = unflushedPeers.remove();
+      if (mayDelay && peer.mayDelayFlush(nowUs)) {
+        unflushedPeers.add(peer);
+        hasDelayedBatch = true;
+        continue;
+      }
       int waitingCount = unflushedPeers.size();
-      hasMore |= peer.flush();
+      hasMore |= peer.flush(nowUs);
       // A local delivery can add messages for peers that this turn has passed.
       hasMore |= peer.isLocal && unflushedPeers.size() > waitingCount;
     }
     return hasMore;
+  }
+
+  /** Returns the longest step that may run before the next flush. */
+  public long getMaxStepNs() {
+    return hasDelayedBatch ? 1000 * CoalescingPolicy.getIntervalUs(timing) : Long.MAX_VALUE;
   }
 
   /** Returns true once frames have arrived for two seconds. */

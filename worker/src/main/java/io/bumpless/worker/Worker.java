@@ -133,9 +133,9 @@ public final class Worker implements Role {
 
   @Override
   public boolean finishTurn() {
-    services.jobs().runSlice();
+    boolean hasFurtherSteps = services.jobs().runSlice(services.hub().getMaxStepNs());
     services.imageClient().flush();
-    return services.hub().flush() || services.jobs().hasWork();
+    return services.hub().flush(hasFurtherSteps) || services.jobs().hasWork();
   }
 
   @Override

@@ -98,14 +98,20 @@ public final class JobScheduler {
   /**
    * Runs one slice of work. If a job overruns, another thread takes over the event loop and this
    * call does not return.
+   *
+   * @param maxStepNs no live step that is declared to take longer starts, and no other work unless
+   *     this is {@link Long#MAX_VALUE}
+   * @return true if live steps have run, and further ones are ready
    */
-  public void runSlice() {
+  public boolean runSlice(long maxStepNs) {
     long startNs = clock.getMonotonicNs();
     boolean hasOtherWork = !bookkeeping.isEmpty() || !catchUpJobs.isEmpty();
     lastOtherWorkNs = hasOtherWork ? lastOtherWorkNs : startNs;
     if (!liveJobs.isEmpty() && startNs - lastOtherWorkNs < MAX_STARVATION_NS) {
-      runLiveJobs(startNs);
-      return;
+      return runLiveJobs(startNs, maxStepNs);
+    }
+    if (maxStepNs != Long.MAX_VALUE) {
+      return false;
     }
     lastOtherWorkNs = startNs;
     for (int count = bookkeeping.size();
@@ -116,11 +122,12 @@ public final class JobScheduler {
     if (!catchUpJobs.isEmpty() && startNs >= pauseEndNs) {
       runCatchUpJobs();
     }
+    return false;
   }
 
-  private void runLiveJobs(long startNs) {
+  private boolean runLiveJobs(long startNs, long maxStepNs) {
     long tick = liveJobs.element().queuedTick;
-    long endNs = runJobs(liveJobs, startNs);
+    long endNs = runJobs(liveJobs, startNs, maxStepNs);
     // The consumers of a region that catches up run as live jobs too, but say nothing about slack.
     if (tick >= newestLiveTick - timing.countTicks(timing.deadlineUs())
         || endNs - lastLiveNs > LIVE_TIMEOUT_NS) {
@@ -128,6 +135,7 @@ public final class JobScheduler {
       lastLiveNs = endNs;
       pacer.recordStep(timing, tick, endNs);
     }
+    return endNs != startNs && !liveJobs.isEmpty();
   }
 
   private void runCatchUpJobs() {
@@ -137,7 +145,7 @@ public final class JobScheduler {
     // Only a gain is followed by a pause, so no share can be too small to catch up.
     boolean hasGained = lagTicks > 0 && lagTicks < oldest.minLagTicks;
     oldest.minLagTicks = hasGained ? lagTicks : oldest.minLagTicks;
-    long endNs = runJobs(catchUpJobs, startNs);
+    long endNs = runJobs(catchUpJobs, startNs, Long.MAX_VALUE);
     if (hasGained && endNs - lastLiveNs < LIVE_TIMEOUT_NS && !catchUpJobs.isEmpty()) {
       double share = MAX_CATCH_UP_SHARE * pacer.getDutyCycle();
       long pauseNs = Math.min(MAX_PAUSE_NS, (long) ((endNs - startNs) * (1 / share - 1)));
@@ -151,14 +159,14 @@ public final class JobScheduler {
    * Returns the time at the end. No step starts that would hold back the slice's outputs beyond its
    * end.
    */
-  private long runJobs(Queue<Job> queue, long startNs) {
+  private long runJobs(Queue<Job> queue, long startNs, long maxStepNs) {
     long endNs = startNs + SLICE_NS;
     long nowNs = startNs;
     for (int count = 0; count < MAX_JOBS_PER_SLICE && !queue.isEmpty(); ) {
       Job job = queue.remove();
       if (!job.startTick()) {
         job.isScheduled = false;
-      } else if (count > 0 && nowNs + job.getNextStepNs() > endNs) {
+      } else if (job.getNextStepNs() > (count > 0 ? Math.min(maxStepNs, endNs - nowNs) : maxStepNs)) {
         queue.add(job);
         break;
       } else {

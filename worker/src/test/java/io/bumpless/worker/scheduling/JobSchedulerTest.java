@@ -58,11 +58,24 @@ class JobSchedulerTest {
   }
 
   @Test
+  void startsNoStepThatIsLongerThanADelayedBatchMayWait() {
+    jobs.scheduleJob(new TestJob("first", TICK, 1));
+    jobs.scheduleJob(new TestJob("second", TICK, 0));
+
+    assertThat(jobs.runSlice(1)).isFalse();
+    assertThat(steps).isEmpty();
+
+    assertThat(jobs.runSlice(Long.MAX_VALUE)).isTrue();
+    assertThat(jobs.runSlice(Long.MAX_VALUE)).isFalse();
+    assertThat(steps).containsExactly("first", "second");
+  }
+
+  @Test
   void switchesToAMoreUrgentJobBetweenTwoSteps() {
     TestJob chain = new TestJob("chain", TICK, 1);
     chain.stepCount = 2;
     jobs.scheduleJob(chain);
-    jobs.runSlice();
+    jobs.runSlice(Long.MAX_VALUE);
     assertThat(chain.tick).isEqualTo(TICK);
 
     jobs.scheduleJob(new TestJob("urgent", TICK, 2));
@@ -81,7 +94,7 @@ class JobSchedulerTest {
     }
     jobs.scheduleJob(new TestJob("long", TICK, 0));
 
-    jobs.runSlice();
+    jobs.runSlice(Long.MAX_VALUE);
 
     assertThat(steps).containsExactly("short", "short");
   }
@@ -106,7 +119,7 @@ class JobSchedulerTest {
     while (clock.nowNs < 1_000_000_000) {
       jobs.scheduleJob(live);
       jobs.scheduleJob(catchUp);
-      jobs.runSlice();
+      jobs.runSlice(Long.MAX_VALUE);
     }
 
     assertThat(Collections.frequency(steps, "catch-up")).isBetween(19, 20);
@@ -135,7 +148,7 @@ class JobSchedulerTest {
     slow.actualNs = 160_000_000;
     jobs.scheduleJob(slow);
     jobs.scheduleJob(new TestJob("other", TICK, 0));
-    assertThatThrownBy(jobs::runSlice).isInstanceOf(DetachedException.class);
+    assertThatThrownBy(() -> jobs.runSlice(Long.MAX_VALUE)).isInstanceOf(DetachedException.class);
 
     // The detached step has not completed, and another region's job runs meanwhile.
     jobs.scheduleJob(slow);
@@ -178,7 +191,7 @@ class JobSchedulerTest {
 
   private void runUntilIdle() {
     while (jobs.hasWork()) {
-      jobs.runSlice();
+      jobs.runSlice(Long.MAX_VALUE);
     }
   }
 
