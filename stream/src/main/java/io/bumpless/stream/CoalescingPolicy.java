@@ -8,7 +8,7 @@ import io.bumpless.model.Timing;
  */
 final class CoalescingPolicy {
   /** The interval between two batches is the deadline divided by this. */
-  private static final int INTERVALS_PER_DEADLINE = Integer.getInteger("bumpless.intervals", 50);
+  private static final int INTERVALS_PER_DEADLINE = 50;
 
   /** A larger batch needs several packets anyway. */
   private static final int MAX_DELAYED_BYTES = 8 << 10;

@@ -7,18 +7,10 @@ import io.bumpless.model.Timing;
  *
  * <p>It asks when a frame is later in its tick than 95% of the recent ones, which costs a round
  * trip. It keeps asking for as long as that gains time, so machines that stall often pay no round
- * trips, and machines that never do send no further frames.
+ * trips, and machines that never do send no further frames. An overloaded cluster mostly stops
+ * hedging, so that being late costs no more than being on time.
  */
 final class HedgePolicy {
-  /** Temporary switch for the comparison in journal/hedged-frames.md. */
-  enum Mode {
-    NEVER,
-    ON_LAG,
-    ALWAYS
-  }
-
-  static final Mode MODE = Mode.valueOf(System.getProperty("bumpless.hedging", "ON_LAG"));
-
   /** A hedge that was faster than the own pipeline by this much has gained time. */
   private static final long MIN_GAIN_NS = 2_000_000;
 
@@ -26,6 +18,9 @@ final class HedgePolicy {
   private static final long MAX_HOLD_NS = 5_000_000_000L;
 
   private static final int MAX_HOLD_BYTES = 256 << 10;
+
+  /** While frames come after their deadlines anyway, it asks only once in this time. */
+  private static final long BACKOFF_NS = 1_000_000_000;
 
   /** The earliest phase rises by this much per frame, so that it follows a lasting delay. */
   private static final long PHASE_DRIFT_NS = 200_000;
@@ -47,6 +42,13 @@ final class HedgePolicy {
 
   private long toleranceNs;
   private long acceptedNs;
+  private long acceptedEndTick;
+
+  /** Whether the newest accepted frame came after its cycle's deadline. */
+  private boolean isPastDeadline;
+
+  private long ownEndTick;
+  private long backoffEndNs = Long.MIN_VALUE;
   private long overdueNs = Long.MAX_VALUE;
   private long holdEndNs = Long.MIN_VALUE;
   private boolean isTimerPending;
@@ -59,13 +61,12 @@ final class HedgePolicy {
 
   /** Records that the ticks before {@code endTick} have been accepted. */
   void recordAcceptedFrame(long endTick) {
-    if (MODE != Mode.ON_LAG) {
-      return;
-    }
     Timing timing = hub.getTiming();
     long periodNs = getPeriodNs();
     long deadlineNs = 1000 * timing.deadlineUs();
     acceptedNs = hub.getMonotonicNs();
+    acceptedEndTick = endTick;
+    isPastDeadline = hub.getUnixUs() > timing.getStartUs(endTick - 1) + timing.deadlineUs();
     toleranceNs += acceptedNs > overdueNs ? TOLERANCE_INCREMENT_NS : -TOLERANCE_DECREMENT_NS;
     toleranceNs = Math.clamp(toleranceNs, deadlineNs / 20, deadlineNs / 4);
     earliestPhaseNs =
@@ -76,18 +77,21 @@ final class HedgePolicy {
     }
   }
 
-  /** Records that the own pipeline's {@code copy} came after the other pipelines' copies. */
-  void recordOvertakenCopy(Frame copy, long acceptedEndTick) {
-    long nowNs = hub.getMonotonicNs();
-    if (MODE == Mode.ON_LAG
-        && (copy.endTick < acceptedEndTick || nowNs - acceptedNs >= MIN_GAIN_NS)) {
-      holdEndNs = nowNs + Math.min(MAX_HOLD_NS, MAX_HOLD_BYTES / copy.sizeBytes * getPeriodNs());
+  /** Records a {@code copy} of the own pipeline, before it can be accepted. */
+  void recordOwnCopy(Frame copy) {
+    boolean isOvertaken = copy.endTick > ownEndTick && copy.endTick <= acceptedEndTick;
+    ownEndTick = copy.endTick;
+    if (isOvertaken && !isPastDeadline) {
+      long nowNs = hub.getMonotonicNs();
+      if (copy.endTick < acceptedEndTick || nowNs - acceptedNs >= MIN_GAIN_NS) {
+        holdEndNs = nowNs + Math.min(MAX_HOLD_NS, MAX_HOLD_BYTES / copy.sizeBytes * getPeriodNs());
+      }
     }
   }
 
   /** Returns true if the other pipelines should keep sending although the own one is current. */
   boolean isHolding(long nowNs) {
-    return MODE == Mode.ALWAYS || nowNs < holdEndNs;
+    return nowNs < holdEndNs;
   }
 
   private void checkOverdue() {
@@ -96,7 +100,8 @@ final class HedgePolicy {
     if (isTimerPending) {
       long timerNs = Math.ceilDiv(overdueNs, TIMER_RESOLUTION_NS) * TIMER_RESOLUTION_NS;
       hub.getScheduler().schedule(timerNs - nowNs, timerAction);
-    } else {
+    } else if (!isPastDeadline || nowNs >= backoffEndNs) {
+      backoffEndNs = nowNs + BACKOFF_NS;
       onOverdue.run();
     }
   }

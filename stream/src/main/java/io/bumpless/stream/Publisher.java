@@ -33,9 +33,6 @@ final class Publisher {
   /** The end of its last frame since the previous timeout check, or 0. */
   long recentEndTick;
 
-  /** The end of its newest frame. */
-  long newestEndTick;
-
   /** Whether its last frame could be trusted alone. */
   boolean wasTrustedAlone;
 

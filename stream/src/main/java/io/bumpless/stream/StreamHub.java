@@ -164,7 +164,7 @@ public final class StreamHub {
     if (unflushedPeers.isEmpty()) {
       return false;
     }
-    long nowUs = environment.clock().getUnixUs();
+    long nowUs = getUnixUs();
     boolean hasMore = false;
     for (int count = unflushedPeers.size(); count > 0; count--) {
       Peer peer = unflushedPeers.remove();
@@ -267,6 +267,10 @@ public final class StreamHub {
 
   String getNodeName() {
     return environment.nodeName();
+  }
+
+  long getUnixUs() {
+    return environment.clock().getUnixUs();
   }
 
   long getMonotonicNs() {

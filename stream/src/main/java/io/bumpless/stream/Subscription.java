@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The trusted frames of a list of streams that share a route. This class decides whom to ask, and
  * repeats requests; only its {@link FrameVoter} decides what is trusted.
  *
- * <p>It starts with all publishers, keeps to those of its own pipeline while they deliver, and
- * returns to all when they stop.
+ * <p>It starts with all publishers, and keeps to those of its own pipeline while they deliver in
+ * time. It returns to all when they stop, or when its {@link HedgePolicy} says so.
  */
 public final class Subscription {
   private static final long GAP_RETRY_NS = 20_000_000;
@@ -25,10 +25,6 @@ public final class Subscription {
 
   /** After this many checks without progress, a publisher that is behind may never catch up. */
   private static final int MAX_STALLED_CHECK_COUNT = 10;
-
-  private static final int WINDOW_BYTES = 2 << 20;
-  private static final int MIN_WINDOW_TICKS = 4;
-  private static final int MAX_WINDOW_TICKS = 128;
 
   /** Consumed ticks are kept for this long, to be compared with the slowest publisher's copies. */
   private static final int COMPARED_TICKS = 2;
@@ -40,6 +36,7 @@ public final class Subscription {
   private final int[] streamIds;
   private final long firstEpoch;
   private final FrameVoter voter;
+  private final ReceiveWindow window;
   private final HedgePolicy hedgePolicy;
 
   private Runnable onFrames;
@@ -47,8 +44,6 @@ public final class Subscription {
   private Publisher[] publishers = {};
   private int id;
   private int pipeline;
-  private int windowTicks = MIN_WINDOW_TICKS;
-  private long windowEndTick = Long.MAX_VALUE;
 
   /** Negative before the first check, which can come before any publisher could answer. */
   private long endTickAtLastCheck = -1;
@@ -91,6 +86,7 @@ public final class Subscription {
     this.onFrames = onFrames;
     firstEpoch = start.epoch();
     voter = new FrameVoter(route, start.skipsGaps(), hub.frameViews, this::handleOutvoted);
+    window = new ReceiveWindow(hub, voter);
     hedgePolicy = new HedgePolicy(hub, this::handleOverdueFrame);
     if (start.tick() != StreamMessage.NEWEST_TICK) {
       voter.restartAt(start.tick());
@@ -222,15 +218,15 @@ public final class Subscription {
     publisher.isExpired = false;
     publisher.recentEndTick = frame.endTick;
     publisher.wasTrustedAlone = isTrustedAlone;
-    windowTicks = Math.clamp(WINDOW_BYTES / frame.sizeBytes, MIN_WINDOW_TICKS, MAX_WINDOW_TICKS);
-    long endTick = getEndTick();
-    if (isHedgeable
-        && isTrustedAlone
-        && frame.endTick <= endTick
-        && frame.endTick > publisher.newestEndTick) {
-      hedgePolicy.recordOvertakenCopy(frame, endTick);
+    window.recordFrameSize(frame.sizeBytes);
+    if (isHedgeable && isTrustedAlone) {
+      hedgePolicy.recordOwnCopy(frame);
     }
-    publisher.newestEndTick = Math.max(publisher.newestEndTick, frame.endTick);
+    addCopy(publisher, frame, isTrustedAlone);
+  }
+
+  private void addCopy(Publisher publisher, Frame frame, boolean isTrustedAlone) {
+    long endTick = getEndTick();
     int previousBytes = getBufferedBytes();
     voter.addCopy(publisher, frame, isTrustedAlone);
     hub.addBufferedBytes(getBufferedBytes() - previousBytes);
@@ -241,7 +237,7 @@ public final class Subscription {
               id,
               Math.max(endTick, getFirstTick()),
               getEndTick(),
-              sender.name);
+              publisher.peer.name);
       isStalled = false;
       if (isHedgeable) {
         hedgePolicy.recordAcceptedFrame(getEndTick());
@@ -274,8 +270,7 @@ public final class Subscription {
     // Nobody else may compare the copies of replicas that do not vote.
     boolean needsOtherPipelines = !isOwnPipelineCurrent || isHedged || route.hasUnvotedReplicas();
     if (isRenewalDue) {
-      // The renewals carry the new window, so it seldom needs a message of its own.
-      windowEndTick = Math.max(windowEndTick, getAllowedEndTick());
+      window.extendForRenewal();
     }
     for (Publisher publisher : publishers) {
       if (!needsOtherPipelines && !publisher.isInOwnPipeline) {
@@ -389,26 +384,8 @@ public final class Subscription {
     return null;
   }
 
-  /**
-   * While the node is over its memory limit, the window follows the reader instead of the
-   * publishers.
-   */
-  private long getAllowedEndTick() {
-    if (!voter.isOrdered()) {
-      return Long.MAX_VALUE;
-    }
-    boolean isLimited =
-        getBufferedBytes() > 4 * WINDOW_BYTES
-            && voter.accepted.getFrameCount() > 2 * MIN_WINDOW_TICKS
-            && hub.isOverMemoryLimit();
-    return getEndTick() + (isLimited ? 0 : windowTicks);
-  }
-
   private void extendWindow() {
-    long allowedEndTick = getAllowedEndTick();
-    boolean isFirstWindow = windowEndTick == Long.MAX_VALUE && voter.isOrdered();
-    if (isFirstWindow || allowedEndTick - windowEndTick >= windowTicks / 2) {
-      windowEndTick = allowedEndTick;
+    if (window.extendIfHalfUsed()) {
       for (Publisher publisher : publishers) {
         sendRenew(publisher);
       }
@@ -421,8 +398,6 @@ public final class Subscription {
   }
 
   private void sendRequest(Publisher publisher, boolean isReplay, boolean isProbe) {
-    long allowedEndTick = getAllowedEndTick();
-    windowEndTick = Math.min(windowEndTick, allowedEndTick);
     publisher.isSubscribed = true;
     publisher.peer.recordRequest(hub.getMonotonicNs());
     long firstTick =
@@ -433,7 +408,7 @@ public final class Subscription {
             streamIds,
             firstTick,
             firstEpoch,
-            allowedEndTick,
+            window.grantEndTick(),
             route.generation(),
             isReplay,
             isProbe));
@@ -442,7 +417,7 @@ public final class Subscription {
   private void sendRenew(Publisher publisher) {
     if (publisher.isSubscribed) {
       publisher.peer.addControl(
-          new StreamMessage.Renew(id, getEndTick() - COMPARED_TICKS, windowEndTick));
+          new StreamMessage.Renew(id, getEndTick() - COMPARED_TICKS, window.getEndTick()));
     }
   }
 

@@ -26,6 +26,7 @@ class HedgingTest {
   private static final Timing TIMING = new Timing(20, 100_000, 40_000);
   private static final List<String> PUBLISHERS = List.of("own", "second", "third");
   private static final int STREAM_ID = 9;
+  private static final long FIRST_TICK = TIMING.getTickAt(Simulation.START_UNIX_US);
   private static final StreamRoute ROUTE =
       new StreamRoute(PUBLISHERS, List.of(0, 1, 2), 2, true, 0, List.of(STREAM_ID));
 
@@ -106,6 +107,16 @@ class HedgingTest {
   }
 
   @Test
+  void pipelinesThatFallBehindTogetherCauseFewFurtherFrames() {
+    for (int index = 0; index < 200; index++) {
+      simulation.runFor(Duration.ofMillis(10));
+      publishTicks(1);
+    }
+
+    assertThat(hedgedBatchCount).isLessThan(2 * 200 / 3);
+  }
+
+  @Test
   void oneOtherPipelineIsNotTrustedWhileTheOwnOneStalls() {
     wrongPublisher = "second";
 
@@ -174,7 +185,7 @@ class HedgingTest {
       simulation.runFor(jitter);
       publishedTimesNs.add(simulation.getNowNs());
       for (String name : PUBLISHERS) {
-        simulation.getNode(name).execute(() -> getNode(name).publishFrame(tick));
+        simulation.getNode(name).execute(() -> getNode(name).publishFrame(FIRST_TICK + tick));
       }
       simulation.runFor(Duration.ofMillis(50).minus(jitter));
     }
@@ -196,6 +207,7 @@ class HedgingTest {
       hub = new StreamHub(environment, this);
       hub.setRoutes(new RouteIndex(List.of(ROUTE)));
       hub.setTiming(TIMING);
+      log.restartAt(FIRST_TICK);
       publication = hub.publish(new int[] {STREAM_ID}, log);
     }
 
@@ -215,7 +227,7 @@ class HedgingTest {
     public void start() {
       hub.start();
       if (name.equals("consumer")) {
-        Subscription.Start start = new Subscription.Start(0, 0, false);
+        Subscription.Start start = new Subscription.Start(FIRST_TICK, 0, false);
         subscriptions.add(hub.subscribe(ROUTE.streamIds(), ROUTE, start, 0, this::readFrames));
       }
     }
@@ -243,13 +255,13 @@ class HedgingTest {
     private void readFrames() {
       Frame frame = new Frame();
       Value value = new Value();
-      while (subscriptions.getFirst().readFrame(latenciesMs.size(), frame)) {
+      while (subscriptions.getFirst().readFrame(FIRST_TICK + latenciesMs.size(), frame)) {
         frame.readValue(0, value);
         acceptedValues.add(value.array()[value.offset()]);
         long publishedNs = publishedTimesNs.get(latenciesMs.size());
         latenciesMs.add((simulation.getNowNs() - publishedNs) / 1_000_000);
       }
-      subscriptions.getFirst().release(latenciesMs.size());
+      subscriptions.getFirst().release(FIRST_TICK + latenciesMs.size());
     }
   }
 }

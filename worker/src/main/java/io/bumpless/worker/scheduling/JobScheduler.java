@@ -166,7 +166,8 @@ public final class JobScheduler {
       Job job = queue.remove();
       if (!job.startTick()) {
         job.isScheduled = false;
-      } else if (job.getNextStepNs() > (count > 0 ? Math.min(maxStepNs, endNs - nowNs) : maxStepNs)) {
+      } else if (job.getNextStepNs()
+          > (count > 0 ? Math.min(maxStepNs, endNs - nowNs) : maxStepNs)) {
         queue.add(job);
         break;
       } else {
