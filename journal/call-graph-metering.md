@@ -32,6 +32,6 @@ A ratio under 1 shows how noisy that machine was, not a gain. In a tight loop, t
 from 50 to 54 µs, and the relay from 10.6 to 7.3 µs. Loading that JAR went from 2.8 to 3.0 s.
 
 **The relay misses the target.** The run has about 400 steps, so the optimizing compiler never sees it, and each stream has a charging stage and `pow` is `StrictMath`'s. Paced steps took 167 µs after 400 steps,
-118 after 1,200, 77 after 3,300 and 62 after 10,000, against 25 µs. Charging a stream over a small collection once, without that stage, was not tried.
+118 after 1,200, 77 after 3,300 and 62 after 10,000, against 25 µs. Without any charging stage, which is unsound, they took 169 and 220 µs after 400 steps (171 and 234 µs with it, in the same runs), and 44 µs against 60 µs in the end. So a cheaper charge cannot reach the target, and none was built.
 
 **Test.** `CallGraphMeteringTest`, and `InstrumentationTest` under both versions.

@@ -22,3 +22,5 @@ ojAlgo 55.2.0 and 56.0.0 solve nine test problems. `ThreadLocalRandom` still abo
 
 The first load analyzes 999 classes and took 9.0 s on two busy cores, and 7.2 s once each inherited method was resolved only once. At first the analysis of static fields gave each component its own copy of ojAlgo's classes,
 which cost 200 ms to load and 200 to 400 ms in the first step. With shared classes, a further component takes 0 to 9 ms, and 20 to 95 ms.
+
+Only reachable code is analyzed. A JAR of 249 MiB with 93,000 classes loaded and stepped a Kalman filter in 6 s, and kept 20 MiB of heap.
