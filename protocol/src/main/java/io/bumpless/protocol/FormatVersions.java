@@ -27,6 +27,9 @@ public final class FormatVersions {
   /** The index of a worker's checkpoint file. */
   public static final int CHECKPOINT = 1;
 
+  /** The segments of a trace. Those of another version are skipped. */
+  public static final int TRACE = 1;
+
   /** The file that names the cluster and node of a data directory. */
   public static final int DIRECTORY_OWNER = 1;
 

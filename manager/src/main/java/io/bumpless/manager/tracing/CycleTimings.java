@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers an operator's question for the timing of one cycle. */
 public final class CycleTimings {
+  private static final long MAX_COMMAND_US = 10_000_000;
+
   private CycleTimings() {}
 
   public static CompletableFuture<CycleTiming> explainCycle(
@@ -41,7 +43,7 @@ public final class CycleTimings {
     }
     return context
         .traces()
-        .fetchPath(group.groupId(), substation, tick)
+        .fetchPath(group.groupId(), substation, tick, MAX_COMMAND_US)
         .thenApply(
             path ->
                 path.orElseThrow(

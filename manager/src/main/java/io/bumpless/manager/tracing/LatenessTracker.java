@@ -13,9 +13,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares the delays that each node adds by itself with those of its peers. */
 final class LatenessTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LatenessTracker.class);
   private static final long WINDOW_NS = 10_000_000_000L;
 
   /** A node is slow once its lateness has been over this fraction of the deadline for a while. */
@@ -175,6 +178,8 @@ final class LatenessTracker {
     if (history.contraryCount
         == (history.isSlow ? EVALUATIONS_UNTIL_RECOVERED : EVALUATIONS_UNTIL_SLOW)) {
       history.isSlow = !history.isSlow;
+      LOGGER.info(
+          "{} is {}: lateness_us={}", node, history.isSlow ? "slow" : "no longer slow", latenessUs);
       history.contraryCount = 0;
     }
     return history.isSlow;

@@ -26,11 +26,9 @@ final class PathFetcher {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   /**
-   * A query covers the events from this long before a tick to {@link #MAX_LATENESS_US} after it.
+   * A query covers this much before its ticks and after the command, for early inputs and clocks.
    */
-  private static final long MAX_LEAD_US = 100_000;
-
-  private static final long MAX_LATENESS_US = 10_000_000;
+  private static final long MARGIN_US = 100_000;
 
   private final Environment environment;
   private final TopologyIndex topologyIndex;
@@ -43,11 +41,14 @@ final class PathFetcher {
     this.isReachable = isReachable;
   }
 
-  /** Completes on the event loop, with nothing if none of {@code gateways} has the command. */
+  /**
+   * Completes on the event loop, with nothing if none of {@code gateways} has sent the command
+   * within {@code maxCommandUs} of the start of the tick.
+   */
   CompletableFuture<Optional<CyclePath>> fetchPath(
-      String substation, long tick, List<String> gateways, Timing timing) {
+      String substation, long tick, long maxCommandUs, List<String> gateways, Timing timing) {
     Fetch fetch = new Fetch(substation, tick, gateways, timing);
-    fetch.queryNodes(gateways);
+    fetch.queryNodes(gateways, maxCommandUs);
     return fetch.result;
   }
 
@@ -89,14 +90,14 @@ final class PathFetcher {
       this.timing = timing;
     }
 
-    void queryNodes(List<String> nodes) {
+    void queryNodes(List<String> nodes, long commandUs) {
       pendingNodes.addAll(nodes);
       long firstTick = tick - CyclePathBuilder.MAX_EARLIER_TICKS;
       for (String node : nodes) {
         long requestId = environment.random().nextLong();
         receiversByRequest.put(requestId, block -> addTrace(node, block));
-        long fromUs = timing.getStartUs(firstTick) - MAX_LEAD_US;
-        long toUs = timing.getStartUs(tick) + MAX_LATENESS_US;
+        long fromUs = timing.getStartUs(firstTick) - MARGIN_US;
+        long toUs = timing.getStartUs(tick) + commandUs + MARGIN_US;
         sendQuery(
             node, new TraceRequest.Query(requestId, firstTick, tick, fromUs, toUs, substation), 0);
       }
@@ -124,7 +125,9 @@ final class PathFetcher {
               name -> tracesByNode.getOrDefault(name, NodeTrace.EMPTY));
       path.map(CyclePath::missingNode)
           .filter(missing -> !missing.isEmpty() && !tracesByNode.containsKey(missing))
-          .ifPresentOrElse(missing -> queryNodes(List.of(missing)), () -> result.complete(path));
+          .ifPresentOrElse(
+              missing -> queryNodes(List.of(missing), path.orElseThrow().commandUs()),
+              () -> result.complete(path));
     }
   }
 }

@@ -69,7 +69,7 @@ public final class TraceCollector {
         new LateCycles(
             environment.random(),
             groupId -> findGroup(groupId).map(GroupPlan::getMajorityCount).orElse(0),
-            late -> fetchPath(late.groupId(), late.substation(), late.tick()));
+            late -> fetchPath(late.groupId(), late.substation(), late.tick(), late.latencyUs()));
   }
 
   public void start() {
@@ -103,9 +103,10 @@ public final class TraceCollector {
 
   /** Completes on the event loop, with nothing if no member of the group has the cycle's events. */
   public CompletableFuture<Optional<CyclePath>> fetchPath(
-      int groupId, String substation, long tick) {
+      int groupId, String substation, long tick, long maxCommandUs) {
     return findGroup(groupId)
-        .map(group -> paths.fetchPath(substation, tick, group.gateways(), getTiming()))
+        .map(
+            group -> paths.fetchPath(substation, tick, maxCommandUs, group.gateways(), getTiming()))
         .orElse(CompletableFuture.completedFuture(Optional.empty()));
   }
 

@@ -71,6 +71,8 @@ class SchemaTest {
             1,
             FormatVersions.CYCLE_COUNTS,
             "protocol.ResultPeerMessage$CycleCounts"),
+        new Format(
+            "trace", FormatVersions.TRACE, FormatVersions.TRACE, "runtime.trace.TraceFile$Entry"),
         new Format("seal-log", 1, FormatVersions.SEAL_LOG, "gateway.sealing.SealLogEntry"),
         new Format(
             "result-log", 1, FormatVersions.RESULT_LOG, "gateway.delivery.log.SegmentFile$Content"),

@@ -40,6 +40,10 @@ public record TraceSummary(
    */
   public record Task(int id, Total duration) {}
 
-  /** {@code substation} is the last of {@code commandCount} whose commands were late. */
-  public record LateTick(int groupId, long tick, int commandCount, String substation) {}
+  /**
+   * {@code substation} is the last of {@code commandCount} whose commands were late, after {@code
+   * latencyUs}.
+   */
+  public record LateTick(
+      int groupId, long tick, int commandCount, String substation, long latencyUs) {}
 }

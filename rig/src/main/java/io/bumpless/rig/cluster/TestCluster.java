@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,11 @@ public final class TestCluster implements TargetCluster, Closeable {
     }
   }
 
+  /** Completes when the cluster can no longer connect, so that waiting for it is futile. */
+  public CompletableFuture<Throwable> getRelayFailure() {
+    return relay.getFailure();
+  }
+
   @Override
   public ClusterAccess getAccess() {
     return requireNonNull(access, "the nodes have not been started");
@@ -81,8 +87,9 @@ public final class TestCluster implements TargetCluster, Closeable {
 
   @Override
   public void close() throws IOException {
-    try (relay) {
-      watchdog.close();
+    // Killing a process takes a file descriptor, and the relay may have used them all.
+    try (watchdog) {
+      relay.close();
     }
   }
 

@@ -5,7 +5,9 @@ import io.bumpless.runtime.host.ThreadPriority;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -38,6 +41,7 @@ public final class Relay implements AutoCloseable {
           EpollIoHandler.newFactory());
 
   private final LinkConditions conditions = new LinkConditions();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Map<Forwarder, EventExecutor> forwarders = new ConcurrentHashMap<>();
 
   /**
@@ -57,6 +61,14 @@ public final class Relay implements AutoCloseable {
         new ServerBootstrap()
             .group(eventLoops)
             .channel(EpollServerSocketChannel.class)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                    failure.complete(cause);
+                    context.close();
+                  }
+                })
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -84,6 +96,11 @@ public final class Relay implements AutoCloseable {
     return () -> updateConditions(() -> conditions.remove(condition));
   }
 
+  /** Completes when the relay cannot create a socket, as without file descriptors. */
+  public CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
@@ -102,6 +119,11 @@ public final class Relay implements AutoCloseable {
             .option(ChannelOption.AUTO_READ, false)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(route.serverAddress);
+    if (connection.cause() instanceof ChannelException cause) {
+      failure.complete(cause);
+      client.close();
+      return;
+    }
     Channel server = connection.channel();
     // A close makes Netty read the remaining data even without AUTO_READ, and drop it if no handler
     // takes it.

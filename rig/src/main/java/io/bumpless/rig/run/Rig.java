@@ -17,6 +17,7 @@ import io.bumpless.rig.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -27,8 +28,7 @@ public record Rig(Scenario scenario, HistoryDirectory output, Consumer<String> p
     prepareOutput();
     progress.accept("starting " + scenario.cluster().getNames().size() + " nodes");
     try (TestCluster cluster = new TestCluster(output.path())) {
-      cluster.startNodes(scenario);
-      recordHistory(cluster, options);
+      recordUnlessRelayFails(cluster, options);
       for (LocalNode node : cluster.getLocalNodes().values()) {
         getTraces().importFiles(node.dataDirectory());
       }
@@ -62,6 +62,29 @@ public record Rig(Scenario scenario, HistoryDirectory output, Consumer<String> p
 
   public TraceDirectory getTraces() {
     return new TraceDirectory(output.getTraceDirectory());
+  }
+
+  private void recordUnlessRelayFails(TestCluster cluster, RunOptions options)
+      throws IOException, InterruptedException {
+    CompletableFuture<Throwable> failure = cluster.getRelayFailure();
+    CompletableFuture<?> interruption = failure.thenRun(Thread.currentThread()::interrupt);
+    try {
+      cluster.startNodes(scenario);
+      recordHistory(cluster, options);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      if (!failure.isDone()) {
+        throw e;
+      }
+    } finally {
+      interruption.cancel(false);
+    }
+    if (failure.isDone()) {
+      Thread.interrupted();
+      throw new IOException(
+          "the relay cannot create a socket: %s. Each delayed connection takes two file descriptors; raise the limit of `ulimit -Hn`, or use fewer nodes"
+              .formatted(failure.join().getMessage()),
+          failure.join());
+    }
   }
 
   private void prepareOutput() throws IOException {

@@ -2,7 +2,6 @@ package io.bumpless.rig.timing;
 
 import io.bumpless.runtime.trace.TraceFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -59,7 +58,12 @@ public record TraceDirectory(Path path) {
 
   private static void readFile(
       Path file, TraceFile.Period period, Consumer<TraceFile.Entry> consumer) throws IOException {
-    TraceFile.readEntries(ByteBuffer.wrap(Files.readAllBytes(file)), period, consumer);
+    byte[] content = Files.readAllBytes(file);
+    TraceFile.readEntries(
+        (position, target) -> target.put(content, (int) position, target.remaining()),
+        content.length,
+        period,
+        consumer);
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {

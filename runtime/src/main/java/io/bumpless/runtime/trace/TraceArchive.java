@@ -74,9 +74,7 @@ public final class TraceArchive {
         if (period.overlaps(
             new TraceFile.Period(startUs, nextUs < startUs ? Long.MAX_VALUE : nextUs))) {
           try (StorageFile file = storage.open(names.get(index), Storage.AccessPattern.RANDOM)) {
-            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
-            file.read(0, content);
-            TraceFile.readEntries(content.flip(), period, consumer);
+            TraceFile.readEntries(file::read, file.getSize(), period, consumer);
           }
         }
       }

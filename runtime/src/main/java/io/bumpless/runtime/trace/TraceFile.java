@@ -1,10 +1,14 @@
 package io.bumpless.runtime.trace;
 
 import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.FormatVersions;
+import io.bumpless.protocol.MalformedDataException;
 import io.bumpless.protocol.trace.TraceBlock;
 import io.bumpless.protocol.trace.UsageCounters;
 import io.bumpless.runtime.storage.ChecksummedFrame;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -16,7 +20,9 @@ public final class TraceFile {
   /** A name has a sequence number, and the time of the segment's first event. */
   private static final Pattern NAME = Pattern.compile(NAME_PREFIX + "\\d{10}-\\d{1,18}");
 
-  private static final int FORMAT_VERSION = 1;
+  /** Covers the header, the version and the period of a frame. No frame is shorter. */
+  private static final int PREFIX_BYTES = 32;
+
   private static final Codec<Entry> ENTRY_CODEC = Codec.of(Entry.class);
   private static final Codec<Period> PERIOD_CODEC = Codec.of(Period.class);
 
@@ -30,6 +36,13 @@ public final class TraceFile {
   /** The events of about one second, and the usage at its end. */
   public record Entry(Period period, String node, UsageCounters usage, TraceBlock block) {}
 
+  /** The bytes of a segment. */
+  @FunctionalInterface
+  public interface Source {
+    /** Fills {@code target} from {@code position}. */
+    void read(long position, ByteBuffer target) throws IOException;
+  }
+
   private TraceFile() {}
 
   public static boolean isSegmentName(String name) {
@@ -40,7 +53,7 @@ public final class TraceFile {
     byte[] content = ENTRY_CODEC.encode(entry);
     ByteBuffer payload = ByteBuffer.allocate(Integer.BYTES + content.length);
     ByteBuffer frame = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES + payload.capacity());
-    ChecksummedFrame.put(payload.putInt(FORMAT_VERSION).put(content).flip(), frame);
+    ChecksummedFrame.put(payload.putInt(FormatVersions.TRACE).put(content).flip(), frame);
     return frame.flip();
   }
 
@@ -48,19 +61,42 @@ public final class TraceFile {
    * Reads the entries that overlap {@code period}, up to the first frame that is torn or has
    * another format version.
    */
-  public static void readEntries(ByteBuffer file, Period period, Consumer<Entry> consumer) {
-    int offset = 0;
-    for (ByteBuffer payload;
-        (payload = ChecksummedFrame.copyPayload(file, offset, file.limit())) != null; ) {
-      offset += ChecksummedFrame.HEADER_BYTES + payload.remaining();
-      if (payload.remaining() < Integer.BYTES || payload.getInt() != FORMAT_VERSION) {
+  public static void readEntries(
+      Source file, long sizeBytes, Period period, Consumer<Entry> consumer) throws IOException {
+    ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+    for (long offset = 0; offset + PREFIX_BYTES <= sizeBytes; ) {
+      file.read(offset, prefix.clear());
+      long frameBytes = (long) ChecksummedFrame.HEADER_BYTES + prefix.getInt(0);
+      if (frameBytes < PREFIX_BYTES
+          || frameBytes > sizeBytes - offset
+          || prefix.getInt(ChecksummedFrame.HEADER_BYTES) != FormatVersions.TRACE) {
         return;
       }
-      byte[] content = new byte[payload.remaining()];
-      payload.get(content);
-      if (PERIOD_CODEC.decodePrefix(content).overlaps(period)) {
-        consumer.accept(ENTRY_CODEC.decode(content));
+      if (mayOverlap(prefix, period)) {
+        ByteBuffer frame = ByteBuffer.allocate((int) frameBytes);
+        file.read(offset, frame);
+        ByteBuffer payload = ChecksummedFrame.copyPayload(frame.flip(), 0, frame.limit());
+        if (payload == null) {
+          return;
+        }
+        consumer.accept(ENTRY_CODEC.decode(payload.position(Integer.BYTES)));
       }
+      offset += frameBytes;
+    }
+  }
+
+  /** Reads a frame's period before its checksum is verified. */
+  private static boolean mayOverlap(ByteBuffer prefix, Period period) {
+    try {
+      return PERIOD_CODEC
+          .decodePrefix(
+              Arrays.copyOfRange(
+                  prefix.array(),
+                  prefix.arrayOffset() + ChecksummedFrame.HEADER_BYTES + Integer.BYTES,
+                  PREFIX_BYTES))
+          .overlaps(period);
+    } catch (MalformedDataException _) {
+      return false;
     }
   }
 }

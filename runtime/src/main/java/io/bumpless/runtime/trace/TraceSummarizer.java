@@ -185,7 +185,11 @@ final class TraceSummarizer implements EventVisitor {
           new GroupTick(group.id, tick),
           (_, known) ->
               new LateTick(
-                  group.id, tick, known == null ? 1 : known.commandCount() + 1, substation));
+                  group.id,
+                  tick,
+                  known == null ? 1 : known.commandCount() + 1,
+                  substation,
+                  unixUs - lastTickStartUs));
     }
   }
 
