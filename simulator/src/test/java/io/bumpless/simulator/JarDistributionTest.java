@@ -129,6 +129,23 @@ class JarDistributionTest {
   }
 
   @Test
+  void aWorkerLeavesSlowManagers() {
+    uploadAndApply();
+    followers.forEach(follower -> network.setSendRate(follower, 40_000));
+    long startNs = fixture.simulation.getNowNs();
+    Runnable heal =
+        network.addFilter(
+            (sender, _, message) ->
+                !(sender.equals(leader) && message instanceof ArtifactMessage.Location));
+    fixture.simulation.schedule(1_000_000_000, heal);
+
+    assertWorkerRecovers();
+
+    assertThat(Duration.ofNanos(fixture.simulation.getNowNs() - startNs))
+        .isLessThan(Duration.ofSeconds(8));
+  }
+
+  @Test
   void managersReplaceCorruptFiles() throws IOException {
     uploadAndApply();
     for (String manager : followers) {

@@ -38,15 +38,16 @@ final class CutDownload {
   private final RandomAccessFile file;
   private final Consumer<String> progressListener;
   private final Duration timeout;
-  private final long startNs = System.nanoTime();
   private final List<StateImport.Part> parts = new ArrayList<>();
   private final Map<String, NetworkCut.Snapshot> copiedSnapshots = new TreeMap<>();
   private final NavigableMap<String, Long> ticksByRegion = new TreeMap<>();
   private final Set<RegionCut> attemptedCuts = new HashSet<>();
   private final Set<String> silentWorkers = new HashSet<>();
   private NetworkCut cut;
+  private int maxCopiedCount;
+  private long lastProgressNs = System.nanoTime();
 
-  /** No attempt starts after {@code timeout}. */
+  /** No attempt starts once {@code timeout} has passed without a further state being copied. */
   CutDownload(
       SnapshotSource client,
       RandomAccessFile file,
@@ -83,6 +84,10 @@ final class CutDownload {
     List<String> reportedRegions = List.of();
     while (true) {
       copyAvailableRegions();
+      if (copiedSnapshots.size() > maxCopiedCount) {
+        maxCopiedCount = copiedSnapshots.size();
+        lastProgressNs = System.nanoTime();
+      }
       if (copiedSnapshots.size() == cut.network().components().size()) {
         return cut;
       }
@@ -118,7 +123,7 @@ final class CutDownload {
   }
 
   private void checkTimeout(String obstacle) {
-    if (System.nanoTime() - startNs > timeout.toNanos()) {
+    if (System.nanoTime() - lastProgressNs > timeout.toNanos()) {
       throw new CommandException(
           ExitCode.FAILURE,
           "%s within %d s; see `bumpless status`, or raise --wait"

@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -30,7 +31,7 @@ public final class StateClient {
   private static final Duration RELAY_TIME = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(60);
-  private static final long MIN_COPY_BYTES_PER_SECOND = 4 << 20;
+  private static final long MIN_COPY_BYTES_PER_SECOND = 16 << 10;
   private static final long MIN_ID = 100_000_000_000L;
 
   private final ManagerConnections connections;
@@ -131,21 +132,28 @@ public final class StateClient {
     }
   }
 
-  /** Returns once the uploaded image is on enough disks to survive the loss of one. */
+  /**
+   * Returns once the uploaded image is on enough disks to survive the loss of one. While enough
+   * workers are copying it, that may take as long as the slowest supported link needs.
+   */
   public void waitForImportCopies(StateImport stateImport) throws IOException {
-    Duration timeout =
-        MIN_COPY_TIMEOUT.plusSeconds(stateImport.sizeBytes() / MIN_COPY_BYTES_PER_SECOND);
     long startNs = System.nanoTime();
+    long maxCopyNs = TimeUnit.SECONDS.toNanos(stateImport.sizeBytes() / MIN_COPY_BYTES_PER_SECOND);
+    long copyingNs = 0;
     while (true) {
       ImportCopies copies = countImportCopies(stateImport.id());
       if (copies.copyCount() >= copies.requiredCopyCount()) {
         return;
       }
-      if (System.nanoTime() - startNs > timeout.toNanos()) {
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
+      if (copies.copyCount() > 0 && copies.holderCount() >= copies.requiredCopyCount()) {
+        copyingNs = Math.min(elapsed.toNanos(), maxCopyNs);
+      }
+      if (elapsed.compareTo(MIN_COPY_TIMEOUT.plusNanos(copyingNs)) > 0) {
         throw new ApiException(
             ApiException.Code.CONFLICT,
             "the imported state is on %d of %d required disks after %d s; see `bumpless status`"
-                .formatted(copies.copyCount(), copies.requiredCopyCount(), timeout.toSeconds()));
+                .formatted(copies.copyCount(), copies.requiredCopyCount(), elapsed.toSeconds()));
       }
       ManagerConnections.sleep(POLL_INTERVAL);
     }

@@ -141,7 +141,12 @@ final class ManagerStateService implements StateService {
                               .size())
                   .min()
                   .orElseThrow();
-          return new ImportCopies(copyCount, layout.getRequiredCopyCount());
+          long holderCount =
+              stored.listImages().stream()
+                  .mapToLong(image -> image.holders().stream().filter(observation::isUp).count())
+                  .min()
+                  .orElseThrow();
+          return new ImportCopies(copyCount, layout.getRequiredCopyCount(), (int) holderCount);
         });
   }
 

@@ -6,7 +6,10 @@ import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.artifact.ArtifactClient.Result;
 import io.bumpless.runtime.transfer.ChunkPuller;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +17,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a manager that has one JAR, and copies it. When that manager stalls, the copy continues at
- * another. Silence is no failure, because a running component must get its code when the managers
- * return; it only slows the requests down.
+ * Finds a manager that has one JAR, and copies it. When that manager stalls or is slow, the copy
+ * continues at another. Silence is no failure, because a running component must get its code when
+ * the managers return; it only slows the requests down.
  */
 final class ArtifactDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArtifactDownload.class);
   private static final long CHECK_INTERVAL_NS = 300_000_000;
   private static final long SLOW_CHECK_INTERVAL_NS = 2_000_000_000;
   private static final int MAX_FAST_LOCATE_COUNT = 30;
+  private static final int CHECKS_PER_RATE = 4;
   private static final int MAX_STALL_COUNT = 2;
   private static final int MAX_CORRUPT_COPY_COUNT = 3;
 
@@ -56,8 +60,10 @@ final class ArtifactDownload {
   private final ArtifactClient client;
   private final String sha256;
   private final Consumer<Result> onResult;
+  private final Map<String, Long> intervalBytesByManager = new HashMap<>();
   private State state = State.LOCATING;
   private @Nullable Copy copy;
+  private @Nullable String fasterManager;
   private int managerIndex;
   private int locateCount;
 
@@ -85,6 +91,9 @@ final class ArtifactDownload {
         && ++copy.stallCount >= MAX_STALL_COUNT) {
       leaveSource(copy);
     }
+    if (state == State.COPYING && copy != null && ++copy.checkCount % CHECKS_PER_RATE == 0) {
+      findFasterManager(copy);
+    }
     if (state == State.LOCATING) {
       if (++locateCount == MAX_FAST_LOCATE_COUNT) {
         LOGGER.warn(
@@ -107,7 +116,7 @@ final class ArtifactDownload {
   void handleReply(String manager, ArtifactMessage.Reply reply) {
     switch (reply) {
       case ArtifactMessage.Location(_, int sizeBytes) -> {
-        if (state == State.LOCATING) {
+        if (state == State.LOCATING || (state == State.COPYING && manager.equals(fasterManager))) {
           startCopying(manager, sizeBytes);
         }
       }
@@ -145,6 +154,31 @@ final class ArtifactDownload {
     }
   }
 
+  /** Asks a manager that is untried or was twice as fast, unless the copy is about to end. */
+  private void findFasterManager(Copy current) {
+    long receivedBytes = current.puller.getReceivedBytes();
+    long intervalBytes = receivedBytes - current.intervalStartBytes;
+    current.intervalStartBytes = receivedBytes;
+    intervalBytesByManager.put(current.puller.getSource(), intervalBytes);
+    if (fasterManager != null) {
+      // It has not answered, or lacks the file.
+      intervalBytesByManager.put(fasterManager, 0L);
+    }
+    fasterManager =
+        client.managers.stream()
+            .max(Comparator.comparingLong(this::getIntervalBytes))
+            .filter(manager -> getIntervalBytes(manager) > 2 * intervalBytes)
+            .filter(_ -> current.sizeBytes - receivedBytes > 2 * intervalBytes)
+            .orElse(null);
+    if (fasterManager != null) {
+      sendRequest(fasterManager, new ArtifactMessage.Locate(sha256));
+    }
+  }
+
+  private long getIntervalBytes(String manager) {
+    return intervalBytesByManager.getOrDefault(manager, Long.MAX_VALUE);
+  }
+
   private void askNextManager() {
     managerIndex = (managerIndex + 1) % client.managers.size();
     sendRequest(client.managers.get(managerIndex), new ArtifactMessage.Locate(sha256));
@@ -153,6 +187,7 @@ final class ArtifactDownload {
   private void startCopying(String manager, int sizeBytes) {
     state = State.COPYING;
     locateCount = 0;
+    fasterManager = null;
     Copy current = copy;
     if (current == null || current.sizeBytes != sizeBytes) {
       discardCopy();
@@ -224,6 +259,8 @@ final class ArtifactDownload {
     final ChunkPuller puller;
     final Set<String> sources = new LinkedHashSet<>();
     int stallCount;
+    int checkCount;
+    long intervalStartBytes;
 
     Copy(String source, int sizeBytes) {
       this.sizeBytes = sizeBytes;
