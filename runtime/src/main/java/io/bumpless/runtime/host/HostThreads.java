@@ -12,18 +12,23 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The threads of a {@link RoleHost} and its siblings, and the termination that ends them all. */
 record HostThreads(
     CycleLoop cycleLoop,
+    List<IoEventLoop> clientLoops,
     IoEventLoop bulkLoop,
     ScheduledExecutorService connector,
     CompletableFuture<Void> termination,
     AtomicBoolean isRealTimeStarted) {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostThreads.class);
   private static final long FILE_RELOAD_SECONDS = 1;
+
+  /** These can carry more inputs than the cycle loop can seal. */
+  private static final int MAX_CLIENT_LOOP_COUNT = 4;
 
   /**
    * With this many cores, no saturated loop is demoted: it would starve behind dozens of others,
@@ -38,6 +43,7 @@ record HostThreads(
     HostThreads threads =
         new HostThreads(
             new CycleLoop(termination),
+            credential.identity().kind() == Identity.Kind.GATEWAY ? createClientLoops() : List.of(),
             new LockFreeEventLoop(ThreadPriority.LOW.createFactory("bulk-loop")),
             Executors.newSingleThreadScheduledExecutor(
                 ThreadPriority.MEDIUM.createFactory("connector")),
@@ -45,6 +51,13 @@ record HostThreads(
             new AtomicBoolean());
     threads.scheduleFileReload(credential::reloadFiles);
     return threads;
+  }
+
+  private static List<IoEventLoop> createClientLoops() {
+    return Stream.<IoEventLoop>generate(
+            () -> new LockFreeEventLoop(ThreadPriority.NORMAL.createFactory("client-loop")))
+        .limit(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_CLIENT_LOOP_COUNT))
+        .toList();
   }
 
   void scheduleFileReload(Runnable reload) {
@@ -55,7 +68,8 @@ record HostThreads(
 
   void stopThreads(Duration timeout) throws InterruptedException {
     termination.complete(null);
-    for (IoEventLoop loop : List.of(cycleLoop, bulkLoop)) {
+    for (IoEventLoop loop :
+        Stream.concat(Stream.of(cycleLoop, bulkLoop), clientLoops.stream()).toList()) {
       loop.shutdownGracefully(0, timeout.toMillis(), TimeUnit.MILLISECONDS)
           .await(timeout.toMillis());
     }
@@ -74,7 +88,7 @@ record HostThreads(
     }
     ThreadPriority saturatedPriority = getSaturatedPriority(kind);
     if (saturatedPriority == ThreadPriority.URGENT) {
-      cycleLoop.execute(() -> cycleLoop.setPriority(saturatedPriority));
+      cycleLoop.execute(() -> setLoopPriority(saturatedPriority));
       if (!kind.isNode()) {
         return;
       }
@@ -84,7 +98,7 @@ record HostThreads(
             isWarm,
             saturatedPriority,
             priority -> {
-              cycleLoop.setPriority(priority);
+              setLoopPriority(priority);
               LOGGER.debug("The event loop has priority={}", priority);
             });
     var _ =
@@ -93,6 +107,12 @@ record HostThreads(
             RealTimeGuard.CHECK_INTERVAL_NS,
             RealTimeGuard.CHECK_INTERVAL_NS,
             TimeUnit.NANOSECONDS);
+  }
+
+  /** Call it on the cycle loop. */
+  private void setLoopPriority(ThreadPriority priority) {
+    cycleLoop.setPriority(priority);
+    clientLoops.forEach(loop -> loop.execute(priority::applyToCurrentThread));
   }
 
   /** A gateway preempts workers only while it must, because they resume on a cold core. */

@@ -51,7 +51,8 @@ public final class RoleHost implements Executor, AutoCloseable {
     // A restarted process must never repeat a random identifier, whatever its clock says.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     var transportThreads =
-        new TransportThreads(threads.cycleLoop(), threads.bulkLoop(), threads.connector());
+        new TransportThreads(
+            threads.cycleLoop(), threads.clientLoops(), threads.bulkLoop(), threads.connector());
     transport =
         new NettyTransport(
             cluster, credential, random.nextLong(), transportThreads, this::deliverMessage);

@@ -12,7 +12,6 @@ import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Identity;
 import io.netty.channel.ChannelException;
-import io.netty.channel.EventLoop;
 import io.netty.channel.unix.Socket;
 import java.io.EOFException;
 import java.io.IOException;
@@ -48,10 +47,10 @@ final class Connection implements TlsSocket.Owner {
 
   private static final int MAX_CLIENT_QUEUE_BYTES = 8 << 20;
 
-  /** The count of messages waiting for the cycle loop at which a bulk connection stops reading. */
+  /** The count of messages waiting for the cycle loop at which a connection stops reading. */
   private static final int MAX_UNDELIVERED_COUNT = 64;
 
-  private final ConnectionPool pool;
+  private volatile ConnectionPool pool;
   private final Endpoint endpoint;
   private final @Nullable Member dialedMember;
   private final SilenceMonitor silence;
@@ -74,6 +73,7 @@ final class Connection implements TlsSocket.Owner {
   private @Nullable Throwable rejection;
   private int rejectedCheckCount;
   private boolean isUnflushed;
+  private boolean hasEnteredMainPool;
 
   /** The size of the decoder's buffer, as last reported to {@link ClientLimits}. */
   private int reportedBufferBytes;
@@ -123,6 +123,16 @@ final class Connection implements TlsSocket.Owner {
 
   void setCloseListener(Runnable listener) {
     onClosed = listener;
+  }
+
+  /** Any thread may call it. */
+  ConnectionPool getPool() {
+    return pool;
+  }
+
+  /** Any thread may call it. */
+  void closeLater(String cause) {
+    runOnOwnLoop(() -> closeWithCause(new IOException(cause)));
   }
 
   @Nullable Identity getPeer() {
@@ -262,6 +272,9 @@ final class Connection implements TlsSocket.Owner {
     if (socket != null) {
       socket.close();
     }
+    if (hasEnteredMainPool) {
+      pool.group.leaveMainPool(requireNonNull(peer));
+    }
     pool.removeConnection(this);
     onClosed.run();
   }
@@ -282,6 +295,11 @@ final class Connection implements TlsSocket.Owner {
       authenticatePeer((X509Certificate) session.getPeerCertificates()[0]);
     } catch (CertificateException e) {
       throw new SSLException(e.getMessage(), e);
+    }
+    if (!pool.equals(pool.group.mainPool) && pool.group.enterMainPool(requireNonNull(peer))) {
+      hasEnteredMainPool = true;
+      requireNonNull(socket).suspendReading();
+      pool.eventLoop.execute(this::moveToMainPool);
     }
   }
 
@@ -401,7 +419,7 @@ final class Connection implements TlsSocket.Owner {
                 "/", identity.kind().name(), identity.name(), Long.toHexString(hello.getLong()));
     peerName = name;
     if (dialedMember == null) {
-      pool.registerInbound(name, identity, this);
+      pool.group.inbound.addConnection(name, identity, this);
     } else {
       requireNonNull(socket).flush();
     }
@@ -442,23 +460,52 @@ final class Connection implements TlsSocket.Owner {
       throw new ProtocolException(
           "kind=" + kind + " may not send " + message.getClass().getSimpleName());
     }
-    EventLoop cycleLoop = endpoint.threads.cycleLoop();
-    if (cycleLoop.inEventLoop()) {
+    if (endpoint.threads.cycleLoop().inEventLoop()) {
       endpoint.receiver.accept(sender, message);
-      return;
+    } else {
+      if (undeliveredCount.incrementAndGet() == MAX_UNDELIVERED_COUNT) {
+        updateReading();
+      }
+      pool.queueReceived(this, message);
     }
-    if (cycleLoop.isShuttingDown()) {
-      return;
+  }
+
+  /** Passes on a message that another loop has read. Call it on the cycle loop. */
+  void deliverMessage(Message message) {
+    endpoint.receiver.accept(requireNonNull(peerName), message);
+    if (undeliveredCount.getAndDecrement() == MAX_UNDELIVERED_COUNT) {
+      runOnOwnLoop(this::updateReading);
     }
-    undeliveredCount.incrementAndGet();
-    updateReading();
-    cycleLoop.execute(
+  }
+
+  private void moveToMainPool() {
+    ConnectionPool target = pool.group.mainPool;
+    TlsSocket moved = requireNonNull(socket);
+    pool.releaseConnection(this);
+    moved.moveToLoop(target.eventLoop, target.buffers);
+    // This write hands the connection over, so the current thread may not touch it afterwards.
+    pool = target;
+    runOnOwnLoop(
         () -> {
-          endpoint.receiver.accept(sender, message);
-          if (undeliveredCount.getAndDecrement() == MAX_UNDELIVERED_COUNT) {
-            pool.eventLoop.execute(this::updateReading);
+          if (!isClosed) {
+            target.adoptConnection(this);
           }
+          moved.resumeReading();
         });
+  }
+
+  private void runOnOwnLoop(Runnable action) {
+    ConnectionPool owner = pool;
+    if (!owner.eventLoop.isShuttingDown()) {
+      owner.eventLoop.execute(
+          () -> {
+            if (owner.equals(pool)) {
+              action.run();
+            } else {
+              runOnOwnLoop(action);
+            }
+          });
+    }
   }
 
   private void updateReading() {
@@ -466,9 +513,14 @@ final class Connection implements TlsSocket.Owner {
         .setReadingPaused(rejection != null || undeliveredCount.get() >= MAX_UNDELIVERED_COUNT);
   }
 
-  private TlsSocket attachSocket(Socket attached) {
+  private TlsSocket attachSocket(Socket attached) throws IOException {
     socket =
         new TlsSocket(attached, pool.eventLoop, pool.buffers, endpoint.threads.connector(), this);
+    if (pool.trafficClass == TrafficClass.CYCLE) {
+      for (TcpOption option : RetransmissionOptions.SUPPORTED) {
+        option.applyTo(attached);
+      }
+    }
     return socket;
   }
 

@@ -1,5 +1,7 @@
 package io.bumpless.runtime.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.Transport.TrafficClass;
@@ -8,10 +10,7 @@ import io.bumpless.runtime.security.Identity;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connections of one traffic class, confined to that class's event loop unless a method says
- * otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages to a
- * client use the one that the client opened.
+ * The connections of one traffic class on one event loop, confined to that loop unless a method
+ * says otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages to a client
+ * use the one that the client opened.
  */
 final class ConnectionPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
@@ -43,27 +42,37 @@ final class ConnectionPool {
   private static final int ROTATION_CHECK_COUNT = 60;
 
   private static final int MAX_CONNECTION_COUNT = 32_768;
-  private static final int MAX_CONNECTIONS_PER_SUBSTATION = 8;
+
+  /** The count of messages waiting for a client loop at which its connections are not writable. */
+  private static final int MAX_OUTGOING_COUNT = 32_768;
+
   private static final int MAX_LOGGED_FAILURES_PER_CHECK = 4;
 
   final TrafficClass trafficClass;
   final IoEventLoop eventLoop;
   final TlsSocket.Buffers buffers = new TlsSocket.Buffers();
   final EntriesCodec entriesCodec;
+  final PoolGroup group;
+
+  /** The messages from the main loop to this pool's connections. Confined to the main loop. */
+  final MessageBatch outgoing;
+
+  private final MessageBatch received;
   private final Endpoint endpoint;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Dialer> dialersByName = new ConcurrentHashMap<>();
-  private final Map<String, Connection> inboundByName = new ConcurrentHashMap<>();
-  private final Map<String, Deque<Connection>> inboundBySubstation = new HashMap<>();
   private final List<Connection> unflushedConnections = new ArrayList<>();
   private final ByteSink sink = new ByteSink();
   private int loggedFailureCount;
 
-  ConnectionPool(Endpoint endpoint, TrafficClass trafficClass, IoEventLoop eventLoop) {
+  ConnectionPool(Endpoint endpoint, PoolGroup group, IoEventLoop eventLoop) {
     this.endpoint = endpoint;
     this.entriesCodec = new EntriesCodec(endpoint.codec);
-    this.trafficClass = trafficClass;
+    this.group = group;
+    this.trafficClass = group.trafficClass;
     this.eventLoop = eventLoop;
+    outgoing = new MessageBatch(eventLoop, this::sendHandedOver, this::flushConnections);
+    received = new MessageBatch(endpoint.threads.cycleLoop(), Connection::deliverMessage, () -> {});
   }
 
   void startTimeoutChecks() {
@@ -76,10 +85,22 @@ final class ConnectionPool {
 
   void sendMessage(String peer, Message message) {
     Dialer dialer = findDialer(peer);
-    Connection connection = dialer != null ? dialer.selectConnection() : inboundByName.get(peer);
-    if (connection != null) {
-      connection.sendMessage(message);
+    Connection connection =
+        dialer != null ? dialer.selectConnection() : group.inbound.findConnection(peer);
+    ConnectionPool owner = connection == null ? null : connection.getPool();
+    if (equals(owner)) {
+      requireNonNull(connection).sendMessage(message);
+    } else if (owner != null) {
+      owner.outgoing.addMessage(requireNonNull(connection), message);
     }
+  }
+
+  /** Passes {@code message} to the cycle loop, once this loop has read its ready sockets. */
+  void queueReceived(Connection connection, Message message) {
+    if (received.isEmpty()) {
+      eventLoop.execute(received::flush);
+    }
+    received.addMessage(connection, message);
   }
 
   void flushConnections() {
@@ -95,34 +116,38 @@ final class ConnectionPool {
     if (dialer != null) {
       return dialer.isWritable();
     }
-    Connection connection = inboundByName.get(peer);
-    return connection != null && connection.hasShortQueue();
+    Connection connection = group.inbound.findConnection(peer);
+    return connection != null
+        && connection.hasShortQueue()
+        && connection.getPool().outgoing.getPendingCount() < MAX_OUTGOING_COUNT;
   }
 
   /** Combines the {@link ProgressTracker} of both directions. Any thread may call it. */
   long getProgress(String peer) {
     Dialer dialer = dialersByName.get(peer);
-    return Stream.of(dialer == null ? null : dialer.getConnection(), inboundByName.get(peer))
+    return Stream.of(
+            dialer == null ? null : dialer.getConnection(), group.inbound.findConnection(peer))
         .mapToLong(connection -> connection == null ? 0 : connection.getProgress())
         .sum();
   }
 
   /** Returns the identity of a peer that is connected to this process. Any thread may call it. */
   @Nullable Identity findIdentity(String peer) {
-    Connection connection = inboundByName.get(peer);
+    Connection connection = group.inbound.findConnection(peer);
     return connection == null ? null : connection.getPeer();
   }
 
-  /** Returns the connection that {@code peer} has opened. Any thread may call it. */
+  /** Returns the connection of this pool that {@code peer} has opened. Any thread may call it. */
   @Nullable Connection findInbound(String peer) {
-    return inboundByName.get(peer);
+    Connection connection = group.inbound.findConnection(peer);
+    return connection != null && equals(connection.getPool()) ? connection : null;
   }
 
   /** Takes over a socket that a peer opened. */
   void acceptSocket(Socket socket) {
     Connection connection = addConnection(null);
     connection.accept(socket);
-    if (connections.size() > MAX_CONNECTION_COUNT) {
+    if (group.connectionCount.get() > MAX_CONNECTION_COUNT) {
       connection.closeWithCause(
           new IOException("the limit of " + MAX_CONNECTION_COUNT + " connections is reached"));
     }
@@ -131,37 +156,28 @@ final class ConnectionPool {
   Connection addConnection(@Nullable Member dialedMember) {
     Connection connection = new Connection(this, endpoint, dialedMember);
     connections.add(connection);
+    group.connectionCount.incrementAndGet();
     return connection;
   }
 
   void removeConnection(Connection connection) {
     connections.remove(connection);
+    group.connectionCount.decrementAndGet();
     String name = connection.getPeerName();
     if (name != null) {
-      inboundByName.remove(name, connection);
+      group.inbound.removeConnection(name, connection);
     }
   }
 
-  /** Makes an authenticated inbound connection the only one of {@code name}. */
-  void registerInbound(String name, Identity identity, Connection connection) {
-    Connection previous = inboundByName.put(name, connection);
-    if (previous != null) {
-      previous.closeWithCause(new IOException("the peer has connected again"));
-    }
-    if (identity.kind() == Identity.Kind.SUBSTATION) {
-      Deque<Connection> own =
-          inboundBySubstation.computeIfAbsent(identity.name(), _ -> new ArrayDeque<>());
-      own.removeIf(each -> !connections.contains(each));
-      own.addLast(connection);
-      if (own.size() > MAX_CONNECTIONS_PER_SUBSTATION) {
-        own.removeFirst()
-            .closeWithCause(
-                new IOException(
-                    "the substation has more than "
-                        + MAX_CONNECTIONS_PER_SUBSTATION
-                        + " connections"));
-      }
-    }
+  /** Finishes this loop's work on {@code connection}, which the main pool then adopts. */
+  void releaseConnection(Connection connection) {
+    received.flush();
+    flushConnections();
+    connections.remove(connection);
+  }
+
+  void adoptConnection(Connection connection) {
+    connections.add(connection);
   }
 
   void addUnflushed(Connection connection) {
@@ -208,6 +224,13 @@ final class ConnectionPool {
     return member == null
         ? dialer
         : dialersByName.computeIfAbsent(peer, _ -> new Dialer(this, endpoint, member));
+  }
+
+  /** A connection that has just moved to the main pool loses the message. */
+  private void sendHandedOver(Connection connection, Message message) {
+    if (equals(connection.getPool())) {
+      connection.sendMessage(message);
+    }
   }
 
   private void closeConnections() {

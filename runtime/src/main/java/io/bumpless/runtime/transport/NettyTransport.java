@@ -32,6 +32,8 @@ public final class NettyTransport implements Transport {
   private static final int MAX_UNENCODED_BULK_COUNT = 64;
 
   private final Endpoint endpoint;
+  private final PoolGroup cyclePools;
+  private final PoolGroup bulkPools;
   private final ConnectionPool cyclePool;
   private final ConnectionPool bulkPool;
   private final AtomicInteger unencodedBulkCount = new AtomicInteger();
@@ -50,17 +52,20 @@ public final class NettyTransport implements Transport {
       BiConsumer<String, Message> receiver)
       throws IOException {
     this.endpoint = new Endpoint(cluster, credential, instanceId, threads, receiver);
-    this.cyclePool = new ConnectionPool(endpoint, TrafficClass.CYCLE, threads.cycleLoop());
-    this.bulkPool = new ConnectionPool(endpoint, TrafficClass.BULK, threads.bulkLoop());
+    cyclePools =
+        new PoolGroup(endpoint, TrafficClass.CYCLE, threads.cycleLoop(), threads.clientLoops());
+    bulkPools = new PoolGroup(endpoint, TrafficClass.BULK, threads.bulkLoop(), List.of());
+    cyclePool = cyclePools.mainPool;
+    bulkPool = bulkPools.mainPool;
   }
 
   /** Starts watching connections, and opens a node's port. It blocks. */
   public void start() throws IOException {
-    cyclePool.startTimeoutChecks();
-    bulkPool.startTimeoutChecks();
+    cyclePools.startTimeoutChecks();
+    bulkPools.startTimeoutChecks();
     if (endpoint.identity.kind().isNode()) {
       Member member = requireNonNull(endpoint.findMember(endpoint.identity.name()));
-      new PortListener(Socket.newSocketStream(), cyclePool, bulkPool).open(member);
+      new PortListener(Socket.newSocketStream(), cyclePools, bulkPools).open(member);
       LOGGER.info("{} listens on {}:{}", member.name(), member.host(), member.port());
     }
   }
@@ -87,7 +92,7 @@ public final class NettyTransport implements Transport {
 
   /** Writes the cycle messages of this turn. */
   public void flush() {
-    cyclePool.flushConnections();
+    cyclePools.flushMessages();
   }
 
   @Override

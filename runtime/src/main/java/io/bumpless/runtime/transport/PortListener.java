@@ -15,13 +15,16 @@ final class PortListener extends SocketHandle {
 
   private static final long RETRY_DELAY_MS = 200;
 
-  private final ConnectionPool cyclePool;
-  private final ConnectionPool bulkPool;
+  /** One per turn is too slow for a loop whose turns are long. */
+  private static final int MAX_ACCEPTS_PER_TURN = 16;
 
-  PortListener(Socket socket, ConnectionPool cyclePool, ConnectionPool bulkPool) {
-    super(socket, cyclePool.eventLoop);
-    this.cyclePool = cyclePool;
-    this.bulkPool = bulkPool;
+  private final PoolGroup cyclePools;
+  private final PoolGroup bulkPools;
+
+  PortListener(Socket socket, PoolGroup cyclePools, PoolGroup bulkPools) {
+    super(socket, cyclePools.getListenerPool().eventLoop);
+    this.cyclePools = cyclePools;
+    this.bulkPools = bulkPools;
   }
 
   /** Opens the port of {@code member}. Any thread may call it. */
@@ -41,16 +44,19 @@ final class PortListener extends SocketHandle {
 
   @Override
   void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
-    int descriptor = socket.accept(new byte[ADDRESS_BYTES]);
-    if (descriptor >= 0) {
-      new TrafficClassReader(new Socket(descriptor), cyclePool, bulkPool).start();
+    for (int count = 0; count < MAX_ACCEPTS_PER_TURN; count++) {
+      int descriptor = socket.accept(new byte[ADDRESS_BYTES]);
+      if (descriptor < 0) {
+        return;
+      }
+      new TrafficClassReader(new Socket(descriptor), cyclePools, bulkPools).start();
     }
   }
 
   /** Pauses, because a lack of file descriptors would otherwise keep the loop busy. */
   @Override
   void handleFailure(IOException cause) {
-    cyclePool.logFailure("a new peer", cause);
+    cyclePools.getListenerPool().logFailure("a new peer", cause);
     setInterest(false, false);
     var _ =
         eventLoop.schedule(() -> setInterest(true, false), RETRY_DELAY_MS, TimeUnit.MILLISECONDS);

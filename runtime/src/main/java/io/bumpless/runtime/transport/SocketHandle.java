@@ -19,7 +19,7 @@ abstract class SocketHandle implements EpollIoHandle {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketHandle.class);
 
   final Socket socket;
-  final IoEventLoop eventLoop;
+  IoEventLoop eventLoop;
   private @Nullable IoRegistration registration;
   private EpollIoOps interest = EpollIoOps.NONE;
 
@@ -59,6 +59,12 @@ abstract class SocketHandle implements EpollIoHandle {
     } catch (IOException e) {
       LOGGER.debug("Cannot close {}", socket, e);
     }
+  }
+
+  /** Leaves the current loop. The next {@link #setInterest}, on {@code newLoop}, joins that. */
+  final void replaceEventLoop(IoEventLoop newLoop) {
+    setInterest(false, false);
+    eventLoop = newLoop;
   }
 
   /** Without any interest the socket leaves the loop, which would still report its errors. */

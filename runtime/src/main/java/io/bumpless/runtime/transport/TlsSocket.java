@@ -75,15 +75,18 @@ final class TlsSocket extends SocketHandle {
   static final String KEY_LIMIT_PROPERTY = "bumpless.maxBytesPerTlsKey";
 
   private final Owner owner;
-  private final Buffers buffers;
   private final Executor taskExecutor;
+  private Buffers buffers;
   private @Nullable SSLEngine engine;
   private byte[] unsentBytes = NO_BYTES;
   private byte[] undecryptedBytes = NO_BYTES;
   private long encryptedBytes;
   private boolean hasQueuedPlaintext;
   private boolean isEstablished;
-  private boolean isTaskRunning;
+
+  /** True while the engine runs a task, or the socket moves to another loop. */
+  private boolean isSuspended;
+
   private boolean isReadingPaused;
   private boolean hasReceivedData;
 
@@ -154,7 +157,7 @@ final class TlsSocket extends SocketHandle {
   public void close() {
     if (socket.isOpen()) {
       super.close();
-      if (!isTaskRunning) {
+      if (!isSuspended) {
         ReferenceCountUtil.release(engine);
       }
     }
@@ -170,7 +173,7 @@ final class TlsSocket extends SocketHandle {
       engine = owner.createEngine();
       engine.beginHandshake();
     }
-    if (engine != null && !isTaskRunning && (isReadable || !isEstablished)) {
+    if (engine != null && !isSuspended && (isReadable || !isEstablished)) {
       receiveRecords(engine);
     }
     if (hasQueuedPlaintext) {
@@ -226,7 +229,7 @@ final class TlsSocket extends SocketHandle {
           return true;
         }
         case NEED_TASK -> {
-          isTaskRunning = true;
+          isSuspended = true;
           taskExecutor.execute(() -> runTasks(tls));
           return false;
         }
@@ -238,7 +241,7 @@ final class TlsSocket extends SocketHandle {
         case FINISHED, NOT_HANDSHAKING -> finishHandshake(tls);
       }
     }
-    return true;
+    return !isSuspended;
   }
 
   private void finishHandshake(SSLEngine tls) throws IOException {
@@ -250,14 +253,26 @@ final class TlsSocket extends SocketHandle {
   }
 
   private void runTasks(SSLEngine tls) {
-    for (Runnable task; (task = tls.getDelegatedTask()) != null; ) {
+    // In a storm of handshakes, those that have timed out must not delay the others.
+    for (Runnable task; socket.isOpen() && (task = tls.getDelegatedTask()) != null; ) {
       task.run();
     }
-    eventLoop.execute(this::resumeHandshake);
+    eventLoop.execute(this::resumeReading);
   }
 
-  private void resumeHandshake() {
-    isTaskRunning = false;
+  /** Leaves all further records unread until {@link #resumeReading}. */
+  void suspendReading() {
+    isSuspended = true;
+  }
+
+  /** Call it on the current loop, while reading is suspended. */
+  void moveToLoop(IoEventLoop newLoop, Buffers newBuffers) {
+    replaceEventLoop(newLoop);
+    buffers = newBuffers;
+  }
+
+  void resumeReading() {
+    isSuspended = false;
     if (!socket.isOpen()) {
       ReferenceCountUtil.release(engine);
       return;
@@ -303,7 +318,7 @@ final class TlsSocket extends SocketHandle {
 
   private void updateInterest() {
     if (socket.isOpen()) {
-      setInterest(!isTaskRunning && !isReadingPaused, unsentBytes.length > 0 || hasQueuedPlaintext);
+      setInterest(!isSuspended && !isReadingPaused, unsentBytes.length > 0 || hasQueuedPlaintext);
     }
   }
 

@@ -12,14 +12,14 @@ import java.util.concurrent.TimeUnit;
 final class TrafficClassReader extends SocketHandle {
   private static final long TIMEOUT_SECONDS = 5;
 
-  private final ConnectionPool cyclePool;
-  private final ConnectionPool bulkPool;
+  private final PoolGroup cyclePools;
+  private final PoolGroup bulkPools;
   private boolean isHandedOver;
 
-  TrafficClassReader(Socket socket, ConnectionPool cyclePool, ConnectionPool bulkPool) {
-    super(socket, cyclePool.eventLoop);
-    this.cyclePool = cyclePool;
-    this.bulkPool = bulkPool;
+  TrafficClassReader(Socket socket, PoolGroup cyclePools, PoolGroup bulkPools) {
+    super(socket, cyclePools.getListenerPool().eventLoop);
+    this.cyclePools = cyclePools;
+    this.bulkPools = bulkPools;
   }
 
   void start() {
@@ -36,7 +36,7 @@ final class TrafficClassReader extends SocketHandle {
 
   @Override
   void handleReadiness(boolean isReadable, boolean isWritable) throws IOException {
-    SocketBuffer received = cyclePool.buffers.received();
+    SocketBuffer received = cyclePools.getListenerPool().buffers.received();
     received.bytes.clear().limit(1);
     received.receiveFrom(socket);
     if (received.bytes.hasRemaining()) {
@@ -44,13 +44,15 @@ final class TrafficClassReader extends SocketHandle {
     }
     int ordinal = received.bytes.get(0);
     if (ordinal == TrafficClass.CYCLE.ordinal()) {
-      handOver(cyclePool);
+      handOver(cyclePools.selectHandshakePool());
     } else if (ordinal == TrafficClass.BULK.ordinal()) {
-      handOver(bulkPool);
+      handOver(bulkPools.selectHandshakePool());
     } else {
-      cyclePool.logFailure(
-          socket.remoteAddress(),
-          new IOException("the first byte is " + ordinal + ", not a traffic class"));
+      cyclePools
+          .getListenerPool()
+          .logFailure(
+              socket.remoteAddress(),
+              new IOException("the first byte is " + ordinal + ", not a traffic class"));
       close();
     }
   }
