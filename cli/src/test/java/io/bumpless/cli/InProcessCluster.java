@@ -88,6 +88,11 @@ public final class InProcessCluster implements AutoCloseable {
     nodes.put(name, Node.start(directory, name, Files.createTempDirectory(directory.path(), name)));
   }
 
+  /** Starts a node on the data directory with which the cluster started. */
+  public void resumeNode(String name) throws IOException {
+    nodes.put(name, Node.start(directory, name, directory.getDataDirectory(name)));
+  }
+
   public void stopNode(String name) throws IOException {
     nodes.remove(name).close();
   }

@@ -1,5 +1,6 @@
 package io.bumpless.manager;
 
+import io.bumpless.manager.operator.ManagerDisks;
 import io.bumpless.manager.artifact.ArtifactCoordinator;
 import io.bumpless.manager.artifact.ArtifactReplica;
 import io.bumpless.manager.cluster.NodeMonitor;
@@ -31,6 +32,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -73,7 +75,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
 
   /** Returns the operators' interface, which runs each request on this role's {@code eventLoop}. */
   public OperatorService createOperatorService(Executor eventLoop) {
-    return new ManagerOperatorService(eventLoop, this::requireLeader, watchers, stateRelay);
+    return new ManagerOperatorService(
+        eventLoop, this::requireLeader, new ManagerDisks(environment.nodeName(), topology.getNames(NodeRole.MANAGER), log), watchers, stateRelay);
   }
 
   @Override
@@ -246,6 +249,11 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
 
   private ApiException createNotLeaderException() {
     StringBuilder message = new StringBuilder(environment.nodeName() + " is not the leader");
+    if (!log.listAwaitedPeers().isEmpty()) {
+      message.append(
+          "; it has restarted, and waits for %s before it votes (see `bumpless node trust-disk --help`)"
+              .formatted(String.join(", ", log.listAwaitedPeers())));
+    }
     // A manager of another release prevents the first election, so no status can name it.
     for (String peer : topology.getNames(NodeRole.MANAGER)) {
       environment

@@ -4,6 +4,7 @@ import io.bumpless.manager.state.LogLineage;
 import io.bumpless.protocol.LogMarkers;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,19 @@ public interface ReplicatedLog {
    * so the state machine checks each entry's precondition as it applies it.
    */
   void propose(byte[] entry);
+
+  /** Returns the managers for which this restarted one waits before it votes. */
+  default List<String> listAwaitedPeers() {
+    return List.of();
+  }
+
+  /**
+   * Lets this restarted manager vote without those peers, because an operator has confirmed that
+   * its disk lacks nothing that it had stored. Returns why that is refused, if it is.
+   */
+  default Optional<String> trustDisk() {
+    return Optional.empty();
+  }
 
   /** Returns true while a proposal is being replicated, which takes long on a slow link. */
   default boolean hasPendingProposals() {

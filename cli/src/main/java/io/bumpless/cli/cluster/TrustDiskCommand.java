@@ -11,12 +11,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "trust-disk",
     description = {
-      "Let a restarted gateway vote although another member of its groups is down.",
-      "Use it only if the gateway runs on the disk that it had when it stopped."
-          + " On an older disk, it can change inputs that were already accepted."
+      "Let a restarted gateway or manager vote although one of its peers is down.",
+      "Use it only if the node runs on the disk that it had when it stopped."
+          + " On an older disk, it can change inputs that were already accepted, or lose committed changes."
     })
 final class TrustDiskCommand extends OperatorCommand {
-  @Parameters(paramLabel = "NODE", description = "The gateway.")
+  @Parameters(paramLabel = "NODE", description = "The gateway or manager.")
   private String nodeName;
 
   private record Result(String node) {}

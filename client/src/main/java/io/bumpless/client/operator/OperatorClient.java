@@ -237,10 +237,10 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   /**
-   * Vouches that a restarted gateway has its current disk, so that it votes without a dead peer.
+   * Vouches that a restarted gateway or manager has its current disk, so that it votes without a dead peer.
    */
-  public void trustDisk(String gateway) throws IOException {
-    String path = "/nodes/" + encodeSegment(gateway) + "/trust-disk";
+  public void trustDisk(String node) throws IOException {
+    String path = "/nodes/" + encodeSegment(node) + "/trust-disk";
     connections.sendCall(Call.createEmpty("POST", path, Duration.ZERO));
   }
 

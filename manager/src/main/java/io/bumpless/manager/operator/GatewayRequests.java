@@ -19,7 +19,7 @@ final class GatewayRequests {
       LeaderRequests requests, LeaderContext context, String user, String gateway) {
     if (!context.topology().getNames(NodeRole.GATEWAY).contains(gateway)) {
       throw new ApiException(
-          ApiException.Code.NOT_FOUND, gateway + " is not a gateway of this cluster");
+          ApiException.Code.NOT_FOUND, gateway + " is not a gateway or a manager of this cluster");
     }
     Observation observation = context.monitor().observe();
     GatewayReport.Status status = observation.gateways().get(gateway);

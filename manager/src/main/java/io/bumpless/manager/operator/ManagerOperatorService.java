@@ -51,11 +51,13 @@ public final class ManagerOperatorService implements OperatorService {
   private final ChangeRequests changes;
   private final StateWatchers watchers;
   private final StateRelay relay;
+  private final ManagerDisks managerDisks;
 
   /** {@code leaders} throws an {@link ApiException} while this manager does not lead. */
   public ManagerOperatorService(
-      Executor eventLoop, Supplier<Leader> leaders, StateWatchers watchers, StateRelay relay) {
+      Executor eventLoop, Supplier<Leader> leaders, ManagerDisks managerDisks, StateWatchers watchers, StateRelay relay) {
     this.relay = relay;
+    this.managerDisks = managerDisks;
     this.requests = new LeaderRequests(eventLoop, leaders, watchers);
     this.changes = new ChangeRequests(requests, leaders, watchers);
     this.watchers = watchers;
@@ -223,9 +225,10 @@ public final class ManagerOperatorService implements OperatorService {
   }
 
   @Override
-  public CompletableFuture<?> trustDisk(String user, String gateway) {
-    return requests.runRequest(
-        context -> GatewayRequests.trustDisk(requests, context, user, gateway));
+  public CompletableFuture<?> trustDisk(String user, String node) {
+    return managerDisks.isManager(node)
+        ? requests.runOnEventLoop(() -> managerDisks.trustDisk(user, node))
+        : requests.runRequest(context -> GatewayRequests.trustDisk(requests, context, user, node));
   }
 
   @Override

@@ -66,6 +66,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private X509Certificate connectedCertificate;
   private int checkedRevocationCount;
 
+  /** Why nobody can vouch for the disk now, or null. */
+  private @Nullable String diskDefect = "it is still reading its log";
+
   /** The markers of the log on disk, which Ratis may not have applied yet. */
   private LogMarkers storedMarkers = LogMarkers.EMPTY;
 
@@ -137,6 +140,18 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (server != null) {
       server.proposeEntry(entry);
     }
+  }
+
+  @Override
+  public List<String> listAwaitedPeers() {
+    return recovery == null ? List.of() : recovery.listSilentPeers();
+  }
+
+  @Override
+  public Optional<String> trustDisk() {
+    return diskDefect != null || recovery == null
+        ? Optional.ofNullable(diskDefect)
+        : recovery.trustLocalLog();
   }
 
   @Override
@@ -247,6 +262,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void startRecovery(RaftDirectory.Content content, LogLineage lineage) {
     List<String> peers = getPeerNames();
+    diskDefect = null;
     if (content.isLastEntryTorn()) {
       LOG.warn("discarding the last entry in {}, whose write was interrupted", directory.getRoot());
     } else if (content.corruption() != null) {
@@ -256,6 +272,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             problem + ". No other manager has a copy; restore a backup", content.corruption());
       }
       LOG.warn("{}; repairing it from peers", problem);
+      diskDefect = problem;
     }
     LOG.info("waiting for the Raft positions of {} before voting", peers);
     source = RaftSource.ofImage(content.image());
@@ -323,6 +340,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       throw new IllegalStateException(
           directory.getRoot() + " is unreadable, and no peer has a log", content.corruption());
     }
+    diskDefect = null;
     source = RaftSource.ofImage(image.withTerm(result.term()));
     LOG.info("recovered Raft term {} and a log that ends at {}", result.term(), image.getLogEnd());
     environment

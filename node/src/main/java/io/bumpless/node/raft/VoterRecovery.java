@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -107,6 +108,24 @@ final class VoterRecovery {
   long raiseTerm(long term) {
     minimumTerm = Math.max(minimumTerm, term);
     return minimumTerm;
+  }
+
+  /** Returns the peers that have not answered in this attempt. */
+  List<String> listSilentPeers() {
+    return peers.stream().filter(peer -> !positions.containsKey(peer)).toList();
+  }
+
+  /**
+   * Completes with the local log, which an operator has declared complete. Plain Raft assumes that
+   * of every disk. Returns the reason instead if a peer shows that the log is missing.
+   */
+  Optional<String> trustLocalLog() {
+    if (localImage.getLogEnd().getIndex() < 0
+        && positions.values().stream().anyMatch(position -> position.lastIndex() >= 0)) {
+      return Optional.of("its log is empty, although that of another manager is not");
+    }
+    onCompletion.accept(new Result(getHighestTerm(), null));
+    return Optional.empty();
   }
 
   /** Returns the markers of each peer whose answer the result is based on. */
