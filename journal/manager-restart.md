@@ -55,3 +55,8 @@ test with a 16 MiB entry, a follower started an election while the entry was in 
 on again, and the timeout is 1 to 2 s. The test then passed, but its three servers in one JVM still had one extra election while
 they replayed that entry. The log's contract allows an uncommitted proposal to be lost, so the test now proposes again after a
 change of leader, at most twice. It never proposes a committed entry again.
+
+## Vouching for a disk
+
+With one of three managers lost for good, a restart of another left no leader, and no protocol can tell an intact disk from an old one. `node vouch` lets an operator say so, and the manager then starts
+as in plain Raft. A timeout that did the same was rejected, because a timeout may never change what is trusted. The request goes to that manager alone, since no leader exists to log it.
