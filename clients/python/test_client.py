@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 from bumpless import Listener, SubstationClient, wire
+from bumpless.address import Address
 from bumpless.connection import CYCLE
 from bumpless.connection import CYCLE, Connection
 from bumpless.credential import Credential
@@ -66,6 +67,25 @@ class LocationTest(unittest.TestCase):
         self.assertEqual(client._group_id, GROUP_ID)
 
 
+class AddressTest(unittest.IsolatedAsyncioTestCase):
+    async def test_connects_to_the_last_address_while_dns_fails_or_is_silent(self) -> None:
+        lookup = self.enterContext(mock.patch.object(asyncio.get_running_loop(), "getaddrinfo"))
+        connect = self.enterContext(mock.patch("asyncio.open_connection"))
+        address = Address("gateway.test", 7400)
+        lookup.side_effect = OSError("no such name")
+        with self.assertRaisesRegex(OSError, "no such name"):
+            await address.open_connection()
+
+        async def wait_forever(*_: object, **__: object) -> None:
+            await asyncio.Event().wait()
+
+        for behavior in ([[(0, 0, 0, "", ("127.0.0.2", 7400))]], OSError("no server"), wait_forever):
+            lookup.side_effect = behavior
+            await address.open_connection()
+
+        self.assertEqual(connect.call_args_list, [mock.call("127.0.0.2", 7400)] * 3)
+
+
 class ConnectionTest(unittest.IsolatedAsyncioTestCase):
     async def test_drops_no_request_while_it_adopts_new_credential_files(self) -> None:
         writers, handshakes = [], asyncio.Queue()
@@ -88,7 +108,7 @@ class ConnectionTest(unittest.IsolatedAsyncioTestCase):
 
         credential = mock.Mock(context="old")
         connection = Connection("gateway-0", ("host", 1), CYCLE, credential)
-        self.enterContext(mock.patch("asyncio.open_connection", open_connection))
+        self.enterContext(mock.patch.object(Address, "open_connection", open_connection))
         self.enterContext(mock.patch.object(connection, "_exchange_hellos", exchange_hellos))
         handshakes.put_nowait(None)
         self.addCleanup(asyncio.create_task(connection.receive_replies(1, mock.Mock())).cancel)
