@@ -43,6 +43,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [How the manager drives a change](manager.md)
 - [Restarting a manager whose disk may be empty or old](manager-restart.md)
 - [Raft after a long partition, and after a torn write](raft-reconnection.md)
+- [DNS outages, dropped connections and slow links](wide-area-links.md)
+- [JARs beside the log](jar-files.md)
 - [Placement by list scheduling](placement.md)
 - [A stored schedule, planned by work stealing](planned-schedule.md)
 - [Planning from the edits](incremental-planning.md)
@@ -66,6 +68,8 @@ time; the [manual](../README.md#documentation) describes today's.
 ## Speed
 
 - [CPU time of the cycle path](cycle-path-cpu.md)
+- [Retransmitting within a cycle](packet-loss.md)
+- [Thousands of client connections on one gateway](client-loops.md)
 - [The cost of small fragments](fragment-cost.md)
 - [The cache misses of a step](step-cache-misses.md)
 - [Allocation on the cycle path](cycle-path-allocation.md)
@@ -398,6 +402,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 283: a partly reverted wave was shown as reverted](bug-283-partly-reverted-wave.md)
 - [Bug 284: a new subscription reported a dispute before its third copy](bug-284-new-subscription-reports-a-dispute.md)
 - [Bug 285: an activation joined a live replica to a lagging one](bug-285-activation-waits-for-a-lagging-replica.md)
+- [Bugs 292 to 295: DNS outages, dropped connections and slow links](wide-area-links.md)
 - [Bug 296: retired workers stayed problems, and delayed every repair](bug-296-retired-workers.md)
 - [Bug 299: a request that changed nothing succeeded without a majority](bug-299-request-without-majority.md)
 - [Bug 289: the estimator ignored switching, and an unprotected breaker was no problem](bug-289-estimator-ignores-switching.md)

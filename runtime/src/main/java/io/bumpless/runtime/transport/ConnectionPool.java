@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connections of one traffic class on one event loop, confined to that loop unless a method
- * says otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages
- * to a client use the one that the client opened.
+ * says otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages to a client
+ * use the one that the client opened.
  */
 final class ConnectionPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
@@ -47,7 +46,6 @@ final class ConnectionPool {
   /** The count of messages waiting for a client loop at which its connections are not writable. */
   private static final int MAX_OUTGOING_COUNT = 32_768;
 
-  private static final long CLIENT_POLL_INTERVAL_NS = 300_000;
   private static final int MAX_LOGGED_FAILURES_PER_CHECK = 4;
 
   final TrafficClass trafficClass;
@@ -60,7 +58,6 @@ final class ConnectionPool {
   final MessageBatch outgoing;
 
   private final MessageBatch received;
-  private final Runnable receivedFlusher = this::flushReceived;
   private final Endpoint endpoint;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Dialer> dialersByName = new ConcurrentHashMap<>();
@@ -101,7 +98,7 @@ final class ConnectionPool {
   /** Passes {@code message} to the cycle loop, once this loop has read its ready sockets. */
   void queueReceived(Connection connection, Message message) {
     if (received.isEmpty()) {
-      eventLoop.execute(receivedFlusher);
+      eventLoop.execute(received::flush);
     }
     received.addMessage(connection, message);
   }
@@ -227,15 +224,6 @@ final class ConnectionPool {
     return member == null
         ? dialer
         : dialersByName.computeIfAbsent(peer, _ -> new Dialer(this, endpoint, member));
-  }
-
-  /** A client loop then pauses, so that it and the cycle loop wake once for many messages. */
-  private void flushReceived() {
-    boolean isPauseDue = !received.isEmpty() && !equals(group.mainPool);
-    received.flush();
-    if (isPauseDue) {
-      LockSupport.parkNanos(CLIENT_POLL_INTERVAL_NS);
-    }
   }
 
   /** A connection that has just moved to the main pool loses the message. */
