@@ -58,5 +58,5 @@ change of leader, at most twice. It never proposes a committed entry again.
 
 ## Vouching for a disk
 
-With one of three managers lost for good, a restart of another left no leader, and no protocol can tell an intact disk from an old one. `node vouch` lets an operator say so, and the manager then starts
+With one of three managers lost for good, a restart of another left no leader, and no protocol can tell an intact disk from an old one. `node trust-disk` lets an operator say so, and the manager then starts
 as in plain Raft. A timeout that did the same was rejected, because a timeout may never change what is trusted. The request goes to that manager alone, since no leader exists to log it.

@@ -1,6 +1,5 @@
 package io.bumpless.manager;
 
-import io.bumpless.manager.operator.ManagerDisks;
 import io.bumpless.manager.artifact.ArtifactCoordinator;
 import io.bumpless.manager.artifact.ArtifactReplica;
 import io.bumpless.manager.cluster.NodeMonitor;
@@ -8,6 +7,7 @@ import io.bumpless.manager.health.UtilizationCheck;
 import io.bumpless.manager.maintenance.RepairCache;
 import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.migration.ReplayCheck;
+import io.bumpless.manager.operator.ManagerDisks;
 import io.bumpless.manager.operator.ManagerOperatorService;
 import io.bumpless.manager.operator.StateRelay;
 import io.bumpless.manager.operator.StateWatchers;
@@ -32,7 +32,6 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -76,7 +75,11 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   /** Returns the operators' interface, which runs each request on this role's {@code eventLoop}. */
   public OperatorService createOperatorService(Executor eventLoop) {
     return new ManagerOperatorService(
-        eventLoop, this::requireLeader, new ManagerDisks(environment.nodeName(), topology.getNames(NodeRole.MANAGER), log), watchers, stateRelay);
+        eventLoop,
+        this::requireLeader,
+        new ManagerDisks(environment.nodeName(), topology.getNames(NodeRole.MANAGER), log),
+        watchers,
+        stateRelay);
   }
 
   @Override

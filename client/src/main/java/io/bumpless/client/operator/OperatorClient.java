@@ -237,7 +237,8 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   /**
-   * Vouches that a restarted gateway or manager has its current disk, so that it votes without a dead peer.
+   * Vouches that a restarted gateway or manager has its current disk, so that it votes without a
+   * dead peer.
    */
   public void trustDisk(String node) throws IOException {
     String path = "/nodes/" + encodeSegment(node) + "/trust-disk";

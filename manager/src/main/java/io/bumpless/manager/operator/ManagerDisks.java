@@ -22,12 +22,14 @@ public record ManagerDisks(String localName, List<String> managers, ReplicatedLo
   /** Call it on the event loop. It has no effect on a manager that votes already. */
   CompletableFuture<String> trustDisk(String user, String manager) {
     if (!manager.equals(localName)) {
-      throw new ApiException(ApiException.Code.UNAVAILABLE, "only " + manager + " itself takes this request", manager);
+      throw new ApiException(
+          ApiException.Code.UNAVAILABLE, "only " + manager + " itself takes this request", manager);
     }
     List<String> awaitedPeers = log.listAwaitedPeers();
     Optional<String> refusal = log.trustDisk();
     if (refusal.isPresent()) {
-      throw new ApiException(ApiException.Code.CONFLICT, manager + " cannot trust its disk: " + refusal.get());
+      throw new ApiException(
+          ApiException.Code.CONFLICT, manager + " cannot trust its disk: " + refusal.get());
     }
     LOGGER.warn("{} has vouched for this manager's disk; it waited for {}", user, awaitedPeers);
     return CompletableFuture.completedFuture(manager);

@@ -55,7 +55,11 @@ public final class ManagerOperatorService implements OperatorService {
 
   /** {@code leaders} throws an {@link ApiException} while this manager does not lead. */
   public ManagerOperatorService(
-      Executor eventLoop, Supplier<Leader> leaders, ManagerDisks managerDisks, StateWatchers watchers, StateRelay relay) {
+      Executor eventLoop,
+      Supplier<Leader> leaders,
+      ManagerDisks managerDisks,
+      StateWatchers watchers,
+      StateRelay relay) {
     this.relay = relay;
     this.managerDisks = managerDisks;
     this.requests = new LeaderRequests(eventLoop, leaders, watchers);

@@ -95,7 +95,10 @@ public interface OperatorService {
   /** Moves all replicas or groups off {@code node}, or lets it take them again. */
   CompletableFuture<?> setDrained(String user, String node, boolean isDrained);
 
-  /** Lets a restarted gateway or manager vote without the answer of a peer that is down. A manager takes the request for itself, also without a leader. */
+  /**
+   * Lets a restarted gateway or manager vote without the answer of a peer that is down. A manager
+   * takes the request for itself, also without a leader.
+   */
   CompletableFuture<?> trustDisk(String user, String node);
 
   CompletableFuture<StopVerdict> checkSafeToStop(String node);

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connections of one traffic class on one event loop, confined to that loop unless a method
- * says otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages to a client
- * use the one that the client opened.
+ * says otherwise. Messages to a node use the connection that its {@link Dialer} selects; messages
+ * to a client use the one that the client opened.
  */
 final class ConnectionPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
