@@ -51,6 +51,18 @@ So the link layer and the ASDUs are the project's own, and the tests have Wiresh
 The first version closed the connection unless a Modbus response repeated the written value, as the specification says it does. pymodbus reads the coil back, and the example's trip coil resets itself.
 The write counted as unanswered, and with a stuck breaker it was repeated every 1.2 s. Now only the address must match, and an unanswered write is repeated once.
 
+## The JVM
+
+One run each with 1,200 stations on ten cores, before the stall was a phase of the benchmark:
+
+| options | cores of the active bridge | missed of about 240,000 cycles | collection pauses |
+| --- | --- | --- | --- |
+| Those of short commands: C1, serial collector | 1.42 | 5,588 | Not logged |
+| C2, serial collector | 0.88 | 0 | 24 to 130 ms, every 8 s |
+| C2, ZGC (chosen) | 1.01 | 0 | Not logged; ZGC collects concurrently |
+
+These single runs do not show which of the two options removed the misses. A pause of 100 ms is enough to start a takeover, which decided for ZGC.
+
 ## Checks outside the tests
 
 - Two bridges ran against a station on lib60870 (`7a388e3`): interrogation, 77,000 spontaneous ASDUs across the wrap of the sequence number, a refused and an accepted select with time tags, and an unknown type. The trip was executed once.
