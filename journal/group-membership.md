@@ -32,6 +32,9 @@ The clients needed no change. Both already treated other gateways for a substati
 With real processes on ten cores, `gateway-repair` missed 0 of 296,000 cycles, its slowest took 36 ms, and all three changes were applied. Each replacement took 3 to 4 s from the managers' first
 entry to their second, after the repair delay of 10 s.
 
+The Python client of `4210232e`, with the addresses of six gateways, had all 900 cycles on time while its group's three members were drained and stopped. Its deadline was 500 ms, because the machine was
+busy. `explain` then found an early tick on the new members. The ticks that a newcomer catches up on count as slow cycles in the phase histogram of `status`, although no client waited for them.
+
 The simulator now drains a random gateway a few times per run. Eight of the first 300 seeds never became healthy again: a drained gateway was lost and removed, and could not rejoin its group of two
 when it returned. It now does, if there is no other spare.
 
