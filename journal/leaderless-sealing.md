@@ -69,6 +69,8 @@ disks with 3 rounds (14.2 million). An earlier form of the last model with 3 tic
 could survive without its copy; the check now counts the estimate. And the simulated disk could tear an entry so that one bit was missing, which is taken for corruption. A
 real disk writes a sector whole or garbles it, and the simulated one now does so in that case.
 
+A restarted member fetched 64 KiB, or one record, per round trip. With larger records and a period below the round trip, it never caught up. A reply now has at least the ticks of four round trips.
+
 With one faulty gateway, `SingleFaultTest` now allows 8 ms of virtual time from a ready tick to its release, instead of 32.
 
 ## Bugs planted in the Java code

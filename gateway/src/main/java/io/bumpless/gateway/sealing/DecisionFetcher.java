@@ -25,8 +25,14 @@ final class DecisionFetcher {
   private static final int MAX_REPLY_TICKS = 256;
   private static final int MAX_REPLY_BYTES = 64 * 1024;
 
+  /** Large records exceed that size until a reply has the ticks of this many round trips. */
+  private static final int ROUND_TRIPS_PER_REPLY = 4;
+
+  private static final int MAX_LARGE_REPLY_BYTES = 2 << 20;
+
   private final Members members;
   private final DecidedLog decided;
+  private final GroupTimeline timeline;
   private final Consensus consensus;
 
   /** The tick that each gateway asked for while it was still being read from disk. */
@@ -53,7 +59,9 @@ final class DecisionFetcher {
   private long lastEndTick;
   private int timeoutCount;
 
-  DecisionFetcher(Members members, DecidedLog decided, Consensus consensus) {
+  DecisionFetcher(
+      Members members, DecidedLog decided, GroupTimeline timeline, Consensus consensus) {
+    this.timeline = timeline;
     this.members = members;
     this.decided = decided;
     this.consensus = consensus;
@@ -156,12 +164,16 @@ final class DecisionFetcher {
         requestedFirstTick == answeredTicksByGateway.getOrDefault(gateway, 0L)
             ? 1
             : MAX_REPLY_TICKS;
+    long minTickCount =
+        timeline
+            .getTiming()
+            .countTicks(ROUND_TRIPS_PER_REPLY * 2 * members.getDelayNs(gateway) / 1000);
     List<SealRecord> records = new ArrayList<>();
     long sizeBytes = 0;
     long tick = firstTick;
     for (SealRecord next;
         records.size() < maxTickCount
-            && sizeBytes < MAX_REPLY_BYTES
+            && sizeBytes < (records.size() < minTickCount ? MAX_LARGE_REPLY_BYTES : MAX_REPLY_BYTES)
             && (next = decided.read(tick)) != null; ) {
       records.add(next);
       tick = next.getEndTick();

@@ -81,7 +81,7 @@ final class GroupMember {
         new AwaitedInputs(decided, timeline, collector, sources, delayedInputs, stalledLinks);
     consensus = new Consensus(members, decided, stored, context, this::requestPoll);
     recovery = new VoterRecovery(members, consensus, decided, timeline, stored, context);
-    fetcher = new DecisionFetcher(members, decided, consensus);
+    fetcher = new DecisionFetcher(members, decided, timeline, consensus);
     activation = new ActivationParticipant(groupId, decided, members, context);
     configurationProposer =
         new ConfigurationProposer(members.getOwnName(), decided, timeline, sources, delayedInputs);

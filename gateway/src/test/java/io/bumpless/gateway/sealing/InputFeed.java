@@ -25,6 +25,9 @@ final class InputFeed implements Role {
   private int senderCount = 1;
   private double omissionProbability;
 
+  /** Zeros that precede each payload. */
+  int paddingBytes;
+
   /** How long before its tick an input is sent. */
   long leadUs;
 
@@ -43,6 +46,10 @@ final class InputFeed implements Role {
     byte[] payload = ByteBuffer.allocate(13 + handle % 5).putInt(handle).putLong(tick).array();
     payload[payload.length - 1] = (byte) senderIndex;
     return payload;
+  }
+
+  static byte[] addPadding(byte[] payload, int sizeBytes) {
+    return ByteBuffer.allocate(sizeBytes + payload.length).put(sizeBytes, payload).array();
   }
 
   /** Selects the substations of each group whose heartbeats arrive. */
@@ -129,7 +136,8 @@ final class InputFeed implements Role {
       if ((sentMask & (1 << index)) != 0
           && environment.random().nextDouble() >= omissionProbability) {
         int handle = getHandle(groupId, index);
-        InputEntry.writeEntry(batch, handle, tick, createPayload(handle, tick, senderIndex));
+        byte[] payload = createPayload(handle, tick, senderIndex);
+        InputEntry.writeEntry(batch, handle, tick, addPadding(payload, paddingBytes));
       }
     }
   }

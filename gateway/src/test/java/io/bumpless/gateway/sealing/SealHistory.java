@@ -92,7 +92,12 @@ final class SealHistory {
             senderIndexes.computeIfAbsent(
                 new Input(handle, tick), _ -> payload[payload.length - 1]);
         byte[] expected = InputFeed.createPayload(handle, tick, senderIndex);
-        checkInvariant(Arrays.equals(payload, expected), "a payload is wrong", groupId, tick);
+        checkInvariant(
+            Arrays.equals(
+                payload, InputFeed.addPadding(expected, payload.length - expected.length)),
+            "a payload is wrong",
+            groupId,
+            tick);
       }
     }
     return presentMask;

@@ -98,6 +98,21 @@ class SealingLatencyTest {
   }
 
   @Test
+  void restartedMemberCatchesUpWithLargeRecords() {
+    cluster.feed.paddingBytes = 20_000;
+    SimulatedNode gateway = cluster.gateways.getFirst();
+    gateway.crash();
+    cluster.runForMs(3_000);
+
+    gateway.start();
+    // It fetches three seconds of records, and those of the time that this takes.
+    cluster.runForMs(3_000);
+
+    cluster.gateways.getLast().crash();
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
+  }
+
+  @Test
   void memberSendsOneBatchPerPeerAndTickForAllGroups() {
     int[] batchCount = {0};
     cluster
