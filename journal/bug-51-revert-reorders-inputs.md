@@ -9,6 +9,6 @@ beside its successor.
 **Fix.** `InputReversal` treats an input that took another's position as one slot with two values, and merges the slots' values and order.
 
 **Cost.** A manager computes a revert's network again when it replays its log. So a revert records its log format, and those before format 3
-keep their rules (`FormatTwoReversal`).
+keep their rules (`FormatTwoRevertRules`).
 
 **Test.** `NetworkDiffTest.revertKeepsInputPositions`; `FormatTwoLogTest` covers the replay.

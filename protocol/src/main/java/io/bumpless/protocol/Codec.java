@@ -5,7 +5,6 @@ import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.protocol.codec.Format;
 import io.bumpless.protocol.codec.Formats;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The binary encoding of a record or sealed interface, derived from its declaration. Any change to
@@ -28,26 +27,6 @@ public final class Codec<T> {
   /** Returns the codec of format {@code version}, which lacks what {@link Since} marks as later. */
   public static <T> Codec<T> of(Class<T> type, int version) {
     return new Codec<>(type, version);
-  }
-
-  /**
-   * Encodes {@code value} in the oldest version that represents it exactly, so that a hash of the
-   * result stays the same when later versions add components.
-   */
-  public byte[] encodeInOldestVersion(T value) {
-    byte[] latest = encode(value);
-    for (int version = 1; ; version++) {
-      Codec<T> older = of(type, version);
-      try {
-        byte[] encoded = older.encode(value);
-        if (Arrays.equals(encoded, latest)
-            || Arrays.equals(encode(older.decode(encoded)), latest)) {
-          return encoded;
-        }
-      } catch (IllegalArgumentException | MalformedDataException _) {
-        // The value has a variant that this version lacks, or is invalid without a later component.
-      }
-    }
   }
 
   public byte[] encode(T value) {

@@ -69,20 +69,6 @@ class CodecVersionTest {
   }
 
   @Test
-  void encodesInOldestVersionThatLosesNothing() {
-    assertThat(CODEC.encodeInOldestVersion(new Entry.Commit("a", 3, EMPTY, Mode.RESET)))
-        .isEqualTo(oldBytes);
-    for (Entry entry :
-        List.of(
-            new Entry.Abort(),
-            new Entry.Commit("a", 5, EMPTY, Mode.RESET),
-            new Entry.Commit("a", 3, EMPTY, Mode.RESTORE))) {
-      assertThat(Codec.of(Entry.class, 2).decode(CODEC.encodeInOldestVersion(entry)))
-          .isEqualTo(entry);
-    }
-  }
-
-  @Test
   void olderVersionRejectsLaterSubtype() {
     byte[] encoded = CODEC.encode(new Entry.Abort());
 

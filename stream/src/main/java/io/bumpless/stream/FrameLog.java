@@ -101,22 +101,6 @@ public final class FrameLog implements FrameSource {
     frameCount--;
   }
 
-  /** Discards the ticks from {@code tick} on, which must not be after the end tick. */
-  public void discardFrom(long tick) {
-    if (tick <= firstTick) {
-      restartAt(tick);
-      return;
-    }
-    int keptCount = findFrameIndex(tick - 1) + 1;
-    while (frameCount > keptCount) {
-      sizeBytes -= getSize(getEntry(--frameCount));
-    }
-    int entry = getEntry(frameCount - 1);
-    writeOffset = getOffset(entry) + getSize(entry);
-    entries[entry + END_TICK] = tick;
-    endTick = tick;
-  }
-
   /** Discards every frame. The next one starts at {@code tick}. */
   public void restartAt(long tick) {
     frameCount = 0;

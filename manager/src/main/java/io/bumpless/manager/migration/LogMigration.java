@@ -5,6 +5,7 @@ import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.RevertRules;
 import io.bumpless.manager.state.VersionedCodec;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -12,7 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the log entries and snapshots of earlier releases as they are loaded. */
 public final class LogMigration {
+  private static final RevertRules FORMAT_TWO_REVERT_RULES = new FormatTwoRevertRules();
+
   private LogMigration() {}
+
+  /** Returns the rules of a revert that was logged with {@code logVersion}. */
+  public static RevertRules getRevertRules(int logVersion) {
+    return logVersion < 3 ? FORMAT_TWO_REVERT_RULES : RevertRules.CURRENT;
+  }
 
   public static ClusterState loadSnapshot(byte @Nullable [] stored) {
     if (stored == null) {

@@ -87,7 +87,7 @@ public final class AdministrationLog {
     } else if (submission.stateMode() == Change.StateMode.RESTORE) {
       addAction(
           origin, "restored the state from before change " + submission.revertedId(), comment);
-    } else if (!change.isFormatTwoRevert()) {
+    } else if (change.getRevertRules().auditsEffects()) {
       List<String> names =
           transition.edits().stream()
               .filter(edit -> edit.isRemoval() && edit.profile().isStateful())

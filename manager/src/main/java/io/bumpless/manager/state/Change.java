@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -199,9 +200,8 @@ public record Change(
     return !submission.selectedNames().isEmpty();
   }
 
-  /** Such a revert keeps the rules of its format, so that its log replays to the same state. */
-  boolean isFormatTwoRevert() {
-    return isRevert() && submission.logVersion() < 3;
+  RevertRules getRevertRules() {
+    return isRevert() ? LogMigration.getRevertRules(submission.logVersion()) : RevertRules.CURRENT;
   }
 
   public boolean hasSameContent(RevertRequest other) {

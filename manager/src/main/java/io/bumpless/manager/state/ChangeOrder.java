@@ -125,7 +125,7 @@ public final class ChangeOrder {
       }
       return computeScope(edits, resetNames);
     }
-    if (revert.isFormatTwoRevert()) {
+    if (!revert.getRevertRules().dependsOnOtherChanges()) {
       return ChangeScope.GLOBAL;
     }
     Change reverted = changes.find(submission.revertedId());

@@ -211,8 +211,8 @@ public final class ChangeQueue {
       if (unfinished.stream()
           .anyMatch(
               change ->
-                  !change.isFormatTwoRevert()
-                      && change.isRevert()
+                  change.isRevert()
+                      && change.getRevertRules().dependsOnOtherChanges()
                       && change.submission().revertedId().equals(id))) {
         break;
       }

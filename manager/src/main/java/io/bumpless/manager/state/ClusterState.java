@@ -2,12 +2,11 @@ package io.bumpless.manager.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.Network;
 import io.bumpless.model.Since;
-import io.bumpless.model.plan.FormatTwoReversal;
 import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.model.plan.ResetCounts;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -22,7 +21,6 @@ import io.bumpless.protocol.api.StateImport;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,22 +165,9 @@ public final class ClusterState {
     if (change.request() != null) {
       return change.request().applyTo(running);
     }
-    NetworkDiff diff = changes.findDiff(change.submission().revertedId());
-    if (diff == null) {
-      return null;
-    }
-    if (change.isFormatTwoRevert()) {
-      return FormatTwoReversal.revertIn(diff, running);
-    }
-    NetworkDiff remaining =
-        requireNonNull(changes.findRemainingDiff(change.submission().revertedId()));
-    if (change.isPartialRevert()) {
-      remaining =
-          remaining
-              .selectEntries(Set.copyOf(change.submission().selectedNames()))
-              .withoutTimingEdit();
-    }
-    return ResetCounts.removeIncreases(running, remaining.revertIn(running));
+    return changes.findDiff(change.submission().revertedId()) == null
+        ? null
+        : change.getRevertRules().revertIn(running, change, changes);
   }
 
   public void applyEntry(long index, LogEntry entry) {
@@ -321,12 +306,12 @@ public final class ClusterState {
 
   private void submitRevert(long index, LogEntry.Revert entry) {
     RevertRequest request = entry.request();
-    boolean isFormatTwo = entry.logVersion() < 3;
+    RevertRules rules = LogMigration.getRevertRules(entry.logVersion());
     // Watching an automatic revert could alternate between two defective versions forever.
-    boolean isWatched = !isFormatTwo && !entry.origin().user().equals(Origin.MANAGER);
+    boolean isWatched = rules.isGuarded() && !entry.origin().user().equals(Origin.MANAGER);
     SavedStates saved = desired.savedStates();
     List<String> restoredNames =
-        isFormatTwo || !request.restoreState()
+        !rules.isGuarded() || !request.restoreState()
             ? List.of()
             : Stream.concat(saved.restorePoints().stream(), saved.pendingRestorePoints().stream())
                 .filter(point -> point.changeId().equals(request.revertedId()))
@@ -455,7 +440,7 @@ public final class ClusterState {
     desired = activated;
     finish(
         index,
-        (change.isRevert() && !change.isFormatTwoRevert()
+        (change.isRevert() && change.getRevertRules().auditsEffects()
                 ? change.withArtifactsOf(diff.createNewEntries())
                 : change)
             .withState(ChangeState.APPLIED, change.decision()),

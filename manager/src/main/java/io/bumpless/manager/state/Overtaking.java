@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.Network;
-import io.bumpless.model.plan.FormatTwoReversal;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import java.util.function.UnaryOperator;
 
 /** Which unfinished changes a revert overtakes, and what it leaves of their edits. */
 record Overtaking(ChangeQueue changes, AdministrationLog administration) {
@@ -24,7 +24,7 @@ record Overtaking(ChangeQueue changes, AdministrationLog administration) {
             && other.state() != ChangeState.HELD
             && administration.isApprovedBy(other, Origin.MANAGER);
     return change.isAutomaticRevert()
-        && !change.isFormatTwoRevert()
+        && change.getRevertRules().dependsOnOtherChanges()
         && !other.isAutomaticRevert()
         && !isEquivalent;
   }
@@ -34,23 +34,16 @@ record Overtaking(ChangeQueue changes, AdministrationLog administration) {
    */
   void revertInQueuedChanges(
       Change revert, Network running, Network revertedNetwork, ChangeOrder order) {
-    OvertakenRequests overtaken = new OvertakenRequests(running, revertedNetwork);
     NetworkDiff reverted = requireNonNull(changes.findDiff(revert.submission().revertedId()));
+    UnaryOperator<ChangeRequest> update =
+        revert.getRevertRules().createRequestUpdate(reverted, running, revertedNetwork);
     for (Change queued : changes.getUnfinished()) {
       ChangeRequest request = queued.request();
       if (request != null
           && queued.submission().sequence() < revert.submission().sequence()
           && queued.state() == ChangeState.QUEUED
           && order.haveOverlap(revert, queued)) {
-        ChangeRequest updated =
-            revert.isFormatTwoRevert()
-                ? request.withNetworks(
-                    request.base() == null
-                        ? null
-                        : FormatTwoReversal.revertIn(reverted, request.base()),
-                    FormatTwoReversal.revertIn(reverted, request.network()))
-                : overtaken.removeRevertedEdits(request);
-        changes.update(Change.createQueued(queued.submission(), updated));
+        changes.update(Change.createQueued(queued.submission(), update.apply(request)));
       }
     }
   }

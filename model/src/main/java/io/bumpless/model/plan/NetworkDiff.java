@@ -255,7 +255,8 @@ public record NetworkDiff(
         .toList();
   }
 
-  static <T> Map<String, T> indexByName(List<T> entries, Function<T, String> names) {
+  /** Keeps the order of {@code entries}. */
+  public static <T> Map<String, T> indexByName(List<T> entries, Function<T, String> names) {
     Map<String, T> entriesByName = LinkedHashMap.newLinkedHashMap(entries.size());
     entries.forEach(entry -> entriesByName.put(names.apply(entry), entry));
     return entriesByName;
