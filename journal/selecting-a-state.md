@@ -53,13 +53,33 @@ the lowest replica index is selected, which can be one that had been outvoted.
 The sequential interpreter cannot compute what a nondeterministic step left in the states downstream. So the simulator runs it twice, reads each selected snapshot from the workers' disks, and requires
 equality in every word on which the two runs agree. It then continues from the selected states, so every later command is checked again. A command may be absent only inside a logged gap.
 
+## CPU time
+
+The rig ran 400 substations with six probes each, three replicas and six workers on an idle machine with 32 cores, for 15 s after a warm-up of 15 s. It ran the probe once built in and once from a JAR.
+The two builds alternated. No cycle was missed. The figures are cycles per second and core.
+
+| build | built in | JAR | more CPU time for the JAR |
+| --- | --- | --- | --- |
+| `4210232e` | 8,081, 8,282, 8,565 | 6,110, 7,130, 7,500 | 32%, 16%, 14% |
+| With the selection | 6,814, 8,202, 7,394 | 6,711, 8,000, 6,853 | 2%, 3%, 8% |
+
+The second build also has tracing, hedged frames and the new sealing, so the table does not tell what the hash costs a built-in type. Its first run waited 15 s for virtual CPUs.
+
 ## Data of earlier releases
 
 Their resolutions logged outputs that this release cannot use. `FormatThreeTrust` decodes those records and marks what is unfinished, and a manager refuses to start if its log ends with such a mark.
 Converting an open dispute was rejected: the candidates that it needs were discarded when it began.
+
+The first refusal was useless, which a run with the real release showed. While the manager refused, the gateway started a seal log in the new format, and the earlier release could no longer open it.
+Gateways and workers on earlier data now write nothing until a leader has sent them a command.
+
+Reverts of log format 2 keep their own rules, because a later format can finish one. `FormatTwoRevertRules` has them all. Converting such a revert at start-up was rejected: the entries that follow it in the log already depend on those rules.
 
 ## Mistakes that the simulator found
 
 - The fragments of a region were planned from each component's cut. A selected cut is ahead of the region's, so a version that had started in between was planned as its predecessor, and never stepped. 19 of 100 seeds with a defective version stalled.
 - A replica that returned during a dispute kept a state from before the cut, whose inputs had expired. The candidates then waited for their timeout of 10 s.
 - F followed from the highest position of any replica. In seed 2354 a flipped bit put one of them 2,000 ticks ahead, and the dispute lasted 34 s. Positions far beyond the sealed tick no longer count.
+
+The audit record first announced a lost state when the consumers stopped. A script that restarted the only consumer at that line lost 38 delivered ticks, which the recording had kept by then.
+The line now follows the selection, and an earlier one says to keep those workers running. A restart before the selection still loses the ticks, as one before the recording did.

@@ -40,6 +40,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final ClusterDirectory directory;
   private final Map<String, Node> nodes = new TreeMap<>();
   private final List<CycleResult> acceptedCycles = new CopyOnWriteArrayList<>();
+  private final Timing timing;
   private final SubstationClient client;
   private final SystemClock clock = new SystemClock();
 
@@ -49,7 +50,14 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Starts the nodes on the data that {@code directory} holds. */
   public InProcessCluster(ClusterDirectory directory, ClusterSize size) throws IOException {
+    this(directory, size, TIMING);
+  }
+
+  /** For stored data whose network has another {@code timing}. */
+  public InProcessCluster(ClusterDirectory directory, ClusterSize size, Timing timing)
+      throws IOException {
     this.directory = directory;
+    this.timing = timing;
     for (String name : size.getNames()) {
       nodes.put(name, Node.start(directory, name, directory.getDataDirectory(name)));
     }
@@ -57,7 +65,7 @@ public final class InProcessCluster implements AutoCloseable {
         SubstationClient.connect(
             directory.readCluster(),
             directory.readCredential(ClusterDirectory.CONCENTRATOR),
-            new SubstationOptions(size.getNames(NodeRole.GATEWAY), TIMING),
+            new SubstationOptions(size.getNames(NodeRole.GATEWAY), timing),
             new SubstationListener() {
               @Override
               public void handleResult(CycleResult result) {
@@ -154,6 +162,6 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   private long getCurrentTick() {
-    return TIMING.getTickAt(clock.getUnixUs());
+    return timing.getTickAt(clock.getUnixUs());
   }
 }

@@ -10,6 +10,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.storage.AssignmentStore;
 import io.bumpless.runtime.storage.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,8 +20,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Starts a gateway on the data of format 2 or earlier only once the managers have a leader. Before
- * that, they ask for its last input and may refuse the upgrade, and the earlier release then needs
+ * Starts a gateway on the data of an earlier release only once the managers have a leader. Before
+ * that, they may ask for its last input and refuse the upgrade, and the earlier release then needs
  * its files unchanged.
  */
 final class DeferredGateway implements Role {
@@ -36,9 +37,13 @@ final class DeferredGateway implements Role {
 
   @Override
   public void start() throws IOException {
+    if (AssignmentStore.readOutdated(environment.storage(), FormatVersions.ASSIGNMENT - 1)
+        .isEmpty()) {
+      startGateway();
+      return;
+    }
     List<GroupRevision> revisions = LineageGuard.readUnownedRevisions(environment.storage());
     if (revisions.isEmpty()) {
-      startGateway();
       return;
     }
     // A group also seals delayed links, which continue without any input.

@@ -13,6 +13,7 @@ import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
@@ -110,6 +111,29 @@ class DeliveredHistoryTest {
     ComponentSpec failed = createSource(PAIR_HOSTS, 1, Defect.THROW, lossTick, Long.BYTES);
     expectNetwork(0, createNetwork(PAIR_HOSTS, 1, Defect.THROW, lossTick, Long.BYTES));
     expectNetwork(1, Probes.createNetwork(failed, relay));
+    HistoryChecker checker = new HistoryChecker(testbed);
+    checker.expectReset("source", fixture.activations.getLast().status().activationTick());
+    checker.checkHistory(fixture.activations);
+  }
+
+  @Test
+  void lostStateIsAnnouncedOnlyOnceAllConsumersCanRestart() {
+    long lossTick = startNetwork(PAIR_HOSTS, Long.BYTES) + 100;
+    fixture.runUntilJustBefore(lossTick);
+    PAIR_HOSTS.forEach(fixture::replaceDisk);
+    while (testbed.callLeader(OperatorService::getAdministration).actions().stream()
+        .noneMatch(
+            action -> action.description().startsWith("no worker has the state of source"))) {
+      assertThat(testbed.getCurrentTick()).isLessThan(lossTick + 400);
+      fixture.simulation.runFor(Duration.ofMillis(1));
+    }
+
+    fixture.restartNodes(HOSTS);
+    fixture.runSeconds(3);
+    fixture.applyNetwork(createNetwork(PAIR_HOSTS, 2, Defect.NONE, 0, Long.BYTES));
+    fixture.runSeconds(1);
+
+    expectNetwork(0, createNetwork(PAIR_HOSTS, 1, Defect.THROW, lossTick, Long.BYTES));
     HistoryChecker checker = new HistoryChecker(testbed);
     checker.expectReset("source", fixture.activations.getLast().status().activationTick());
     checker.checkHistory(fixture.activations);

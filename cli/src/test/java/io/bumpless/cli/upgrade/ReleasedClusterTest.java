@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bumpless.cli.HistoryDirectoryFactory;
 import io.bumpless.cli.InProcessCluster;
+import io.bumpless.client.substation.CycleResult;
+import io.bumpless.model.Timing;
 import io.bumpless.node.Node;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.cluster.Cluster;
@@ -44,6 +46,11 @@ class ReleasedClusterTest {
 
   /** When release 3c718a5 stopped the cluster in format-2-stage.zip. */
   private static final long STAGE_STOP_US = 1_799_590_500_000_000L;
+
+  /** When release 4210232e last stopped the cluster in format-3-dispute.zip. */
+  private static final long DISPUTE_STOP_US = 1_799_591_217_000_000L;
+
+  private static final ClusterSize DISPUTE_SIZE = new ClusterSize(1, 1, 3);
 
   @TempDir(factory = HistoryDirectoryFactory.class)
   private Path root;
@@ -153,6 +160,50 @@ class ReleasedClusterTest {
     }
 
     assertThat(computeLogDigests(data)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "during-dispute, during a dispute of estimator",
+    "before-checkpoint, before the first checkpoint after a resolution of estimator"
+  })
+  void refusesAClusterWhoseDisputeNoCheckpointCovers(String dataName, String expectedCause)
+      throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(DISPUTE_SIZE);
+    copyArchive("format-3-dispute.zip", root);
+    Path data = root.resolve(dataName);
+    Map<Path, String> expected = computeLogDigests(data);
+
+    try (Node _ = Node.start(directory, "gateway-0", data.resolve("gateway-0"));
+        Node manager = Node.start(directory, "manager-0", data.resolve("manager-0"))) {
+      assertThatThrownBy(() -> manager.getTermination().get(40, TimeUnit.SECONDS))
+          .hasMessageContaining(expectedCause)
+          .hasMessageContaining("Start the earlier release");
+    }
+
+    assertThat(computeLogDigests(data)).isEqualTo(expected);
+  }
+
+  @Test
+  void revertsAComponentThatTheEarlierReleaseHasFailed() throws Exception {
+    ClusterDirectory directory = createReleasedDirectory(DISPUTE_SIZE);
+    copyArchive("format-3-dispute.zip", root);
+    copyFiles(root.resolve("after-checkpoint"), root.resolve("cluster/data"));
+    setClock(DISPUTE_STOP_US + DOWNTIME_US);
+
+    try (InProcessCluster cluster =
+        new InProcessCluster(directory, DISPUTE_SIZE, new Timing(20, 400_000, 40_000))) {
+      cluster.runForJson("history", "--timeout=60");
+      assertThat(cluster.runCycles(6, "north")).isNotEmpty().allMatch(CycleResult::hasFailed);
+
+      long activationTick = cluster.runForJson("revert", "upgrade").get("activation_tick").asLong();
+      cluster.runCycles(10, "north");
+
+      assertThat(cluster.listAcceptedCycles("north"))
+          .filteredOn(cycle -> cycle.tick() >= activationTick)
+          .isNotEmpty()
+          .allMatch(cycle -> cycle.command() != null);
+    }
   }
 
   @Test

@@ -151,6 +151,14 @@ final class StateSelection {
             + tick
             + "; the commands up to it that had no quorum are absent",
         component.spec().name());
+    component.trust().failures().stream()
+        .filter(failure -> failure.firstTick() > component.cutTick())
+        .forEach(
+            failure ->
+                resolution.describe(
+                    Resolution.Kind.SELECTION_LOGGED,
+                    DisputeDescriptions.describeFailure("%s", failure),
+                    component.spec().name()));
     if (selected.failedEpoch() != 0) {
       resolution.addFailure(component, new ForcedFailure(tick + 1, selected.failedEpoch(), cause));
     }

@@ -41,7 +41,10 @@ final class UnrunnableSteps {
     deployment = evidence.getDeployment();
   }
 
-  /** Returns the components whose newly failed steps may have been computed before. */
+  /**
+   * Returns the components whose newly failed steps may have been computed before. {@link
+   * StateSelection} announces those failures once the consumers' states are durable.
+   */
   List<DeployedComponent> failSteps(List<DeployedComponent> components) {
     List<DeployedComponent> failed = new ArrayList<>();
     for (DeployedComponent component : components) {
@@ -53,7 +56,15 @@ final class UnrunnableSteps {
       if (failure == null) {
         failFirstCrash(component);
       } else {
-        resolution.addFailure(component, failure);
+        resolution.updateTrust(component, trust -> trust.withFailure(failure));
+        resolution.describe(
+            failure.hasPlaceholderState()
+                ? Resolution.Kind.STATE_LOST
+                : Resolution.Kind.COMPONENT_FAILED,
+            "the steps of %s from tick "
+                + failure.firstTick()
+                + " cannot be repeated; keep the workers of its consumers running until their states are saved",
+            component.spec().name());
         failed.add(component);
       }
     }
