@@ -17,6 +17,9 @@ few percent of a plan.
 
 **Within pipelines, the fault cases share their bounds.** A lost worker changes only which copies of a command count.
 
+**The commit waits only for what it needs.** It used to wait up to 3 s for every node of the cluster and for every rehearsal downstream; on 495 machines, that was 2.8 s of a swap's 8.5.
+It now waits that long for the replicas of edited components and for two rehearsals of the others, and 0.2 s for any other node. That gain was not measured on many machines.
+
 ## Results
 
 CPU time of a preview in `PlanningBenchmark`: 24,000 components in one graph on 12 workers, on a busy machine, in ms.

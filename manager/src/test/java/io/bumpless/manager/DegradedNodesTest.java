@@ -99,15 +99,57 @@ class DegradedNodesTest {
   }
 
   @Test
-  void waitsForASlowReplicaOnlyUntilTheStragglerTimeout() {
-    cluster.workers.getFirst().unprepared.add("filter-0");
-
-    cluster.submitChange("swap");
-    cluster.runSeconds(1);
+  void waitsForASlowThirdReplicaOnlyUntilTheStragglerTimeout() {
+    swapWithThreeReplicas(() -> cluster.workers.getFirst().unprepared.add("filter-0"));
+    cluster.runSeconds(2);
 
     assertThat(cluster.getChange("swap").reason())
         .isEqualTo("filter-0 on worker-0 is loading or rehearsing");
     cluster.awaitState("swap", ChangeState.APPLIED);
+  }
+
+  @Test
+  void doesNotWaitForTheThirdRehearsalOfAnUneditedComponent() {
+    swapWithThreeReplicas(() -> cluster.workers.getFirst().unprepared.add("control-0"));
+    cluster.runSeconds(1);
+
+    assertThat(cluster.getChange("swap").state()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  @Test
+  void waitsOnlyBrieflyForAWorkerThatRunsNoEditedComponent() {
+    swapWithThreeReplicas(() -> cluster.workers.getLast().storesAssignments = false);
+    cluster.runSeconds(1);
+
+    assertThat(cluster.getChange("swap").state()).isEqualTo(ChangeState.APPLIED);
+  }
+
+  @Test
+  void commitsNoVersionThatOnlyOneOfTwoWorkingReplicasHasRehearsed() {
+    cluster.workers.getFirst().unprepared.add("filter-0");
+
+    cluster.submitChange("swap");
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getChange("swap").reason())
+        .isEqualTo("filter-0 on worker-0 is loading or rehearsing");
+    cluster.workers.getFirst().unprepared.clear();
+    cluster.awaitState("swap", ChangeState.APPLIED);
+  }
+
+  /** Region 0 runs on the first three workers, and the last runs one replica of its third stage. */
+  private void swapWithThreeReplicas(Runnable degradation) {
+    cluster.network.addComponent("monitor-0", "control-0");
+    for (String name : List.of("filter-0", "control-0", "monitor-0")) {
+      cluster.network.getComponent(name).replicas = 3;
+      cluster.network.getComponent(name).nodes =
+          List.of("worker-0", "worker-1", name.equals("monitor-0") ? "worker-3" : "worker-2");
+    }
+    cluster.applyChange("replicate");
+    cluster.runSeconds(5);
+    degradation.run();
+    filter.version = "3";
+    cluster.submitChange("swap");
   }
 
   @Test

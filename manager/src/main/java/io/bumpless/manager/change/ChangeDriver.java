@@ -35,19 +35,25 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes one change from its current state to the next. Each step follows from the replicated state
  * and the nodes' reports alone, so a new leader continues wherever the last one stopped.
  */
 final class ChangeDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeDriver.class);
   private static final long PROPOSAL_RETRY_NS = 1_000_000_000;
 
   /** A large entry is not proposed again while it may still be replicating at 2 MB/s. */
   private static final long REPLICATION_NS_PER_BYTE = 500;
 
-  /** How long a change that could be committed waits for the slowest nodes. */
+  /** How long a change that could be committed waits for the slowest replicas. */
   private static final long STRAGGLER_TIMEOUT_NS = 3_000_000_000L;
+
+  /** The same for a node that runs no edited component, and lacks only the plan. */
+  private static final long PLAN_COPY_TIMEOUT_NS = 200_000_000;
 
   /** The same for the first network, when no cycle waits and every node runs cold code. */
   private static final long FIRST_STRAGGLER_TIMEOUT_NS = 30_000_000_000L;
@@ -390,8 +396,8 @@ final class ChangeDriver {
 
   private void finishPreparation(Transition transition, Preparation preparation) {
     ClusterState state = context.getState();
-    long timeoutNs = isFirstNetwork() ? FIRST_STRAGGLER_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS;
-    if (getMonotonicNs() - lastBlockedNs < timeoutNs && preparation.findStraggler().isPresent()) {
+    Straggler straggler = preparation.findStraggler().orElse(null);
+    if (straggler != null && waitsFor(straggler, transition)) {
       return;
     }
     long epoch = transition.epoch();
@@ -405,6 +411,25 @@ final class ChangeDriver {
       nextProposalNs = getMonotonicNs() + PROPOSAL_RETRY_NS;
       scheduler.proposeCommit(change.getId(), change.decision().user());
     }
+  }
+
+  /** A revert has run before and may be urgent, so it needs no second rehearsal. */
+  private boolean waitsFor(Straggler straggler, Transition transition) {
+    long waitedNs = getMonotonicNs() - lastBlockedNs;
+    if (isFirstNetwork()) {
+      return waitedNs < FIRST_STRAGGLER_TIMEOUT_NS;
+    }
+    if (straggler.kind() == Straggler.Kind.SECOND_REHEARSAL && !change.isRevert()) {
+      checkTimeout(transition, straggler.reason());
+      return true;
+    }
+    if (straggler.kind() == Straggler.Kind.PLAN_COPY) {
+      return waitedNs < PLAN_COPY_TIMEOUT_NS;
+    }
+    if (waitedNs >= STRAGGLER_TIMEOUT_NS) {
+      LOGGER.warn("Change {} goes on with less redundancy: {}", change.getId(), straggler.reason());
+    }
+    return waitedNs < STRAGGLER_TIMEOUT_NS;
   }
 
   private void checkTimeout(Transition transition, String waitReason) {

@@ -4,6 +4,7 @@ import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.SavedStateLayout;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -31,6 +32,9 @@ import java.util.stream.Stream;
  */
 public final class Preparation {
   private static final long LARGE_STATE_BYTES = 64 << 20;
+
+  /** The fewest replicas whose results can be compared. */
+  private static final int COMPARED_COUNT = 2;
 
   private final Layout layout;
   private final Transition transition;
@@ -110,7 +114,8 @@ public final class Preparation {
         .flatMap(region -> region.components().stream())
         .filter(
             component ->
-                !component.isRemoved()
+                !observation.currentNodes().containsAll(component.hosting().hosts())
+                    && !component.isRemoved()
                     && !component.hosting().hasQuorum(observation.currentNodes()::contains))
         .findFirst()
         .map(
@@ -118,19 +123,88 @@ public final class Preparation {
                 "no quorum of the replicas of " + component.spec().name() + " has the plan");
   }
 
-  /** Returns a node or replica that is up but unprepared, although others could stand in for it. */
-  public Optional<String> findStraggler() {
-    return Stream.concat(
-            observation.gateways().keySet().stream(), observation.workers().keySet().stream())
-        .filter(node -> !observation.currentNodes().contains(node))
-        .findFirst()
-        .map(node -> node + " has not stored the plan yet")
+  /** Returns the straggler whose absence costs the most. */
+  public Optional<Straggler> findStraggler() {
+    Optional<String> outdatedNode =
+        Stream.concat(
+                observation.gateways().keySet().stream(), observation.workers().keySet().stream())
+            .filter(node -> !observation.currentNodes().contains(node))
+            .findFirst();
+    return findFirst(transition.edits(), this::findMissingRehearsal)
+        .map(reason -> new Straggler(Straggler.Kind.SECOND_REHEARSAL, reason))
         .or(
             () ->
-                findFirst(
-                    getTargetsByStream().entrySet(),
-                    targets -> findStraggler(targets.getKey(), targets.getValue())))
-        .or(this::findDelayedCheck);
+                findFirst(transition.edits(), this::findUnpreparedReplica)
+                    .or(
+                        () ->
+                            findFirst(
+                                transition.rehearsedStreamIds(),
+                                streamId ->
+                                    findUncomparedRehearsal(
+                                        streamId, getParticipants(streamId, List.of()))))
+                    .or(this::findDelayedCheck)
+                    .or(() -> outdatedNode.flatMap(_ -> findDelayedLinkWithoutPlan()))
+                    .map(reason -> new Straggler(Straggler.Kind.REPLICA, reason)))
+        .or(
+            () ->
+                outdatedNode.map(
+                    node -> new Straggler(Straggler.Kind.PLAN_COPY, describeOutdated(node))));
+  }
+
+  /**
+   * A worker that cannot store the plan would never rehearse, so it counts as a lesser straggler.
+   */
+  private Optional<String> findMissingRehearsal(Transition.Edit edit) {
+    int streamId = edit.streamId();
+    if (edit.revision() == null || edit.isRewiredOnly() || !rehearsedStreamIds.contains(streamId)) {
+      return Optional.empty();
+    }
+    return findUncomparedRehearsal(
+        streamId,
+        getParticipants(streamId, List.of()).stream()
+            .filter(observation.currentNodes()::contains)
+            .toList());
+  }
+
+  private Optional<String> findUnpreparedReplica(Transition.Edit edit) {
+    return findOutdatedNode(layout.getOverlap().getComponent(edit.streamId()).hosting().hosts())
+        .or(
+            () ->
+                findUnreadyHost(edit.streamId(), getParticipants(edit.streamId(), edit.targets())));
+  }
+
+  /** Two rehearsals find what a third would, since a single differing one is tolerated anyway. */
+  private Optional<String> findUncomparedRehearsal(int streamId, List<String> participants) {
+    return participants.stream().filter(host -> isReady(host, streamId)).count() >= COMPARED_COUNT
+        ? Optional.empty()
+        : findUnreadyHost(streamId, participants);
+  }
+
+  /** The gateways and consumers of a delayed input may be in any region, and need the plan too. */
+  private Optional<String> findDelayedLinkWithoutPlan() {
+    Deployment overlap = layout.getOverlap();
+    return Stream.concat(
+            overlap.groups().values().stream().map(GroupPlan::gateways),
+            overlap.listRunningComponents().stream()
+                .filter(component -> !component.spec().definition().delayedInputs().isEmpty())
+                .map(component -> component.hosting().hosts()))
+        .filter(
+            nodes ->
+                nodes.stream().filter(observation.currentNodes()::contains).count()
+                    < COMPARED_COUNT)
+        .flatMap(nodes -> findOutdatedNode(nodes).stream())
+        .findFirst();
+  }
+
+  private Optional<String> findOutdatedNode(List<String> nodes) {
+    return nodes.stream()
+        .filter(node -> observation.isUp(node) && !observation.currentNodes().contains(node))
+        .findFirst()
+        .map(Preparation::describeOutdated);
+  }
+
+  private static String describeOutdated(String node) {
+    return node + " has not stored the plan yet";
   }
 
   /** A delayed input couples no regions, so its consumer delays a change only as a straggler. */
@@ -218,8 +292,8 @@ public final class Preparation {
         && (!isMoved || observation.isCaughtUp(host, streamId));
   }
 
-  private Optional<String> findStraggler(int streamId, List<String> targets) {
-    return getParticipants(streamId, targets).stream()
+  private Optional<String> findUnreadyHost(int streamId, List<String> hosts) {
+    return hosts.stream()
         .filter(host -> !isReady(host, streamId))
         .findFirst()
         .map(host -> getName(streamId) + " on " + host + " is loading or rehearsing");

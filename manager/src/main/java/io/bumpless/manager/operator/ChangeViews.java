@@ -2,6 +2,7 @@ package io.bumpless.manager.operator;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.change.Preparation;
+import io.bumpless.manager.change.Straggler;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
@@ -56,7 +57,9 @@ final class ChangeViews {
     Optional<String> waitReason =
         isHeld
             ? preparation.findUnmetPrecondition()
-            : preparation.findUnmetPrecondition().or(preparation::findStraggler);
+            : preparation
+                .findUnmetPrecondition()
+                .or(() -> preparation.findStraggler().map(Straggler::reason));
     return change
         .createStatus(waitReason.orElse(""), preparation.getTransfers(), rehearsals, revertedBy)
         .withShadowRuns(context.shadows().listRuns(change.getId()));

@@ -1,0 +1,16 @@
+package io.bumpless.manager.change;
+
+/** A node or replica that is up but unprepared, although others could stand in for it. */
+public record Straggler(Kind kind, String reason) {
+  /** What the change would lack without it, from the most to the least. */
+  public enum Kind {
+    /** A second rehearsal of a new version, which alone shows that two workers agree on it. */
+    SECOND_REHEARSAL,
+
+    /** A replica of an edited component, or the second check of another component. */
+    REPLICA,
+
+    /** Only a spare copy, for the moment that the node needs to store the plan. */
+    PLAN_COPY
+  }
+}
