@@ -15,7 +15,7 @@ its estimator. With Larkmoor's steps and sites, 26% mean utilization was the mos
 
 **Simulate a work-stealing scheduler.** An idle host list claims an area's sources, and consumers become ready where their producers ran. A list without work steals
 a grain from the one that would finish last. Locality and balance both follow from that, pinned tasks are those that cannot be stolen, and a running network is
-rescheduled by starting each task on its present list. One schedule of 12,000 components takes 20 ms. The search tries nine variants at no more than five widths, and analyzes
+rescheduled by starting each task on its present list. One schedule of 12,000 components takes 20 ms. The search tries thirteen variants at no more than five widths, and analyzes
 three of each, so no clock limits it. If the mean load exceeds the budget, it builds one schedule.
 
 **Store each component's planned finish.** Components with equal hosts and an equal finish form a fragment, and the earliest runs first. A step that reads a later input is
@@ -37,24 +37,24 @@ fragments", which "Store the planned schedule, and derive fragments from it" rep
 | network | workers | `4210232e` | derived | stored, first version | kept |
 | --- | --- | --- | --- | --- | --- |
 | Larkmoor | 585 | 5.5; 3.4 s | 4.9 | 7.3 | 7.4; 0.3 s |
-| Larkmoor, 26% | 300 | 1.8; 3.0 s | 0.3 | 3.6 | 4.0; 0.2 s |
-| Larkmoor, 40% | 195 | -19.4; 10 s | -9.8 | -1.4 | -0.5; 0.6 s |
-| Larkmoor without links, 82% | 96 | -38.9; 14 s | -20.9 | 8.6 | 6.7; 0.6 s |
-| Connected, with `input_wait_ms` 30 | 585 | 10.0; 10 s | 13.5 | 17.1 | 16.9; 0.4 s |
+| Larkmoor, 26% | 300 | 1.8; 3.0 s | 0.3 | 3.6 | 4.0; 0.4 s |
+| Larkmoor, 40% | 195 | -19.4; 10 s | -9.8 | -1.4 | -0.5; 0.9 s |
+| Larkmoor without links, 82% | 96 | -38.9; 14 s | -20.9 | 8.6 | 2.1; 0.4 s |
+| Connected, with `input_wait_ms` 30 | 585 | 10.0; 10 s | 13.5 | 17.1 | 16.0; 0.4 s |
 | Connected through every area | 585 | -5.5; 59 s | 5.8 | 4.3 | 4.9; 0.3 s |
-| 2,400 substations at 60 Hz | 240 | 12.7; 21 s | 13.5 | 13.8 | 14.0; 1.5 s |
-| Irregular, 400 at 20 Hz, seed 2 | 150 | -3.4; 22 s | 4.6 | 5.8 | 7.7; 0.3 s |
-| Irregular, 400 at 20 Hz, seed 6 | 90 | -9.2; 12 s | -0.7 | 1.0 | 0.9; 0.2 s |
-| Irregular, 900 at 60 Hz, 78% | 24 | refused; 4.3 s | 4.8 | 5.8 | 5.6; 0.2 s |
+| 2,400 substations at 60 Hz | 240 | 12.7; 21 s | 13.5 | 13.8 | 14.0; 1.8 s |
+| Irregular, 400 at 20 Hz, seed 2 | 150 | -3.4; 22 s | 4.6 | 5.8 | 7.7; 0.5 s |
+| Irregular, 400 at 20 Hz, seed 6 | 90 | -9.2; 12 s | -0.7 | 1.0 | 1.7; 0.3 s |
+| Irregular, 900 at 60 Hz, 78% | 24 | refused; 4.3 s | 4.8 | 5.8 | 5.6; 0.3 s |
 | Irregular, 900 at 60 Hz, seed 2 | 36 | 7.7; 5.6 s | 9.2 | 9.4 | 8.8; 0.2 s |
-| Irregular, 300 at 120 Hz | 15 | 3.2; 2.2 s | 3.5 | 4.4 | 4.2; 0.03 s |
-| Irregular, 2,800 at 60 Hz | 120 | 7.0; 13 s | 7.6 | 9.3 | 8.3; 0.8 s |
+| Irregular, 300 at 120 Hz | 15 | 3.2; 2.2 s | 3.5 | 4.4 | 4.0; 0.05 s |
+| Irregular, 2,800 at 60 Hz | 120 | 7.0; 13 s | 7.6 | 9.3 | 9.2; 1.4 s |
 
 The kept version gives up some margin for fewer fragments: it merges neighbors where that delays nothing, and charges 1% of the budget for each fragment per host list.
-Connected Larkmoor has 678 fragments instead of 2,401, and the last row 222 instead of 657.
+Connected Larkmoor has 497 fragments instead of 2,401, and the last row 376 instead of 657.
 
 Early moves were measured by tripling the steps of a random 8% of the components, six times in a row, in three grids of 900 substations on 36 workers and one of 300
-on 15. Without them, 13 of 18 such changes in three of those grids were refused. With them, 5 of 24 are. The target schedule has to fit the slower version of each
+on 15. Without them, 13 of 18 such changes in three of those grids were refused. With them, 3 of 24 are. The target schedule has to fit the slower version of each
 component; planned for the new versions alone, it refused 8 of the 18.
 
 ## What failed
@@ -64,6 +64,11 @@ component; planned for the new versions alone, it refused 8 of the 18.
   pieces of 1.5 ms. Letting a list with a long step reserve work ahead of its release filled its gaps, and changed the bound by nothing.
 - **The allowances stay.** Lowering the 10% to 7% would admit 40%, but the measured latency inside a change is well over 10% above that outside.
 - **Helping all areas equally** is best before a wide-area scheme, and helping one after another is best without one, by 3 ms at 40%. Both are variants.
+- **Free stealing scattered the groups.** Each of Larkmoor's groups had 30 host lists that read its inputs or sent its commands, and in the simulator a gateway sent 56 packets per
+  group and tick instead of 21. The margin did not show it. In a third variant, a list joins another group only if that has more work per list, and the score counts
+  such pairs. That gives 8.3 lists per group and 440 fragments instead of 654, at the same margin. Scarce margin outweighs it: at 26% a group still has 26 lists.
+- **A pinned move of a 6 ms step is refused** in two of three irregular grids at 20 Hz, although the network after it fits. Both hosts run the step meanwhile, and the new schedule
+  reserves no time for the old one. At 78% utilization, swaps were refused after three other changes had used up the margin. Nothing restores a margin in the background.
 - **Scheduling cheap pinned regions** gave Larkmoor's pinned network 1,238 fragments, where its stages are 773. Such regions get stages again.
 - **Rebalancing took the spares.** A worker now holds parts of several regions, and each part looked worth moving. The lists of the shared schedule move whole.
 - **A schedule longer than the period** was expected to pipeline. It mostly does not: the older tick has priority, so the next one starts late on every list, and the

@@ -3,6 +3,7 @@ package io.bumpless.manager.planning;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -186,18 +187,23 @@ final class GroupPlanner {
     return new DelayedLink(producer, producerStreamId, sealedStreamId, new ArrayList<>());
   }
 
-  /**
-   * New substations without a group share one with others of their region, so that no regions
-   * merge.
-   */
   private void assignNewSubstations() {
-    List<String> ungrouped = new ArrayList<>();
     Set<String> usedNames = new HashSet<>(runningGroups.keySet());
     request
         .desired()
         .transitions()
         .forEach(transition -> transition.groups().forEach(group -> usedNames.add(group.name())));
-    for (SubstationSpec substation : request.network().substations()) {
+    assignGroups(request.network(), usedNames, groupNamesBySubstation);
+  }
+
+  /**
+   * Adds the group of each new substation of {@code network} to {@code groupNamesBySubstation}.
+   * Those without a group share one with others of their region, so that no regions merge.
+   */
+  static void assignGroups(
+      Network network, Set<String> usedNames, Map<String, String> groupNamesBySubstation) {
+    List<String> ungrouped = new ArrayList<>();
+    for (SubstationSpec substation : network.substations()) {
       if (substation.group() != null) {
         groupNamesBySubstation.put(substation.name(), substation.group());
         usedNames.add(substation.group());
@@ -209,7 +215,7 @@ final class GroupPlanner {
       return;
     }
     Regions regions = new Regions();
-    regions.addNetwork(request.network(), SubstationSpec::name);
+    regions.addNetwork(network, SubstationSpec::name);
     for (List<String> members :
         ungrouped.stream().collect(Collectors.groupingBy(regions::getKey)).values()) {
       for (List<String> window :

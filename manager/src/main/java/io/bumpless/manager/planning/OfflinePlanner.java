@@ -7,12 +7,15 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -35,10 +38,18 @@ public final class OfflinePlanner {
       ComponentProfile profile = requireNonNull(profiles.get(spec.name()));
       tasks.add(new Mode.Task(spec, List.of(), profile.stateBytes(), profile.stateFormat()));
     }
+    Map<String, String> groupNames = new HashMap<>();
+    GroupPlanner.assignGroups(network, new HashSet<>(), groupNames);
+    List<SubstationSpec> substations =
+        network.substations().stream()
+            .map(
+                spec ->
+                    new SubstationSpec(
+                        spec.name(), spec.commandFrom(), groupNames.get(spec.name())))
+            .toList();
     PlanReport report =
         PlanReporter.reportInitialNetwork(
-            Placement.planInitialNetwork(
-                topology, new Mode(network.timing(), network.substations(), tasks)));
+            Placement.planInitialNetwork(topology, new Mode(network.timing(), substations, tasks)));
     return PlanAdvice.addWarnings(report, topology, network, diff);
   }
 }

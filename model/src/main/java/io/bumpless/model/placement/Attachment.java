@@ -21,7 +21,7 @@ final class Attachment {
   private final Mode.@Nullable Task[] placedTasks;
 
   private Attachment(List<Mode.Task> region) {
-    graph = new TaskGraph(region);
+    graph = new TaskGraph(region, List.of());
     placedTasks = new Mode.Task[region.size()];
     for (TaskGraph.Vertex vertex : graph.vertices) {
       placedTasks[vertex.index] = vertex.task.hosts().isEmpty() ? null : vertex.task;

@@ -44,6 +44,10 @@ final class FragmentBuilder {
   void addTasks(ScheduledTask first) {
     for (ScheduledTask task = first; task != null; task = takeNextTask()) {
       fragment.addTask(task);
+      task.area.remainingUs -= task.getCostUs();
+      if (task.area.processors.add(processor)) {
+        processor.areas.add(task.area);
+      }
       if (!task.isBound) {
         processor.reserveResources(task);
       } else if (task.equals(processor.pendingAnchor)) {

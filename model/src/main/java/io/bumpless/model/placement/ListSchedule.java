@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.analysis.Mode;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,14 +29,24 @@ final class ListSchedule {
   /** Priorities are rounded to, and outputs or steals may wait for, this share of the grain. */
   private static final int TOLERANCE_DIVISOR = 4;
 
+  /** Whom an idle processor helps. */
+  enum Stealing {
+    /** The areas that it has worked for, and another only if that has more work per processor. */
+    CONFINED,
+
+    /** The processor that would finish last, which suits a step that waits for all areas. */
+    BALANCED,
+
+    /** One area after another with its sources, so that their long steps overlap other work. */
+    STAGGERED
+  }
+
   /**
    * A variant of the heuristic. No variant is best for every graph.
    *
    * @param grainUs the size of a fragment, before neighbors are merged
-   * @param isStaggered whether idle processors help one area after another with its sources,
-   *     instead of all areas equally. The long steps of the areas then overlap other work
    */
-  record Variant(long grainUs, boolean isStaggered) {}
+  record Variant(long grainUs, Stealing stealing) {}
 
   /** The arrival of {@code task} at {@code processor}, or else a wake-up of that. */
   private record Event(
@@ -64,6 +75,7 @@ final class ListSchedule {
   private final Queue<ScheduledTask> unclaimedSources =
       new PriorityQueue<>(ScheduledTask::compareUrgency);
   private final Map<ScheduledTask, List<ScheduledTask>> sourcesByAnchor = new HashMap<>();
+  private final Map<String, Area> areasByGroup = new HashMap<>();
   private final Queue<Event> events = new PriorityQueue<>(Event::compareTimes);
   private int sequence;
   private long nowUs;
@@ -106,8 +118,17 @@ final class ListSchedule {
     return listUsedProcessors().mapToLong(processor -> processor.loadUs).max().orElse(0);
   }
 
+  int getWidth() {
+    return openProcessors.size();
+  }
+
   int countFragments() {
     return processors.stream().mapToInt(processor -> processor.fragments.size()).sum();
+  }
+
+  /** Returns the count of pairs of a group and a processor that works for it. */
+  int countAreaProcessors() {
+    return processors.stream().mapToInt(processor -> processor.areas.size()).sum();
   }
 
   boolean lacksMemory() {
@@ -152,7 +173,9 @@ final class ListSchedule {
 
   private void addTask(
       TaskGraph.Vertex vertex, @Nullable Processor home, Predicate<Mode.Task> isMovable) {
-    ScheduledTask task = new ScheduledTask(vertex, !isMovable.test(vertex.task));
+    Area area = areasByGroup.computeIfAbsent(vertex.group, _ -> new Area());
+    area.remainingUs += vertex.costUs;
+    ScheduledTask task = new ScheduledTask(vertex, area, !isMovable.test(vertex.task));
     tasks.add(task);
     for (TaskGraph.Vertex producer : vertex.producers) {
       task.producers.add(tasks.get(producer.index));
@@ -259,6 +282,7 @@ final class ListSchedule {
         Processor victim = findVictim();
         if (victim != null
             && getStealableTask(victim).priorityUs > own.priorityUs + grainUs
+            && mayJoin(processor, victim)
             && stealTasks(processor, victim)) {
           return;
         }
@@ -289,10 +313,45 @@ final class ListSchedule {
         claimSources(processor);
         runOwnTasks(processor);
         victim = peekUnclaimedSource() == null ? findVictim() : null;
-      } else if (victim != null && stealTasks(processor, victim)) {
+      } else if (victim != null && helpOthers(processor, victim)) {
         victim = findVictim();
       }
     }
+  }
+
+  /** Steals from {@code victim}, or from a processor of its own areas. Returns true if it did. */
+  private boolean helpOthers(Processor thief, Processor victim) {
+    Processor neighbor = variant.stealing == Stealing.CONFINED ? findNeighbor(thief) : null;
+    return neighbor != null
+        ? stealTasks(thief, neighbor)
+        : mayJoin(thief, victim) && stealTasks(thief, victim);
+  }
+
+  /** Returns the victim among those whose next task is in an area of {@code thief}, or null. */
+  private @Nullable Processor findNeighbor(Processor thief) {
+    List<Processor> neighbors = new ArrayList<>();
+    for (Area area : thief.areas) {
+      if (area.remainingUs > 0) {
+        for (Processor processor : area.processors) {
+          ScheduledTask task = processor.peekTask(null);
+          if (task != null && task.area.equals(area)) {
+            neighbors.add(processor);
+          }
+        }
+      }
+    }
+    return chooseVictim(neighbors);
+  }
+
+  private boolean mayJoin(Processor thief, Processor victim) {
+    Area area = getStealableTask(victim).area;
+    long ownShareUs = 0;
+    for (Area own : thief.areas) {
+      ownShareUs += own.getShareUs(0);
+    }
+    return variant.stealing != Stealing.CONFINED
+        || area.processors.contains(thief)
+        || area.getShareUs(1) > ownShareUs + grainUs / 2;
   }
 
   private @Nullable ScheduledTask peekUnclaimedSource() {
@@ -324,9 +383,13 @@ final class ListSchedule {
   /** Returns the processor that most needs help, or null if none has enough of a backlog. */
   private @Nullable Processor findVictim() {
     possibleVictims.removeIf(processor -> processor.peekTask(null) == null);
+    return chooseVictim(possibleVictims);
+  }
+
+  private @Nullable Processor chooseVictim(Collection<Processor> candidates) {
     Processor victim = null;
     long victimBacklogUs = 0;
-    for (Processor processor : possibleVictims) {
+    for (Processor processor : candidates) {
       ScheduledTask task = getStealableTask(processor);
       long backlogUs = processor.getBacklogUs(task, nowUs);
       if (backlogUs > toleranceUs
@@ -343,7 +406,7 @@ final class ListSchedule {
       ScheduledTask task, long backlogUs, ScheduledTask other, long otherBacklogUs) {
     long leadUs = task.priorityUs - other.priorityUs;
     if (Math.abs(leadUs) > grainUs
-        || (variant.isStaggered && (isSource(task) || isSource(other)))) {
+        || (variant.stealing == Stealing.STAGGERED && (isSource(task) || isSource(other)))) {
       return ScheduledTask.compareUrgency(task, other) < 0;
     }
     return leadUs + backlogUs > otherBacklogUs;

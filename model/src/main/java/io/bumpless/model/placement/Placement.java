@@ -98,7 +98,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
             .get(index)
             .scheduleTasks(
                 costs,
-                mode.timing(),
+                mode,
                 task -> task.hosts().isEmpty(),
                 (double) sumReplicaLoadsUs(region) / totalLoadUs);
       }
@@ -136,7 +136,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     RegionPlacement placement = new RegionPlacement(pool, tasks);
     placement.scheduleTasks(
         new CostModel(topology),
-        mode.timing(),
+        mode,
         task ->
             task.hosts().isEmpty() || (isMovable(task, names) && task.stateBytes() < maxStateBytes),
         (double) sumReplicaLoadsUs(tasks) / sumReplicaLoadsUs(mode.tasks()));

@@ -27,6 +27,9 @@ final class Processor {
   final Capacity capacity;
   final List<PlannedFragment> fragments = new ArrayList<>();
 
+  /** The areas of the tasks that it has run. */
+  final List<Area> areas = new ArrayList<>();
+
   /** The other load counts as running first. */
   long busyUntilUs;
 

@@ -2,7 +2,6 @@ package io.bumpless.model.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.HostRevision.Request;
@@ -121,11 +120,10 @@ final class RegionPlacement {
   }
 
   /** Plans when each task runs, and chooses the hosts of those that {@code isMovable} accepts. */
-  void scheduleTasks(
-      CostModel costs, Timing timing, Predicate<Mode.Task> isMovable, double loadShare) {
+  void scheduleTasks(CostModel costs, Mode mode, Predicate<Mode.Task> isMovable, double loadShare) {
     List<Mode.Task> region = getTasks();
     region.forEach(task -> pool.moveDemand(Demand.of(task), task.hosts(), List.of()));
-    new ScheduleSearch(costs, timing, pool, pipelines, region, isMovable)
+    new ScheduleSearch(costs, mode, pool, pipelines, region, isMovable)
         .findSchedule(loadShare)
         .forEach(this::addPlacedTask);
   }

@@ -6,6 +6,7 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.analysis.ResponseTimeAnalysis;
+import io.bumpless.model.placement.ListSchedule.Stealing;
 import io.bumpless.model.placement.ListSchedule.Variant;
 import io.bumpless.model.placement.WorkerPool.Demand;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Searches for a narrow and coarse {@link ListSchedule} that leaves a good margin. The width is the
@@ -30,14 +31,24 @@ final class ScheduleSearch {
   /** Each further fragment per host list must gain this share of the budget. */
   private static final double FRAGMENT_COST_SHARE = 0.01;
 
+  /**
+   * The same for each further group per host list, since gateways have the fewest packets to spare.
+   */
+  private static final double AREA_COST_SHARE = 0.05;
+
+  /** The same for twice the host lists, which would otherwise be spares. */
+  private static final double WIDTH_COST_SHARE = 0.25;
+
   /** The share of the host lists that stays idle, for repair and for leaving slow machines. */
   private static final int SPARE_PERCENT = 12;
 
-  /**
-   * A schedule that takes more of the budget leaves little room for changes and stalls. One that
-   * takes more of the period soon delays the next tick.
-   */
+  /** A schedule that takes more of its window is worth spare workers, or further moves. */
   private static final int TARGET_PERCENT = 85;
+
+  /** Time beyond this share of the window is what later changes need, so it has an extra weight. */
+  private static final int AMPLE_PERCENT = 72;
+
+  private static final int SCARCE_TIME_WEIGHT = 3;
 
   /** The grains, as fractions of the mean load of a host list. */
   private static final List<Integer> GRAIN_DIVISORS = List.of(1, 3, 6, 12, 24);
@@ -82,21 +93,21 @@ final class ScheduleSearch {
   private final boolean mayMoveRunningTasks;
   private int firstWidth = 1;
 
-  /** {@code tasks} are not part of the load of {@code pool}. */
+  /** {@code tasks} are of {@code mode}, and not part of the load of {@code pool}. */
   ScheduleSearch(
       CostModel costs,
-      Timing timing,
+      Mode mode,
       WorkerPool pool,
       Pipelines pipelines,
       List<Mode.Task> tasks,
       Predicate<Mode.Task> isMovable) {
     this.costs = costs;
-    this.timing = timing;
+    timing = mode.timing();
     this.pool = pool;
     this.isMovable = isMovable;
     List<Mode.Task> movable = tasks.stream().filter(isMovable).toList();
     hostLists = new HostLists(pool, pipelines, tasks, movable);
-    graph = new TaskGraph(tasks);
+    graph = new TaskGraph(tasks, mode.substations());
     budgetUs = getBudgetUs(costs, timing);
     loadUs = Demand.sumTasks(tasks).loadUs();
     movableCount = movable.size();
@@ -127,7 +138,7 @@ final class ScheduleSearch {
     if (exceedsCapacity(workerCount)) {
       // An operator may still apply it unproven, so it needs an even placement.
       int width = limitWidth((long) Math.ceil(maxWidth * loadShare));
-      return planSchedule(width, createVariant(width, GRAIN_DIVISORS.get(2), false));
+      return planSchedule(width, createVariant(width, GRAIN_DIVISORS.get(2), Stealing.BALANCED));
     }
     long minLoadUs = Math.max(graph.getCriticalPathUs(), budgetUs * MIN_LOAD_PERCENT / 100);
     int usableWidth = maxWidth - Math.max(1, maxWidth * SPARE_PERCENT / 100);
@@ -156,8 +167,14 @@ final class ScheduleSearch {
 
   private boolean meetsTarget(Candidate candidate) {
     return candidate.shortage == Shortage.NONE
-        && candidate.makespanUs
-            <= Math.min(budgetUs, CostModel.getPeriodUs(timing)) * TARGET_PERCENT / 100;
+        && candidate.makespanUs <= getWindowUs() * TARGET_PERCENT / 100;
+  }
+
+  /**
+   * Returns the time that a schedule has: one that is longer than the period delays the next tick.
+   */
+  private long getWindowUs() {
+    return Math.min(budgetUs, CostModel.getPeriodUs(timing));
   }
 
   /** Returns true if the mean load alone exceeds the budget or the period. */
@@ -166,7 +183,7 @@ final class ScheduleSearch {
     for (TaskGraph.Vertex vertex : graph.vertices) {
       replicaLoadUs += vertex.costUs * Math.min(workerCount, vertex.task.spec().replicas());
     }
-    return replicaLoadUs / workerCount > Math.min(budgetUs, CostModel.getPeriodUs(timing));
+    return replicaLoadUs / workerCount > getWindowUs();
   }
 
   private int limitWidth(long width) {
@@ -197,15 +214,16 @@ final class ScheduleSearch {
     return grainDivisors.stream()
         .flatMap(
             divisor ->
-                IntStream.range(0, width > 1 && divisor > 1 ? 2 : 1)
-                    .mapToObj(index -> createVariant(width, divisor, index == 1)))
+                Stream.of(Stealing.values())
+                    .limit(width > 1 && divisor > 1 ? Stealing.values().length : 1)
+                    .map(stealing -> createVariant(width, divisor, stealing)))
         .distinct()
         .toList();
   }
 
-  private Variant createVariant(int width, int grainDivisor, boolean isStaggered) {
+  private Variant createVariant(int width, int grainDivisor, Stealing stealing) {
     long meanLoadUs = Math.ceilDiv(loadUs, width == 0 ? firstWidth : width);
-    return new Variant(Math.max(HOP_US, meanLoadUs / grainDivisor), isStaggered);
+    return new Variant(Math.max(HOP_US, meanLoadUs / grainDivisor), stealing);
   }
 
   private static Candidate chooseBest(List<Candidate> candidates) {
@@ -242,10 +260,17 @@ final class ScheduleSearch {
 
   private Candidate rateSchedule(ListSchedule schedule, long makespanUs) {
     Shortage shortage = findShortage(schedule, makespanUs);
-    double fragmentsUs = FRAGMENT_COST_SHARE * budgetUs * schedule.countFragments() / firstWidth;
+    double costShare =
+        FRAGMENT_COST_SHARE * schedule.countFragments()
+            + AREA_COST_SHARE * schedule.countAreaProcessors()
+            + WIDTH_COST_SHARE * schedule.getWidth();
+    long scarceUs = Math.max(0, makespanUs - getWindowUs() * AMPLE_PERCENT / 100);
     long scoreUs =
         switch (shortage) {
-          case NONE, IDLE_TIME -> makespanUs + (long) fragmentsUs;
+          case NONE, IDLE_TIME ->
+              makespanUs
+                  + SCARCE_TIME_WEIGHT * scarceUs
+                  + (long) (costShare * budgetUs / firstWidth);
           case DEADLINE, MEMORY -> makespanUs;
           case PERIOD -> schedule.getMaxLoadUs();
         };

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one task in one {@link ListSchedule}. */
 final class ScheduledTask {
   final TaskGraph.Vertex vertex;
+  final Area area;
   final List<ScheduledTask> producers;
   final List<ScheduledTask> consumers;
 
@@ -38,7 +39,8 @@ final class ScheduledTask {
   /** Null until it is scheduled. */
   @Nullable PlannedFragment fragment;
 
-  ScheduledTask(TaskGraph.Vertex vertex, boolean isFixed) {
+  ScheduledTask(TaskGraph.Vertex vertex, Area area, boolean isFixed) {
+    this.area = area;
     this.isFixed = isFixed;
     this.vertex = vertex;
     producers = new ArrayList<>(vertex.producers.size());

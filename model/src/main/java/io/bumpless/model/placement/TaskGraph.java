@@ -1,5 +1,6 @@
 package io.bumpless.model.placement;
 
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.plan.TopologicalOrder;
@@ -9,6 +10,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The same-tick edges between tasks, and the properties of a task that no schedule changes. */
@@ -42,6 +45,14 @@ final class TaskGraph {
     /** The longest step on its longest path to the end of the cycle, such as its estimator. */
     Vertex anchor = this;
 
+    /**
+     * The group whose input it reads, or else to whose command it leads. Empty if there is none.
+     */
+    String group = "";
+
+    /** Whether it lies between a source and the anchor of that. */
+    private boolean isUpstream;
+
     private int joinedPathCount;
     private @Nullable Vertex criticalProducer;
     private @Nullable Vertex criticalConsumer;
@@ -67,7 +78,7 @@ final class TaskGraph {
   /** The time that nine in ten steps keep to, or a slice if that is longer. */
   final long usualStepUs;
 
-  TaskGraph(List<Mode.Task> tasks) {
+  TaskGraph(List<Mode.Task> tasks, List<SubstationSpec> substations) {
     Map<String, Vertex> verticesByName = HashMap.newHashMap(tasks.size());
     for (Mode.Task task : TopologicalOrder.sort(tasks, Mode.Task::name, Mode.Task::inputs)) {
       Vertex vertex = new Vertex(task, vertices.size());
@@ -83,6 +94,7 @@ final class TaskGraph {
     }
     vertices.reversed().forEach(TaskGraph::computeTail);
     vertices.reversed().forEach(TaskGraph::computeSubtree);
+    assignGroups(substations);
     sortSources();
     long[] costsUs = vertices.stream().mapToLong(vertex -> vertex.costUs).sorted().toArray();
     usualStepUs = Math.max(CostModel.SLICE_US, costsUs[(costsUs.length - 1) * 9 / 10]);
@@ -124,6 +136,31 @@ final class TaskGraph {
       producer.subtreeUs += vertex.subtreeUs;
       producer.branchUs += vertex.joinedPathCount > 1 ? 0 : vertex.branchUs;
       producer.chainUs += vertex.continuesChain() ? vertex.chainUs : 0;
+    }
+  }
+
+  private void assignGroups(List<SubstationSpec> substations) {
+    Map<String, String> groupsByName = new HashMap<>();
+    for (SubstationSpec substation : substations) {
+      String group = Objects.requireNonNullElse(substation.group(), "");
+      groupsByName.put(substation.name(), group);
+      groupsByName.merge(substation.commandFrom(), group, BinaryOperator.minBy(String::compareTo));
+    }
+    for (Vertex vertex : vertices.reversed()) {
+      vertex.group =
+          groupsByName.getOrDefault(
+              vertex.producers.isEmpty() ? vertex.task.inputs().getFirst() : vertex.task.name(),
+              vertex.criticalConsumer == null ? "" : vertex.criticalConsumer.group);
+    }
+    // The tasks between the sources and their anchor stay with the sources.
+    for (Vertex vertex : vertices) {
+      Vertex producer = vertex.criticalProducer;
+      if (producer != null
+          && producer.anchor.equals(vertex.anchor)
+          && (producer.producers.isEmpty() || producer.isUpstream)) {
+        vertex.group = producer.group;
+        vertex.isUpstream = true;
+      }
     }
   }
 

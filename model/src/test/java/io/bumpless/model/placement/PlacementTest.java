@@ -182,6 +182,19 @@ class PlacementTest {
   }
 
   @Test
+  void regionsWithEnoughWorkersShareFewOfThem() {
+    Mode mode =
+        Placement.planInitialNetwork(createTopology(180, 15_000), createGrid(6, 500)).mode();
+
+    long pairCount =
+        mode.splitIntoRegions().stream()
+            .mapToLong(region -> region.stream().map(Mode.Task::hosts).distinct().count())
+            .sum();
+
+    assertThat(pairCount).isLessThanOrEqualTo(mode.computeLoadsUs().size() / 3 * 5 / 4);
+  }
+
+  @Test
   void regionsTakeTurnsSoThatWorkersDoNotIdleDuringTheirEstimators() {
     // Each worker has 18 ms of steps, and the links leave it 24 ms.
     Placement.Result placed =
