@@ -33,6 +33,6 @@ One run each, with seven nodes on eight busy cores, and data directories in memo
 
 The time was not profiled. Managers and the command run without the optimizing compiler, and so hash and encrypt without the JVM's intrinsics.
 
-With both followers behind 5 Mbit/s, a 4 MiB JAR took 30 s to apply, although one copy needs 7 s. Workers had chosen a manager at random. They now leave one for another that is untried or was twice as fast.
+With both followers behind 5 Mbit/s, a 4 MiB JAR took 30 s to apply, although one copy needs 7 s. Workers had chosen a manager at random. They now leave one for another that is untried or was twice as fast, and it takes 14 s.
 
 Workers fetch only from managers. A JAR of 256 MiB for 400 workers is 100 GiB from three machines, so at that size workers should copy from each other.

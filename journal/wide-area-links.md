@@ -13,6 +13,7 @@ The table has one run of each check after the fixes, on a busy shared machine. B
 | `apply` of a 4 MiB JAR, operator at 5 Mbit/s (295) | 12 s, of which the link needs 7 |
 | The same JAR to a worker at 2 Mbit/s (295) | 21 s and 4.3 MiB received; the link needs 17 s |
 | `apply` of a 1 MiB JAR, operator at 300 kbit/s | 34 s, of which the link needs 28 |
+| A move of 2 MiB of state to a worker at 500 kbit/s | 58 s and 3.3 MiB received, because it tries both sources; the link needs 34 s. Before, it had not ended after 110 s and 6.4 MiB |
 | DNS is silent, and the leader is cut off for 10 s | A write after 3.5 s; the old leader is back 0.9 s after the link; no reverse query |
 
 ## DNS

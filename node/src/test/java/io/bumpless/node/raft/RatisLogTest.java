@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class RatisLogTest {
@@ -233,8 +234,12 @@ class RatisLogTest {
     }
   }
 
-  @Test
-  void formerLeaderRejoinsAfterItsTermIsPurged() throws Exception {
+  /**
+   * With the padding, the snapshot has several chunks, and takes longer than an election timeout.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4000})
+  void formerLeaderRejoinsAfterItsTermIsPurged(int paddingBytes) throws Exception {
     startClusterBehindProxies();
     commitEntries(1, 1);
     TestManager formerLeader = awaitLeader();
@@ -245,7 +250,7 @@ class RatisLogTest {
     }
     managers.remove(formerLeader.name);
     try {
-      commitEntries(300, 1);
+      commitEntries(300, paddingBytes);
       Path logDirectory = getGroupDirectory(awaitLeader().name).resolve("current");
       waitUntil(
           "the first segment is purged",
@@ -256,6 +261,7 @@ class RatisLogTest {
     }
 
     for (PartitionProxy link : links.values()) {
+      link.limitRate(200_000);
       link.endPartition();
     }
 

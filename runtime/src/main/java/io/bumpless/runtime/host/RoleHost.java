@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class RoleHost implements Executor, AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Holds over a second of the events of a gateway with 2,000 substations at 20 Hz. */
-  private static final int TRACE_CAPACITY = 1 << 17;
+  /** Holds the four seconds in which the leader asks for a late tick, at 60,000 events a second. */
+  private static final int TRACE_CAPACITY = 1 << 18;
 
   private final HostThreads threads;
   private volatile @Nullable Role startedRole;
