@@ -4,6 +4,7 @@ import io.bumpless.gateway.Gateway;
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.manager.Manager;
 import io.bumpless.manager.ManagerSettings;
+import io.bumpless.model.NodeRole;
 import io.bumpless.node.http.ApiServer;
 import io.bumpless.node.raft.RaftRole;
 import io.bumpless.node.raft.RatisLog;
@@ -110,10 +111,10 @@ public final class Node implements Closeable {
   private void startGuarded(Role role, Member self, Path dataDirectory) throws IOException {
     host.start(
         LineageGuard.guardRole(
-            addTracing(role), self.role(), host.getEnvironment(), dataDirectory));
+            addTracing(role, self.role()), self.role(), host.getEnvironment(), dataDirectory));
   }
 
-  private Role addTracing(Role role) {
+  private Role addTracing(Role role, NodeRole nodeRole) {
     Environment environment = host.getEnvironment();
     var archive =
         new TraceArchive(
@@ -121,7 +122,7 @@ public final class Node implements Closeable {
             environment.nodeName(),
             TRACE_LIMIT_BYTES,
             () -> UsageReader.readUsage(environment.clock()));
-    return new TracedRole(role, environment, archive);
+    return new TracedRole(role, nodeRole, environment, archive);
   }
 
   private void startManager(Cluster cluster, Credential credential, Path dataDirectory)
@@ -129,7 +130,7 @@ public final class Node implements Closeable {
     Environment environment = host.getEnvironment();
     log = new RatisLog(environment, host, cluster, credential, dataDirectory);
     manager = new Manager(environment, cluster.getTopology(), log, ManagerSettings.DEFAULT);
-    host.start(addTracing(new RaftRole(manager, log)));
+    host.start(addTracing(new RaftRole(manager, log), NodeRole.MANAGER));
     Member self = cluster.getMember(environment.nodeName());
     InetSocketAddress address =
         new InetSocketAddress(ListenAddress.resolveHost(self.host()), self.httpPort());

@@ -162,12 +162,12 @@ final class SimulatedCluster {
       case GATEWAY -> {
         Gateway gateway = new Gateway(environment, GATEWAY_SETTINGS);
         sealingCounters.add(gateway.getCounters());
-        yield new TracedRole(gateway, environment, null);
+        yield new TracedRole(gateway, role, environment, null);
       }
       case WORKER -> {
         Worker worker = new Worker(environment, topology);
         workers.put(environment.nodeName(), worker);
-        yield new TracedRole(worker, environment, null);
+        yield new TracedRole(worker, role, environment, null);
       }
       case MANAGER -> {
         Manager manager =

@@ -31,7 +31,7 @@ public final class TraceCollector {
   /** Slightly under a second, so that the polls meet every point of a cycle. */
   private static final long POLL_INTERVAL_NS = 989_000_000;
 
-  private static final int MAX_SLOT_COUNT = 43;
+  private static final int MAX_POLLS_PER_SLOT = 16;
 
   /** A node that has not reported for this long is not asked for events. */
   private static final long SILENCE_TIMEOUT_NS = 3_000_000_000L;
@@ -118,7 +118,7 @@ public final class TraceCollector {
     if (slotIndex == 0) {
       evaluateReports();
     }
-    int slotCount = Math.clamp(names.size(), 1, MAX_SLOT_COUNT);
+    int slotCount = Math.max(1, Math.ceilDiv(names.size(), MAX_POLLS_PER_SLOT));
     for (int index = slotIndex; index < names.size(); index += slotCount) {
       String node = names.get(index);
       environment

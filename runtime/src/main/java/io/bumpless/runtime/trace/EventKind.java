@@ -64,5 +64,19 @@ public enum EventKind {
   PREPARATION_REPORTED,
 
   /** A probe has waited {@code id} microseconds for an idle event loop. The tick is 0. */
-  LOOP_WOKEN
+  LOOP_WOKEN;
+
+  /**
+   * Returns true if the event takes the time of the previous one of the same message or turn. These
+   * are the frequent ones, which follow that event within microseconds, and reading the clock would
+   * be most of their cost.
+   */
+  boolean sharesTime() {
+    return this == FRAME_SENT
+        || this == FRAME_ACCEPTED
+        || this == FRAGMENT_READY
+        || this == FRAGMENT_STARTED
+        || this == COMMAND_SENT
+        || this == INPUT_RECEIVED;
+  }
 }

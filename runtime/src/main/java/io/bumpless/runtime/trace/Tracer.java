@@ -5,8 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * A ring buffer of the times at which ticks passed each phase on this node. Recording reads the
- * monotonic clock once, and neither allocates nor blocks. Only the event loop may record.
+ * A ring buffer of the times at which ticks passed each phase on this node. Recording neither
+ * allocates nor blocks. Only the event loop may record.
  */
 public final class Tracer {
   /** The peer of an event that has none. */
@@ -15,6 +15,7 @@ public final class Tracer {
   /** A longer range of ticks is a recovery, and only its newest ticks can be in time. */
   private static final int MAX_RANGE_TICKS = 8;
 
+  private static final int WORDS_PER_EVENT = 3;
   private static final EventKind[] KINDS = EventKind.values();
 
   /** Takes events in the order in which they were recorded. */
@@ -25,11 +26,19 @@ public final class Tracer {
 
   private final Clock clock;
   private final int slotMask;
-  private final byte[] kinds;
-  private final int[] ids;
-  private final long[] ticks;
+
+  /**
+   * For each event: its kind and id, its tick, and its time. One array keeps them in one cache
+   * line.
+   */
+  private final long[] words;
+
   private final String[] peers;
-  private final long[] timesNs;
+  private boolean isInBatch;
+
+  /** The last time that was read in the current batch, or 0. */
+  private long batchTimeNs;
+
   private long endIndex;
 
   /** The events before this index may have been read, so they no longer change. */
@@ -42,11 +51,9 @@ public final class Tracer {
     }
     this.clock = clock;
     slotMask = capacity - 1;
-    kinds = new byte[capacity];
-    ids = new int[capacity];
-    ticks = new long[capacity];
+    words = new long[WORDS_PER_EVENT * capacity];
     peers = new String[capacity];
-    timesNs = new long[capacity];
+
     Arrays.fill(peers, NO_PEER);
   }
 
@@ -56,11 +63,12 @@ public final class Tracer {
 
   public void recordEvent(EventKind kind, int id, long tick, String peer) {
     int slot = (int) endIndex++ & slotMask;
-    kinds[slot] = (byte) kind.ordinal();
-    ids[slot] = id;
-    ticks[slot] = tick;
+    long timeNs = batchTimeNs != 0 && kind.sharesTime() ? batchTimeNs : clock.getMonotonicNs();
+    batchTimeNs = isInBatch ? timeNs : 0;
+    words[WORDS_PER_EVENT * slot] = packHeader(kind, id);
+    words[WORDS_PER_EVENT * slot + 1] = tick;
+    words[WORDS_PER_EVENT * slot + 2] = timeNs;
     peers[slot] = peer;
-    timesNs[slot] = clock.getMonotonicNs();
   }
 
   /** Records one event for each of the newest ticks in [{@code firstTick}, {@code endTick}). */
@@ -74,16 +82,15 @@ public final class Tracer {
   public void recordLatest(EventKind kind, int id, long tick, String peer) {
     int slot = (int) (endIndex - 1) & slotMask;
     if (endIndex > publishedEndIndex
-        && kinds[slot] == kind.ordinal()
-        && ids[slot] == id
-        && ticks[slot] == tick) {
+        && words[WORDS_PER_EVENT * slot] == packHeader(kind, id)
+        && words[WORDS_PER_EVENT * slot + 1] == tick) {
       endIndex--;
     }
     recordEvent(kind, id, tick, peer);
   }
 
   public int getCapacity() {
-    return kinds.length;
+    return peers.length;
   }
 
   /** Returns the index of the first retained event from {@code monotonicNs} on, or the end. */
@@ -91,7 +98,7 @@ public final class Tracer {
     long lowIndex = getFirstIndex();
     for (long highIndex = endIndex; lowIndex < highIndex; ) {
       long middleIndex = (lowIndex + highIndex) >>> 1;
-      if (timesNs[(int) middleIndex & slotMask] < monotonicNs) {
+      if (words[WORDS_PER_EVENT * ((int) middleIndex & slotMask) + 2] < monotonicNs) {
         lowIndex = middleIndex + 1;
       } else {
         highIndex = middleIndex;
@@ -102,7 +109,7 @@ public final class Tracer {
 
   /** Returns the index of the oldest event that has not been overwritten. */
   public long getFirstIndex() {
-    return Math.max(0, endIndex - kinds.length);
+    return Math.max(0, endIndex - peers.length);
   }
 
   /** Makes all recorded events immutable, and returns the index after the last one. */
@@ -120,9 +127,33 @@ public final class Tracer {
   public boolean readEvents(long fromIndex, long toIndex, Visitor visitor) {
     for (long index = fromIndex; index < toIndex; index++) {
       int slot = (int) index & slotMask;
-      visitor.visitEvent(KINDS[kinds[slot]], ids[slot], ticks[slot], peers[slot], timesNs[slot]);
+      int offset = WORDS_PER_EVENT * slot;
+      visitor.visitEvent(
+          KINDS[(int) (words[offset] >>> 32)],
+          (int) words[offset],
+          words[offset + 1],
+          peers[slot],
+          words[offset + 2]);
     }
     VarHandle.acquireFence();
     return getFirstIndex() <= fromIndex;
+  }
+
+  /**
+   * Starts one uninterrupted piece of work, in which events may {@link EventKind#sharesTime share a
+   * time}.
+   */
+  void startBatch() {
+    isInBatch = true;
+    batchTimeNs = 0;
+  }
+
+  void finishBatch() {
+    isInBatch = false;
+    batchTimeNs = 0;
+  }
+
+  private static long packHeader(EventKind kind, int id) {
+    return ((long) kind.ordinal() << 32) | Integer.toUnsignedLong(id);
   }
 }

@@ -8,25 +8,24 @@ import io.bumpless.runtime.Environment;
  * machine stalls. A probe that is due while the role computes is skipped, so load does not count.
  */
 final class WakeupProbe {
-  /** No divisor of a usual period, so that the probes meet every point of a cycle. */
-  static final long INTERVAL_NS = 47_000_000;
-
   /** A longer stall adds no more samples. */
   private static final int MAX_SAMPLES_PER_STALL = 32;
 
   private final Environment environment;
   private final Clock clock;
+  private final long intervalNs;
   private final Runnable timer = this::scheduleTimer;
   private long dueNs;
 
-  WakeupProbe(Environment environment) {
+  WakeupProbe(Environment environment, long intervalNs) {
+    this.intervalNs = intervalNs;
     this.environment = environment;
     clock = environment.clock();
   }
 
   void start() {
-    dueNs = clock.getMonotonicNs() + INTERVAL_NS;
-    environment.scheduler().schedule(INTERVAL_NS, timer);
+    dueNs = clock.getMonotonicNs() + intervalNs;
+    environment.scheduler().schedule(intervalNs, timer);
   }
 
   /** Call it before the role's work in a turn. Returns true if a probe was due. */
@@ -35,8 +34,8 @@ final class WakeupProbe {
     if (nowNs < dueNs) {
       return false;
     }
-    dueNs = Math.max(dueNs, nowNs - MAX_SAMPLES_PER_STALL * INTERVAL_NS);
-    for (; dueNs <= nowNs; dueNs += INTERVAL_NS) {
+    dueNs = Math.max(dueNs, nowNs - MAX_SAMPLES_PER_STALL * intervalNs);
+    for (; dueNs <= nowNs; dueNs += intervalNs) {
       environment.tracer().recordEvent(EventKind.LOOP_WOKEN, (int) ((nowNs - dueNs) / 1000), 0);
     }
     return true;
@@ -46,7 +45,7 @@ final class WakeupProbe {
   boolean skipDueProbes() {
     long overdueNs = clock.getMonotonicNs() - dueNs;
     if (overdueNs >= 0) {
-      dueNs += (overdueNs / INTERVAL_NS + 1) * INTERVAL_NS;
+      dueNs += (overdueNs / intervalNs + 1) * intervalNs;
     }
     return overdueNs >= 0;
   }
@@ -55,6 +54,6 @@ final class WakeupProbe {
   private void scheduleTimer() {
     environment
         .scheduler()
-        .schedule(INTERVAL_NS - Math.floorMod(clock.getMonotonicNs() - dueNs, INTERVAL_NS), timer);
+        .schedule(intervalNs - Math.floorMod(clock.getMonotonicNs() - dueNs, intervalNs), timer);
   }
 }

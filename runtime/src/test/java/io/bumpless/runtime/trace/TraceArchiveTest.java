@@ -2,6 +2,7 @@ package io.bumpless.runtime.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.TraceReply;
@@ -122,6 +123,7 @@ class TraceArchiveTest {
     return new TracedRole(
         new TestRole(
             () -> environment.scheduler().scheduleRepeating(50_000_000, recordTick), _ -> {}),
+        NodeRole.WORKER,
         environment,
         new TraceArchive(environment.storage(), environment.nodeName(), LIMIT_BYTES, () -> USAGE));
   }

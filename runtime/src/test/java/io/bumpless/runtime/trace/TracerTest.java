@@ -42,6 +42,25 @@ class TracerTest implements Clock {
   }
 
   @Test
+  void frequentEventsShareATimeOnlyWithinABatch() {
+    tracer.startBatch();
+    tracer.recordEvent(EventKind.FRAGMENT_STARTED, -1, 5);
+    tracer.recordEvent(EventKind.FRAGMENT_FINISHED, -1, 5);
+    tracer.recordEvent(EventKind.FRAME_SENT, 2, 5, "a");
+    tracer.finishBatch();
+    tracer.recordEvent(EventKind.FRAME_SENT, 3, 5, "a");
+    tracer.recordEvent(EventKind.FRAME_SENT, 4, 5, "a");
+
+    assertThat(readEvents())
+        .containsExactly(
+            "FRAGMENT_STARTED -1 5  1",
+            "FRAGMENT_FINISHED -1 5  2",
+            "FRAME_SENT 2 5 a 2",
+            "FRAME_SENT 3 5 a 3",
+            "FRAME_SENT 4 5 a 4");
+  }
+
+  @Test
   void refusesACapacityThatIsNoPowerOfTwo() {
     assertThatThrownBy(() -> new Tracer(this, 12)).hasMessageContaining("capacity=12");
   }
