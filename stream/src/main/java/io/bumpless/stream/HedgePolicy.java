@@ -3,8 +3,7 @@ package io.bumpless.stream;
 import io.bumpless.model.Timing;
 
 /**
- * Decides when a subscription also asks the other pipelines, which triples its frames, or the
- * gateways that the {@link GatewaySelector} has left out.
+ * Decides when a subscription also asks the other pipelines, which triples its frames.
  *
  * <p>It asks when a frame is later in its tick than 95% of the recent ones, which costs a round
  * trip. It keeps asking for as long as that gains time, so machines that stall often pay no round
@@ -88,13 +87,6 @@ final class HedgePolicy {
         holdEndNs = nowNs + Math.min(MAX_HOLD_NS, MAX_HOLD_BYTES / copy.sizeBytes * getPeriodNs());
       }
     }
-  }
-
-  /** Returns about the time since the tick of {@code copy} was accepted, or 0 if it was not. */
-  long getLagNs(Frame copy) {
-    return copy.endTick > acceptedEndTick
-        ? 0
-        : hub.getMonotonicNs() - acceptedNs + (acceptedEndTick - copy.endTick) * getPeriodNs();
   }
 
   /** Returns true if the other pipelines should keep sending although the own one is current. */

@@ -1,6 +1,5 @@
 package io.bumpless.stream;
 
-import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.EntrySender;
@@ -30,7 +29,6 @@ final class Peer {
 
   final String name;
   final boolean isLocal;
-  final boolean isGateway;
 
   /** The subscriptions of that node to this one, by their identifier. */
   final Int2ObjectHashMap<Subscriber> subscribers = new Int2ObjectHashMap<>();
@@ -56,7 +54,6 @@ final class Peer {
     clock = environment.clock();
     tracer = environment.tracer();
     isLocal = name.equals(environment.nodeName());
-    isGateway = transport.getNodeNames(NodeRole.GATEWAY).contains(name);
     batchSender = isLocal ? this::deliverLocally : transport.getEntrySender(name);
   }
 

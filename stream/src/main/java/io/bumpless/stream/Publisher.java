@@ -36,9 +36,6 @@ final class Publisher {
   /** Whether its last frame could be trusted alone. */
   boolean wasTrustedAlone;
 
-  /** The moving average of the time by which a gateway's copies come after the first one. */
-  long meanLagNs;
-
   /** No request is repeated before this time. */
   long nextRequestNs;
 

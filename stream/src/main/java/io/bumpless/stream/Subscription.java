@@ -54,8 +54,6 @@ public final class Subscription {
   /** Whether the own pipeline's publisher is another node, which can stall while this one runs. */
   private boolean isHedgeable;
 
-  private boolean selectsGateways;
-
   /** Whether the own pipeline has sent a frame between the last two timeout checks. */
   private boolean isOwnPipelineAlive;
 
@@ -223,8 +221,6 @@ public final class Subscription {
     window.recordFrameSize(frame.sizeBytes);
     if (isHedgeable && isTrustedAlone) {
       hedgePolicy.recordOwnCopy(frame);
-    } else if (selectsGateways) {
-      GatewaySelector.recordLag(publisher, hedgePolicy.getLagNs(frame));
     }
     addCopy(publisher, frame, isTrustedAlone);
   }
@@ -243,7 +239,7 @@ public final class Subscription {
               getEndTick(),
               publisher.peer.name);
       isStalled = false;
-      if (isHedgeable || selectsGateways) {
+      if (isHedgeable) {
         hedgePolicy.recordAcceptedFrame(getEndTick());
       }
       extendWindow();
@@ -276,10 +272,8 @@ public final class Subscription {
     if (isRenewalDue) {
       window.extendForRenewal();
     }
-    long unneededMask = selectsGateways ? GatewaySelector.selectUnneeded(publishers) : 0;
-    for (int index = 0; index < publishers.length; index++) {
-      Publisher publisher = publishers[index];
-      if ((unneededMask & 1L << index) != 0 || (!needsOtherPipelines && !publisher.isInOwnPipeline)) {
+    for (Publisher publisher : publishers) {
+      if (!needsOtherPipelines && !publisher.isInOwnPipeline) {
         sendUnsubscribe(publisher);
       } else if (!publisher.isSubscribed) {
         sendSubscribe(publisher, false);
@@ -353,7 +347,6 @@ public final class Subscription {
         .forEach(this::sendUnsubscribe);
     publishers = updated.toArray(Publisher[]::new);
     voter.setPublishers(route, publishers);
-    selectsGateways = GatewaySelector.canLeaveOut(publishers);
     isHedgeable =
         route.quorum() > 1
             && updated.stream().anyMatch(publisher -> publisher.isInOwnPipeline)
