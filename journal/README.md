@@ -18,6 +18,8 @@ time; the [manual](../README.md#documentation) describes today's.
 
 - [Fragments, frames and the trust rule](fragments.md)
 - [One stream abstraction between gateways and workers](streams.md)
+- [Hedged frames](hedged-frames.md)
+- [The cost of frames and packets](stream-cost.md)
 - [First copy, or two equal copies of three](voting.md)
 - [Resolving a dispute by selecting a state](selecting-a-state.md)
 - [Recovering a replica's state and inputs](state-recovery.md)

@@ -3,6 +3,8 @@
 [Runs on many machines](many-machines.md), before the workers were rewritten, missed 2% of cycles with one site cut off and 0.1% packet loss.
 Losing the proposers' site cost one tick. **Neither was reproduced at that rate**, and nothing was changed.
 
+The simulator later reproduced the first, and [a probe](hedged-frames.md#a-lost-packet-while-a-site-is-cut-off) cured it there.
+
 **Attempts.** Three sites on loopback, each with a manager, a gateway and a worker; 6 substations at 20 Hz with three replicas. nftables dropped 0.1% of the packets between sites.
 The first site was then cut off, and its substations fell silent.
 

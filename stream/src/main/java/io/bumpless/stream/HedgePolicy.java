@@ -15,7 +15,7 @@ final class HedgePolicy {
   private static final long MIN_GAIN_NS = 2_000_000;
 
   /** After a gain, hedging lasts for this time or this much of each publisher's frames. */
-  private static final long MAX_HOLD_NS = 5_000_000_000L;
+  private static final long MAX_HOLD_NS = 30_000_000_000L;
 
   private static final int MAX_HOLD_BYTES = 256 << 10;
 

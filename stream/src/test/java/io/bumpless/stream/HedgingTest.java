@@ -81,9 +81,9 @@ class HedgingTest {
   @Test
   void hedgingEndsWhenItNoLongerGainsTime() {
     measureLatencyMsInStall();
-    publishTicks(300);
+    publishTicks(800);
 
-    assertThat(hedgedBatchCount).isBetween(2 * 100, 2 * 110);
+    assertThat(hedgedBatchCount).isBetween(2 * 600, 2 * 610);
   }
 
   @Test
