@@ -26,7 +26,7 @@ The table has one run of each check after the fixes, on a busy shared machine. B
 
 A lookup of a known name waits 100 ms for DNS, and then takes the last address, so a changed address still takes effect. Each process resolves all its peers at the start. The resolver refuses
 reverse lookups, because the JDK's HTTPS server makes one for each connection. It is a service of the `node` module, so a program that embeds the substation client keeps its own resolver, and gets only
-the transport's cache. The Python client has the same fallback. A process that starts during an outage still needs DNS.
+the transport's cache. The Python client has the same fallback. A node also keeps the addresses on its disk, because a blackout stops DNS servers too.
 
 ## Connections that die silently
 

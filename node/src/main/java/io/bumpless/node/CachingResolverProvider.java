@@ -40,7 +40,9 @@ public final class CachingResolverProvider extends InetAddressResolverProvider {
       AddressCache cache =
           cachesByPolicy.computeIfAbsent(
               policy.characteristics(),
-              _ -> new AddressCache(name -> delegate.lookupByName(name, policy).toList()));
+              _ ->
+                  AddressCache.getShared()
+                      .withResolver(name -> delegate.lookupByName(name, policy).toList()));
       try {
         return cache.lookUpHost(host).join().stream();
       } catch (CompletionException e) {

@@ -10,6 +10,9 @@ import io.bumpless.node.raft.RaftRole;
 import io.bumpless.node.raft.RatisLog;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Scheduler;
+import io.bumpless.runtime.cluster.AddressCache;
+import io.bumpless.runtime.cluster.AddressFile;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.ListenAddress;
@@ -24,6 +27,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +35,17 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements Closeable {
   private static final long TRACE_LIMIT_BYTES = 128 << 20;
 
+  private static final Duration ADDRESS_SAVE_INTERVAL = Duration.ofSeconds(5);
+
   private final RoleHost host;
   private final int index;
+  private volatile Cluster currentCluster;
   private @Nullable RatisLog log;
   private @Nullable Manager manager;
   private @Nullable ApiServer apiServer;
 
-  private Node(RoleHost host, int index) {
+  private Node(RoleHost host, Cluster cluster, int index) {
+    currentCluster = cluster;
     this.host = host;
     this.index = index;
   }
@@ -48,8 +56,10 @@ public final class Node implements Closeable {
     Cluster cluster = directory.readCluster();
     Member self = cluster.getMember(name);
     Credential credential = directory.readCredential(name);
+    AddressFile addressFile = new AddressFile(dataDirectory, AddressCache.getShared());
+    addressFile.loadAddresses();
     RoleHost host = RoleHost.createNode(cluster, credential, dataDirectory);
-    Node node = new Node(host, cluster.members().indexOf(self));
+    Node node = new Node(host, cluster, cluster.members().indexOf(self));
     try {
       switch (self.role()) {
         case GATEWAY ->
@@ -65,6 +75,7 @@ public final class Node implements Closeable {
         case MANAGER -> node.startManager(cluster, credential, dataDirectory);
       }
       host.followClusterFile(directory.getClusterFile(), node::updateCluster);
+      host.execute(() -> node.saveAddressesPeriodically(addressFile));
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -98,7 +109,17 @@ public final class Node implements Closeable {
     }
   }
 
+  private void saveAddressesPeriodically(AddressFile file) {
+    Scheduler scheduler = host.getEnvironment().scheduler();
+    scheduler.scheduleRepeating(
+        ADDRESS_SAVE_INTERVAL.toNanos(),
+        () ->
+            scheduler.execute(
+                Scheduler.Lane.DISK, () -> file.saveAddresses(currentCluster), () -> {}));
+  }
+
   private void updateCluster(Cluster cluster) {
+    currentCluster = cluster;
     if (apiServer != null) {
       apiServer.updateCluster(cluster);
     }

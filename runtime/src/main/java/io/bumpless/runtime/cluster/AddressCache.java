@@ -39,7 +39,7 @@ public final class AddressCache {
   }
 
   private final Resolver resolver;
-  private final Map<String, List<InetAddress>> addressesByHost = new ConcurrentHashMap<>();
+  private final Map<String, List<InetAddress>> addressesByHost;
   private final Set<String> prefetchedHosts = ConcurrentHashMap.newKeySet();
 
   /** The results of the lookups that are running. Each host blocks at most one thread. */
@@ -47,7 +47,22 @@ public final class AddressCache {
       new ConcurrentHashMap<>();
 
   public AddressCache(Resolver resolver) {
+    this(resolver, new ConcurrentHashMap<>());
+  }
+
+  private AddressCache(Resolver resolver, Map<String, List<InetAddress>> addressesByHost) {
     this.resolver = resolver;
+    this.addressesByHost = addressesByHost;
+  }
+
+  /** Returns a cache that shares this one's known addresses, but asks {@code other}. */
+  public AddressCache withResolver(Resolver other) {
+    return new AddressCache(other, addressesByHost);
+  }
+
+  /** Returns a live view of the last addresses of each host. */
+  Map<String, List<InetAddress>> getKnownAddresses() {
+    return addressesByHost;
   }
 
   /** Returns this process's cache of the JVM's resolver. */

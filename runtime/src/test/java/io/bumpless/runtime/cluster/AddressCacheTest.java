@@ -3,14 +3,19 @@ package io.bumpless.runtime.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.model.NodeRole;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AddressCacheTest {
@@ -58,6 +63,28 @@ class AddressCacheTest {
 
     assertThat(cache.lookUpHost(HOST).join()).isEqualTo(FIRST);
     answer.complete(FIRST);
+  }
+
+  @Test
+  void knowsANameFromTheFileOfAnEarlierProcess(@TempDir Path directory) {
+    cache.lookUpHost(HOST).join();
+    Member member = new Member("worker", NodeRole.WORKER, "zone", 0, HOST, 7400, 0, 0);
+    new AddressFile(directory, cache).saveAddresses(new Cluster(List.of(member), List.of()));
+    answer = CompletableFuture.failedFuture(new IllegalStateException());
+    AddressCache restarted = new AddressCache(this::resolveHost);
+
+    new AddressFile(directory, restarted).loadAddresses();
+
+    assertThat(restarted.lookUpHost(HOST).join()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void ignoresACorruptFile(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("addresses"), "127.0.0.9 " + HOST + "\nnonsense\n");
+
+    new AddressFile(directory, cache).loadAddresses();
+
+    assertThat(cache.getKnownAddresses()).isEmpty();
   }
 
   private List<InetAddress> resolveHost(String host) throws UnknownHostException {
