@@ -50,3 +50,27 @@ In three simulated runs of 60 s with 48 nodes, each stalled for a fixed share of
 | Nodes that were called slow and then recovered without a change | 0 |
 
 A manager that must react sooner to moderate shares can use the lateness itself, or probe more often: 213 probes in ten seconds give a share to about 3 points.
+
+## Cost
+
+The aim was under 3% of the nodes' CPU time. **It is missed** where nodes run many small fragments.
+
+The workload is 400 substations with 2,400 components that do almost no work, on six workers, three gateways and three managers, without changes. The baseline is the same build without the recording, `TracedRole` and the polls.
+All runs shared a busy machine with much steal time, so they compare pairs, and are no absolute figures.
+
+| version | method | CPU time of all nodes | the trace threads' share |
+| --- | --- | --- | --- |
+| Columns of arrays, and hash maps of open phases | One run between two of the baseline, after 20 s of warm-up | +12 to 16% | 3.2% |
+| "Pack and summarize trace events in one pass" | Three alternating pairs, after 20 s | +9.4%, +6.2%, +0.3% | 1.9% |
+| "Read the clock once for the trace events of one message" | Three pairs, each side by side on eight cores, after 50 s | +10.3%, +6.9%, +7.8% | 1.7 to 2.0% |
+
+In the last three pairs the compilers were still working, and more so with tracing. The event loops, the trace threads and the collector alone added 5.5%, 4.6% and 6.6% of the baseline's time without its compilers.
+That is about 5 ms a second per node, or 0.5% of a core, beside a baseline of only 0.1 core. These runs are too noisy to show what sharing clock reads gained by itself. Reusing the buffers of the file's frames came after them.
+
+About half of it is on the event loop: stores into memory that is not in the cache, and 21 wake-ups a second for the probe. A manager, which records nothing, shows the fixed cost of a trace thread: 0.8 ms a second, mostly in code that runs too rarely to be compiled.
+
+What could reach the aim, none of it built:
+
+- A send that directly follows its fragment says nothing new, and sends are 40% of a worker's events. Storing each subscription's source once a second would replace them.
+- A worker with hundreds of fragments could store every tick only while its own events are later than usual, and otherwise one in eight.
+- The usage counters could be read every ten seconds.

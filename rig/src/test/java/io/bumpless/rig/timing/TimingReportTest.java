@@ -24,6 +24,7 @@ import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.TraceBlockBuilder;
 import io.bumpless.runtime.trace.TraceFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -123,10 +124,13 @@ class TimingReportTest {
       var entry =
           new TraceFile.Entry(
               period, node, usage, buildersByNode.remove(node).takeBlock(TIMING, 0));
+      ByteBuffer frame = new TraceFile.Encoder().encodeFrame(entry);
+      byte[] bytes = new byte[frame.remaining()];
+      frame.get(bytes);
       Files.write(
           Files.createDirectories(collected.resolve("host-of-" + node))
               .resolve("trace-0000000000-0"),
-          TraceFile.encodeFrame(entry).array(),
+          bytes,
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }

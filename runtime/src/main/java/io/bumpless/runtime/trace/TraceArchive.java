@@ -29,6 +29,7 @@ public final class TraceArchive {
   private final String node;
   private final long segmentBytes;
   private final Supplier<UsageCounters> usageReader;
+  private final TraceFile.Encoder encoder = new TraceFile.Encoder();
   private String segmentName = "";
   private long segmentOffset;
   private boolean hasFailed;
@@ -44,7 +45,7 @@ public final class TraceArchive {
 
   void appendBlock(TraceFile.Period period, TraceBlock block) {
     ByteBuffer frame =
-        TraceFile.encodeFrame(new TraceFile.Entry(period, node, usageReader.get(), block));
+        encoder.encodeFrame(new TraceFile.Entry(period, node, usageReader.get(), block));
     try {
       if (segmentName.isEmpty() || segmentOffset >= segmentBytes) {
         startSegment(period.fromUs());

@@ -3,6 +3,7 @@ package io.bumpless.runtime.trace;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.MalformedDataException;
+import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.protocol.trace.TraceBlock;
 import io.bumpless.protocol.trace.UsageCounters;
 import io.bumpless.runtime.storage.ChecksummedFrame;
@@ -49,12 +50,25 @@ public final class TraceFile {
     return NAME.matcher(name).matches();
   }
 
-  public static ByteBuffer encodeFrame(Entry entry) {
-    byte[] content = ENTRY_CODEC.encode(entry);
-    ByteBuffer payload = ByteBuffer.allocate(Integer.BYTES + content.length);
-    ByteBuffer frame = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES + payload.capacity());
-    ChecksummedFrame.put(payload.putInt(FormatVersions.TRACE).put(content).flip(), frame);
-    return frame.flip();
+  /** Encodes frames in buffers that it reuses, because garbage causes pauses of the event loop. */
+  public static final class Encoder {
+    private final ByteSink content = new ByteSink();
+    private ByteBuffer payload = ByteBuffer.allocate(0);
+    private ByteBuffer frame = ByteBuffer.allocate(0);
+
+    /** The result is valid until the next call. */
+    public ByteBuffer encodeFrame(Entry entry) {
+      content.clear();
+      ENTRY_CODEC.encode(entry, content);
+      int payloadBytes = Integer.BYTES + content.toByteBuffer().remaining();
+      if (payloadBytes > payload.capacity()) {
+        payload = ByteBuffer.allocate(payloadBytes + payloadBytes / 2);
+        frame = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES + payload.capacity());
+      }
+      content.copyTo(payload.clear().putInt(FormatVersions.TRACE));
+      ChecksummedFrame.put(payload.flip(), frame.clear());
+      return frame.flip();
+    }
   }
 
   /**
