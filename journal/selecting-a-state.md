@@ -82,4 +82,4 @@ Reverts of log format 2 keep their own rules, because a later format can finish 
 - F followed from the highest position of any replica. In seed 2354 a flipped bit put one of them 2,000 ticks ahead, and the dispute lasted 34 s. Positions far beyond the sealed tick no longer count.
 
 The audit record first announced a lost state when the consumers stopped. A script that restarted the only consumer at that line lost 38 delivered ticks, which the recording had kept by then.
-The line now follows the selection, and an earlier one says to keep those workers running. A restart before the selection still loses the ticks, as one before the recording did.
+That line and the problem `component_failed` now follow the selection, and an earlier line says to keep those workers running. A restart before the selection still loses the ticks, as one before the recording did.

@@ -121,9 +121,10 @@ class DeliveredHistoryTest {
     long lossTick = startNetwork(PAIR_HOSTS, Long.BYTES) + 100;
     fixture.runUntilJustBefore(lossTick);
     PAIR_HOSTS.forEach(fixture::replaceDisk);
-    while (testbed.callLeader(OperatorService::getAdministration).actions().stream()
-        .noneMatch(
-            action -> action.description().startsWith("no worker has the state of source"))) {
+    while (fixture.listProblems(Problem.Kind.COMPONENT_FAILED).isEmpty()
+        && testbed.callLeader(OperatorService::getAdministration).actions().stream()
+            .noneMatch(
+                action -> action.description().startsWith("no worker has the state of source"))) {
       assertThat(testbed.getCurrentTick()).isLessThan(lossTick + 400);
       fixture.simulation.runFor(Duration.ofMillis(1));
     }

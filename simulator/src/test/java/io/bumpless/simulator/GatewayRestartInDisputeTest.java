@@ -1,16 +1,31 @@
 package io.bumpless.simulator;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.SubstationReply;
+import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.api.Problem;
+import io.bumpless.runtime.Role;
+import io.bumpless.runtime.Transport;
+import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway restarts during a dispute, and forgets what it has delivered. */
 class GatewayRestartInDisputeTest {
@@ -47,6 +62,106 @@ class GatewayRestartInDisputeTest {
                     createNetwork(1, defect == Defect.CRASH ? Defect.THROW : defect, defectTick),
                     fixture.activations.getFirst().status()),
                 fixture.activations.getLast()));
+  }
+
+  @Test
+  void peersTakeTheCommandsThatOnlyOneGatewayHasDelivered() {
+    long tick = deliverThroughOneGateway(() -> {});
+
+    assertDeliveredCommandIsLogged(tick);
+    new HistoryChecker(testbed).checkHistory(fixture.activations);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 320: the fence hides the last agreed commands from the surviving gateways",
+      withExceptions = AssertionError.class)
+  void logsTheCommandsThatOnlyACrashedGatewayHasDelivered() {
+    SimulatedNode gateway = fixture.simulation.getNode("gateway-0");
+    long tick = deliverThroughOneGateway(gateway::crash);
+    gateway.start();
+    fixture.runSeconds(5);
+
+    assertDeliveredCommandIsLogged(tick);
+  }
+
+  /**
+   * The other gateways get no command from three ticks before the defect until the fence. Returns
+   * the last tick before the defect.
+   */
+  private long deliverThroughOneGateway(Runnable afterDelivery) {
+    DefectiveArtifact.uploadJar(testbed);
+    long defectTick = testbed.getCurrentTick() + 150;
+    ComponentSpec relay = Probes.createProbe("a-relay", 1, "a", 0, 1, 2);
+    IntFunction<Network> createVersion =
+        version ->
+            Probes.createNetwork(
+                new ComponentSpec(
+                    DefectiveArtifact.createDefinition(
+                        relay.definition(),
+                        version,
+                        version == 1 ? Defect.DIVERGE_IN_FIELD : Defect.NONE,
+                        defectTick),
+                    3,
+                    relay.nodes()));
+    fixture.applyNetwork(createVersion.apply(1));
+    fixture.runUntilJustBefore(defectTick - 3);
+    Runnable removeFilter =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, message) ->
+                    !(message instanceof StreamMessage
+                        && sender.startsWith("worker")
+                        && List.of("gateway-1", "gateway-2").contains(receiver)));
+    fixture.runUntilJustBefore(defectTick + 1);
+    afterDelivery.run();
+    fixture.waitForResolution(Resolution.Kind.CANDIDATES_REQUESTED);
+    removeFilter.run();
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+    fixture.applyNetwork(createVersion.apply(2));
+    fixture.runSeconds(3);
+    return defectTick - 1;
+  }
+
+  private void assertDeliveredCommandIsLogged(long tick) {
+    List<byte[]> records = new ArrayList<>();
+    fixture
+        .simulation
+        .addNode(
+            "reader",
+            environment ->
+                new Role() {
+                  @Override
+                  public void start() {
+                    for (String gateway : testbed.getNames(NodeRole.GATEWAY)) {
+                      environment
+                          .transport()
+                          .send(
+                              gateway,
+                              Transport.TrafficClass.BULK,
+                              new SubstationRequest.Explain("a", tick));
+                    }
+                  }
+
+                  @Override
+                  public void handleMessage(String sender, Message message) {
+                    records.add(
+                        requireNonNull(((SubstationReply.Explanation) message).cycle()).record());
+                  }
+
+                  @Override
+                  public boolean finishTurn() {
+                    return false;
+                  }
+                })
+        .start();
+    fixture.runSeconds(1);
+    var result =
+        requireNonNull(testbed.feed.getResults().get(new SubstationFeed.CycleId("a", tick)));
+    byte[] expected = requireNonNull(result.command()).payload();
+    assertThat(records).hasSize(3).allSatisfy(record -> assertThat(record).endsWith(expected));
   }
 
   /**

@@ -55,7 +55,20 @@ public final class DisputeDescriptions {
           "the step of %s at tick %d exhausts its workers; if that persists, free memory and restart them, or replace, reset or remove the component"
               .formatted(name, crash.get().tick()));
     }
+    if (component.trust().failures().stream()
+        .anyMatch(failure -> isAwaitingSelection(component, failure))) {
+      return Optional.of(
+          "the steps of %s since its last checkpoint cannot all be repeated; keep the workers of its consumers running until their states are saved"
+              .formatted(name));
+    }
     return Optional.ofNullable(dispute)
         .map(current -> name + " is stopped, because replicas disagree at tick " + current.tick());
+  }
+
+  /** Returns true while only the memory of the consumers has the effect of the failed steps. */
+  public static boolean isAwaitingSelection(DeployedComponent component, ForcedFailure failure) {
+    return component.trust().dispute() instanceof Dispute.Fenced fenced
+        && !(fenced instanceof Dispute.Recomputing)
+        && failure.firstTick() > component.cutTick();
   }
 }

@@ -110,7 +110,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
   private void collectResolutions(ProblemList problems) {
     String name = getName();
     for (WorkerAssignment.ForcedFailure failure : component.trust().failures()) {
-      if (isInForce(failure)) {
+      if (isInForce(failure) && !DisputeDescriptions.isAwaitingSelection(component, failure)) {
         problems.addProblem(
             Problem.Kind.COMPONENT_FAILED,
             name,
