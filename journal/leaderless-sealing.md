@@ -71,6 +71,9 @@ real disk writes a sector whole or garbles it, and the simulated one now does so
 
 A restarted member fetched 64 KiB, or one record, per round trip. With larger records and a period below the round trip, it never caught up. A reply now has at least the ticks of four round trips.
 
+The timeout of a request for retransmission was halved at every decision, so a group that was merely slow kept asking. With syncs of up to 40 ms, three members sent 419 requests in 200 ticks. It is now halved
+once a second, and they send 106.
+
 With one faulty gateway, `SingleFaultTest` now allows 8 ms of virtual time from a ready tick to its release, instead of 32.
 
 ## Bugs planted in the Java code
@@ -102,6 +105,10 @@ Since any two members include one that has sealed the tick, a worker could subsc
 
 With real processes on ten cores, `silent-feeds` missed 0 of 102,600 cycles, against 3,116 before. Its p50 was 43 ms and its slowest cycle 71 ms, with a deadline of 75. The ticks that carry an activation took 63 ms
 while a gateway was paused.
+
+The cost of six copies is not established. `dense-large` ran three times with each protocol, before the change to the timeout, on a machine that other work overloaded. Both missed cycles in two runs. The gateways used
+19, 32 and 41 CPU seconds with Paxos, and 26, 31 and 39 without a leader; the only quiet run was the first of these. If a quiet machine confirms a loss, first-round votes could carry a keyed hash instead of the payloads.
+`stalls-large` has not run with real processes.
 
 ## A second log for delayed inputs
 

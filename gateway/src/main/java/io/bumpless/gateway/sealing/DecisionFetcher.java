@@ -22,6 +22,10 @@ final class DecisionFetcher {
   private static final long MIN_TIMEOUT_NS = 10_000_000;
 
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /** Halving the timeout at every decision would make a slow group repeat every record. */
+  private static final long TIMEOUT_HALVING_INTERVAL_NS = 1_000_000_000;
+
   private static final int MAX_REPLY_TICKS = 256;
   private static final int MAX_REPLY_BYTES = 64 * 1024;
 
@@ -56,7 +60,7 @@ final class DecisionFetcher {
   private long requestedTick;
 
   private long requestNs;
-  private long lastEndTick;
+  private long nextHalvingNs;
   private int timeoutCount;
 
   DecisionFetcher(
@@ -88,10 +92,9 @@ final class DecisionFetcher {
    */
   long poll(long nowNs) {
     long tick = decided.getEndTick();
-    if (tick != lastEndTick) {
-      // Resetting it would make an overloaded group repeat every estimate.
+    if (nowNs >= nextHalvingNs) {
+      nextHalvingNs = nowNs + TIMEOUT_HALVING_INTERVAL_NS;
       timeoutCount = Math.max(0, timeoutCount - 1);
-      lastEndTick = tick;
     }
     if (!isBehind(nowNs)) {
       return requestIfOverdue(tick, nowNs);
@@ -152,6 +155,7 @@ final class DecisionFetcher {
     members.sendToMembers(tick, new GroupMessage.FetchDecided(tick));
     requestedTick = tick;
     requestNs = nowNs;
+    nextHalvingNs = nowNs + TIMEOUT_HALVING_INTERVAL_NS;
     timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLINGS);
     return nowNs + timeoutNs;
   }

@@ -88,6 +88,27 @@ class GroupSealerTest {
   }
 
   @Test
+  void slowGroupSeldomAsksForRetransmissions() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    cluster.gateways.forEach(gateway -> gateway.setMaxTaskNs(40_000_000));
+    cluster.runForMs(3000);
+    List<GroupMessage.FetchDecided> requests = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              requests.addAll(listMessages(message, GroupMessage.FetchDecided.class));
+              return true;
+            });
+
+    cluster.runForMs(10_000);
+
+    // Each request can repeat a record, and the members have sent 1,200 in this time.
+    assertThat(requests).hasSizeLessThan(200);
+  }
+
+  @Test
   void restartedMemberWaitsForBothPeers() {
     SealingCluster cluster = new SealingCluster(1, 3, 1);
     SimulatedNode restarted = cluster.gateways.get(0);
