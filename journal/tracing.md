@@ -67,7 +67,7 @@ All runs shared a busy machine with much steal time, so they compare pairs, and 
 In the last three pairs the compilers were still working, and more so with tracing. The event loops, the trace threads and the collector alone added 5.5%, 4.6% and 6.6% of the baseline's time without its compilers.
 That is about 5 ms a second per node, or 0.5% of a core, beside a baseline of only 0.1 core. These runs are too noisy to show what sharing clock reads gained by itself. Reusing the buffers of the file's frames came after them.
 
-About half of it is on the event loop: stores into memory that is not in the cache, and 21 wake-ups a second for the probe. A manager, which records nothing, shows the fixed cost of a trace thread: 0.8 ms a second, mostly in code that runs too rarely to be compiled.
+About half of it is on the event loop, which was not profiled; the likely causes are stores into memory that is not in the cache, and 21 wake-ups a second for the probe. A manager, which records nothing, shows the fixed cost of a trace thread: 0.8 ms a second.
 
 What could reach the aim, none of it built:
 
