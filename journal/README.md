@@ -414,3 +414,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 300: three counts of the status page were misleading](bug-300-status-page-counts.md)
 - [Bug 320: a delivered command is logged as absent](bug-320-delivered-command-logged-as-absent.md)
 - [Bug 330: one timely vote hid a slow disk](bug-330-one-timely-vote-hides-slow-disk.md)
+- [Bug 370: two bridges compete while the cluster is overloaded](bug-370-bridges-compete-under-overload.md)

@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two bridges and one breaker in virtual time, with random delays and faults around a trip. */
 class RedundancyTest {
@@ -69,6 +71,20 @@ class RedundancyTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 370: a standby takes refused inputs for missing ones, and competes",
+      withExceptions = AssertionError.class)
+  void breakerIsTrippedWhileTheGatewaysRefuseHalfOfTheInputs() {
+    StationSpec spec = createSpec(true);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      World world = new World(spec, seed, Fault.NONE, Fault.NONE);
+      world.isRefused = tick -> tick / 6 % 2 == 0;
+
+      assertThat(world.runScenario()).as("seed=%d", seed).isNotEmpty();
+    }
+  }
+
   private static StationSpec createSpec(boolean needsSelect) {
     return TestSupport.readStation(
         """
@@ -84,6 +100,7 @@ class RedundancyTest {
 
   private static final class World {
     final List<Integer> writers = new ArrayList<>();
+    LongPredicate isRefused = _ -> false;
     private final SplittableRandom random;
     private final NavigableMap<Long, List<Runnable>> eventsByMs = new TreeMap<>();
     private final List<Replica> replicas = new ArrayList<>();
@@ -122,7 +139,10 @@ class RedundancyTest {
           replicas.stream()
               .filter(replica -> replica.startTick() && random.nextInt(50) > 0)
               .toList();
-      Replica owner = senders.isEmpty() ? null : senders.get(random.nextInt(senders.size()));
+      Replica owner =
+          senders.isEmpty() || isRefused.test(tick)
+              ? null
+              : senders.get(random.nextInt(senders.size()));
       for (Replica replica : replicas) {
         SealedInput input =
             owner == null
