@@ -30,7 +30,7 @@ CPU time of a preview in `PlanningBenchmark`: 24,000 components in one graph on 
 | Cached job graphs and network graph | Baseline, as in a manager | 64 to 75 | 74 to 85 | 581 to 654 |
 | Also `RunningComponents` | Baseline | 51 to 70 | 55 to 66 | 454 to 533 |
 
-The first plan of a leader builds the caches, and is left out.
+With separate areas, the last row is 50 to 67, 43 to 69, and 260 to 428. The first plan of a leader builds the caches, and is left out.
 
 ## What remains
 

@@ -1,5 +1,7 @@
 # Placement by list scheduling
 
+[A stored schedule](planned-schedule.md) has since replaced the search, the split of stages and the derived priorities.
+
 ## Problem
 
 Placement kept a region on the same workers until they had 1.25 times the mean load, and then continued on others in file order. With

@@ -57,6 +57,12 @@ Early moves were measured by tripling the steps of a random 8% of the components
 on 15. Without them, 13 of 18 such changes in three of those grids were refused. With them, 3 of 24 are. The target schedule has to fit the slower version of each
 component; planned for the new versions alone, it refused 8 of the 18.
 
+The whole `plan` command, three runs each on a machine with three times as much load as cores: 1.5 s for connected Larkmoor; 3.2 to 6.5 s to refuse 24,000 components on 966 workers, where
+the release gave no answer in 240 s; 5.7 to 6.0 s for 2,400 substations at 60 Hz; and 14 s to admit 24,000 components on 5,850 workers.
+
+At 38.9%, the simulator's production roles ran 16,000 cycles with steps at their declared time, and the slowest took 40.7 ms. On real processes, one run of 200 substations at 60 Hz had a hot spot
+that moved 115 components first and was applied in 4.2 s. No cycle was missed in any of its four changes. It missed 1,400 of 600,000 five seconds after the last, when the load generator was late too.
+
 ## What failed
 
 - **40% is missed.** 201 workers, or 38.9%, are admitted. At 195 the mean load is 20.1 ms, the plan ends at 22.1, the bound at 22.6, and the allowance of 10% for a
@@ -68,7 +74,7 @@ component; planned for the new versions alone, it refused 8 of the 18.
   group and tick instead of 21. The margin did not show it. In a third variant, a list joins another group only if that has more work per list, and the score counts
   such pairs. That gives 8.3 lists per group and 440 fragments instead of 654, at the same margin. Scarce margin outweighs it: at 26% a group still has 26 lists.
 - **A pinned move of a 6 ms step is refused** in two of three irregular grids at 20 Hz, although the network after it fits. Both hosts run the step meanwhile, and the new schedule
-  reserves no time for the old one. At 78% utilization, swaps were refused after three other changes had used up the margin. Nothing restores a margin in the background.
+  reserves no time for the old one. A placeholder task on the old hosts admitted one of the two, by 0.1 ms and in eight steps, and was not kept. At 78% utilization, swaps were refused after three other changes had used up the margin. Nothing restores a margin in the background.
 - **Scheduling cheap pinned regions** gave Larkmoor's pinned network 1,238 fragments, where its stages are 773. Such regions get stages again.
 - **Rebalancing took the spares.** A worker now holds parts of several regions, and each part looked worth moving. The lists of the shared schedule move whole.
 - **A schedule longer than the period** was expected to pipeline. It mostly does not: the older tick has priority, so the next one starts late on every list, and the
