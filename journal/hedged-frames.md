@@ -41,6 +41,8 @@ the gateways were over 40% busy with messages alone.
 | 20 regions | 30.0%, 5.9% | 4.6%, 0.23% | 4.0%, 0.29% |
 | Connected | 42.1%, 26.0% | 4.4%, 0.81% | 6.0%, 1.2% |
 
+Once placement kept regions together again, and with the final hold, on lag missed 0.08% and 0.05% in 20 regions, and 0.73% and 0.99% connected. The other options were not repeated.
+
 With 30 gateways that do not stall, and 20 µs, the connected graph went from 22.7% to 0.14% (always) and 0.15% (a tolerance of 5 ms).
 
 Real processes: one region of 20 substations on 24 workers and three sites, with an eighth of the step time so that ten cores suffice, and stalls by SIGSTOP. One run of 50 s each.
@@ -58,7 +60,7 @@ had 16 cores for each cluster, which the signals alone nearly filled: on lag mis
 them onto the links between sites. Always is a little better for the connected graph at full size. A region that runs on one worker per pipeline has no such frames with either.
 
 To close that gap, the hold was then raised from 5 to 30 s. With twice the stalls, the connected graph of 40 substations missed 285, 44 and 0 cycles instead of 290, 139 and 0, for 5% more batches.
-All other figures here have 5 s.
+The tables have 5 s.
 
 ## What did not help
 

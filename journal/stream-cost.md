@@ -61,4 +61,4 @@ and "Take sealed inputs from all gateways again" removed it. Simulated, by seed:
 | 480 workers, 1.5 times the stalls, 40 µs per message: missed of 80,000 | 3,338, 212 | 15,079, 386 | 5,495 to 4,563; 124 to 382 |
 
 It lost where it was meant to help. The cause was not isolated. Probably the argument fails for gateways with queues, which publish long after they have voted, and each overdue frame then added requests to
-those queues. It may be worth another try once gateways are less busy.
+those queues. The placement of that run doubled the gateways' load and was corrected later, so it is worth another try.
