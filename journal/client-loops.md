@@ -20,17 +20,19 @@ cross no thread. The other clients stay, and their messages cross in batches. A 
 ## Measurements
 
 The rig costs more than the gateway, so a C program played the substations: four threads, one TLS connection each, inputs of 100 bytes, 10 s after a warm-up. One gateway, two workers and a stateless component per
-substation shared ten cores with it. Other cores of the machine were busy, and the results vary widely. Each cell is one run.
+substation shared ten cores with it. Other cores of the machine were busy, and the results vary widely. Each figure is one run.
 
 | substations | one loop: missed | client loops: missed | client loops: CPU of the cycle loop; of each of the four others |
 | --- | --- | --- | --- |
-| 2,400 at 20 Hz | 100% | 0 with the pause below; p99.9 38 ms | 33%; 31% |
-| 1,200 at 60 Hz | 100% | 2.6%; with the pause, 24% and 74% | 62%; 50% |
+| 2,400 at 20 Hz | 100% | 3.7%; with the pause below, 0 and p99.9 38 ms | 33%; 31% |
+| 1,200 at 60 Hz | 100% | 2.6%, 71% and 61%; with the pause, 24% and 74% | 62%; 50% |
 | 2,400 at 60 Hz | 100% | 97% with the pause | 80%; 70% |
 
-The run with 74% had the default retransmission timeout, and its generator was late most often. An earlier version of the generator requested no input hashes and had three threads. It missed 0.3%, 45% and 100% with client loops.
+The runs with 3.7%, 71% and 61% came half an hour later, and their generator was often late itself. The run with 74% had the default retransmission timeout, and its generator was late most often. An earlier version of the generator requested no input hashes and had three threads. It missed 0.3%, 45% and 100% with client loops.
 
-**A pause of 300 us after each batch**, so that both loops wake less often, saved a tenth of the CPU time, but missed more. It is in "Pause a client loop after each batch", and removed in the next commit.
+**A pause of 300 us after each batch**, so that both loops wake less often, saved a tenth of the CPU time, and missed more in the one adjacent pair of runs. The later runs differ by more than that, so the comparison is open. It is in "Pause a client loop after each batch", and removed in the next commit.
+
+With the rig and three gateways on ten cores, 1,600 substations still miss 93%, against 100%. The rig logs 412 failed connections instead of 15,097, but its clients take five of the cores.
 
 ## What stands in the way of 2,400 at 60 Hz
 
