@@ -1,0 +1,31 @@
+# Hedged frames and leaderless sealing under real stalls
+
+## Question
+
+In the simulator, hedged frames and sealing without a leader miss no cycle of 40 substations on 60 stalling workers. Does that hold with real processes?
+
+## Method
+
+One 32-core virtual machine runs all nodes in three sites. An outside script stops and continues each node's process at random. The run has eight swaps and 88,000 cycles.
+The release `4210232e` and the commit "Use the optimizing compiler in every role, with trained profiles" ran alternately. That commit has tracing, hedged frames, the new sealing and the first version of the new
+placement, so no remedy is measured alone here. Steal is the time that all virtual cores waited for the host, for the new code over both of its scenarios.
+
+| seed | code | steal, s | missed | in the worst change | p50, ms | p99.9, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Release | 1,539 | 26,700 | 3,804 | 81.5 | 289 |
+| 1 | New | 94 | 751 | 0 | 27.9 | 757 |
+| 1 | New, one connected graph | | 1,526 | 0 | 33.1 | no command |
+| 2 | Release | 463 | 1,508 | 639 | 34.5 | 173 |
+| 2 | New | 324 | 578 | 112 | 30.6 | 131 |
+| 2 | New, one connected graph | | 40 | 40 | 30.0 | 76 |
+| 3 | Release | 4 | 104 | 14 | 36.9 | 101 |
+| 3 | New | 10 | 120 | 120 | 28.9 | 120 |
+| 3 | New, one connected graph | | 8 | 0 | 33.8 | 77 |
+
+No run had a wrong command. Only the last is within the limit of 0.1% in every window.
+
+## Reading
+
+The steady tail has improved: in the quiet pair, the release's p99.9 is 76 to 111 ms in the eight change windows, and the new code's is 55 to 99 ms in seven of them.
+But the totals have not. The new code's misses come in a few bursts, whose counts of 40 and 120 suggest whole ticks of every substation, and some cycles have no command. Independent stalls of single nodes
+would not do that, so the cause is probably common to all: the load generator, the shared disk, the host, or all gateways at once.
