@@ -19,16 +19,16 @@ in unmetered methods. So one counted iteration still bounds the work. The graph 
 
 ## Results
 
-Time of a step at 20 Hz in a cluster, against the same code at the same rate in a plain JVM. This is one run, on a machine that was also running builds.
+Time of a step at 20 Hz in a cluster, as a ratio to the same code at the same rate in a plain JVM. The runs had ten cores of a machine that was also running builds. There, the release's worst ratio was 3.4, not 4.9.
 
-| kernel | component | plain JVM | ratio |
-| --- | --- | --- | --- |
-| Kalman filter, Commons Math | 2,246 µs | 1,599 µs | 1.4 (4.9 before) |
-| Weighted least squares | | | 0.7 |
-| Power flow | | | 0.4 |
-| Relay logic with streams | 83 µs | 33 µs | 2.5 |
+| kernel | release `4210232e` | now, two runs |
+| --- | --- | --- |
+| Kalman filter, Commons Math | 3.4 (5,120 µs) | 1.4 and 1.4 (2,246 and 2,423 µs) |
+| Weighted least squares, EJML | 1.0 | 0.7 and 1.0 |
+| Power flow | 0.4 | 0.4 and 0.5 |
+| Relay logic with streams | 2.7 (78 µs) | 2.5 and 2.9 (83 µs in both) |
 
-A ratio under 1 shows how noisy that machine was, not a gain. In a tight loop, the Kalman filter went from 7,067 to 2,696 µs (plain: 1,508), least squares from 1,729 to 2,098 µs, the power flow
+A ratio under 1 is no gain of the metering. In a tight loop, the Kalman filter went from 7,067 to 2,696 µs (plain: 1,508), least squares from 1,729 to 2,098 µs, the power flow
 from 50 to 54 µs, and the relay from 10.6 to 7.3 µs. Loading that JAR went from 2.8 to 3.0 s.
 
 **The relay misses the target.** The run has about 400 steps, so the optimizing compiler never sees it, and each stream has a charging stage and `pow` is `StrictMath`'s. Paced steps took 167 µs after 400 steps,
