@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGeneratorFactory;
 import java.util.regex.Pattern;
@@ -417,13 +418,26 @@ final class DeterminismFixtures {
     @Override
     public Component create(Setup setup) {
       List<Bus> pool = new ArrayList<>();
-      boolean outputsHash = setup.getVersion().equals("hash");
+      String output = setup.getVersion();
       return step -> {
         while (pool.size() < step.getTick()) {
           pool.add(new Bus());
         }
-        TextOutputs.writeText(step, outputsHash ? pool.getLast().hashCode() : listHashOrder(pool));
+        TextOutputs.writeText(
+            step,
+            switch (output) {
+              case "hash" -> pool.getLast().hashCode();
+              case "concurrent-order" -> listConcurrentOrder(pool);
+              default -> listHashOrder(pool);
+            });
       };
+    }
+
+    /** Returns the indexes of {@code keys} in the iteration order of a ConcurrentHashMap. */
+    private static String listConcurrentOrder(List<Bus> keys) {
+      ConcurrentHashMap<Bus, Integer> indexes = new ConcurrentHashMap<>();
+      keys.forEach(key -> indexes.put(key, indexes.size()));
+      return indexes.values().toString();
     }
   }
 }

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class DeterminismTest {
   private static final long SMALL_STACK_BYTES = 256 << 10;
@@ -137,6 +139,23 @@ class DeterminismTest {
     assertThat(TestJars.runTextStep(running, 20))
         .startsWith("[")
         .isEqualTo(TestJars.runTextStep(restarted, 20));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 141: an object's hash counts the earlier allocations of its class",
+      withExceptions = AssertionFailedError.class)
+  void concurrentHashMapHasOneOrderAfterARestart() {
+    Instance running =
+        TestJars.loadInstance(DeterminismFixtures.PoolType.class, "pool", "concurrent-order");
+    Instance restarted = running.createSibling();
+    TestJars.runTextStep(running, 10);
+    String runningOrder = TestJars.runTextStep(running, 20);
+    String restartedOrder = TestJars.runTextStep(restarted, 20);
+
+    // A failed step throws a plain AssertionError here, which is not the expected exception.
+    assertThat(runningOrder).startsWith("[").hasSameSizeAs(restartedOrder);
+    assertThat(runningOrder).isEqualTo(restartedOrder);
   }
 
   @Test
