@@ -110,6 +110,10 @@ class StatusPageTest {
                 .matches(
                     "All is well: 1 region on time, 5 nodes up|On time now, but \\d+ cycles? missed in the last minute");
           });
+      // The verdict after a missed cycle has no region count and no node count.
+      assertThat(browser.evaluateExpression("document.querySelectorAll('.tiles > a').length"))
+          .isEqualTo(1L);
+      assertThat(browser.getText(".totals")).contains("5 of 5");
     }
   }
 
