@@ -28,6 +28,7 @@ class LateDisputeTest {
   void resolutionDoesNotFailTheCorrectSuccessor(int sourceReplicaCount) {
     replicaCount = sourceReplicaCount;
     replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.NONE);
+    runPastNextSnapshots();
 
     assertThat(listSourceFailures()).isEmpty();
   }
@@ -37,6 +38,7 @@ class LateDisputeTest {
   void resolutionFailsANondeterministicSuccessor(int sourceReplicaCount) {
     replicaCount = sourceReplicaCount;
     replaceSource(Defect.DIVERGE_IN_OUTPUT, Defect.DIVERGE_IN_OUTPUT);
+    runPastNextSnapshots();
 
     assertThat(listSourceFailures()).isNotEmpty();
   }
@@ -44,6 +46,7 @@ class LateDisputeTest {
   @Test
   void resolutionDoesNotFailTheSuccessorOfADifferingState() {
     replaceSource(Defect.DIVERGE_IN_STATE, Defect.NONE);
+    runPastNextSnapshots();
 
     assertThat(listSourceFailures()).isEmpty();
   }
@@ -58,11 +61,15 @@ class LateDisputeTest {
 
     fixture.applyNetwork(
         createRegion(createComponent("source", 2, "a", successorDefect, defectTick + 10), relay));
-    // A successor is failed only in a second dispute, at the following snapshots.
-    fixture.runSeconds(20);
+    fixture.runSeconds(10);
 
     assertThat(fixture.simulation.getPathCount(Resolution.Kind.SELECTION_LOGGED)).isPositive();
     assertThat(fixture.fetchCutTick()).isGreaterThan(defectTick + 10);
+  }
+
+  /** A successor is failed only in a second dispute, at the following snapshots. */
+  private void runPastNextSnapshots() {
+    fixture.runSeconds(10);
   }
 
   private List<Problem> listSourceFailures() {
