@@ -108,9 +108,7 @@ final class DefectScenario {
     int remedyDelayMs =
         random.nextInt(1, random.nextBoolean() ? DISPUTE_DURATION_MS : MAX_REMEDY_DELAY_MS);
     if (random.nextBoolean()) {
-      testbed.simulation.schedule(
-          1_000_000L * random.nextInt(remedyDelayMs),
-          () -> faults.injectFault(faults.chooseNode().name(), faults.chooseFault(Fault.ALL)));
+      testbed.simulation.schedule(1_000_000L * random.nextInt(remedyDelayMs), this::injectFault);
     }
     testbed.simulation.runFor(Duration.ofMillis(remedyDelayMs));
     // A replacement before the next snapshots passes the differing states on to a correct version.
@@ -118,6 +116,14 @@ final class DefectScenario {
       testbed.waitUntil(
           () -> findFirstFailedTick().isPresent(), () -> "nothing detects that the states differ");
     }
+  }
+
+  private void injectFault() {
+    String node = faults.chooseNode().name();
+    if (testbed.getNames(NodeRole.GATEWAY).contains(node)) {
+      checker.allowGapBeforeDefect();
+    }
+    faults.injectFault(node, faults.chooseFault(Fault.ALL));
   }
 
   private Activation applyRemedy(Network initial, ChangeStatus upgrade) {

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
@@ -34,6 +35,14 @@ final class DefectiveArtifact {
    */
   static ComponentCode findCode(ComponentDefinition definition) {
     return definition.artifactSha256() == null ? ComponentCode.getBuiltIn() : CODE;
+  }
+
+  /** Returns the first defective tick of {@code definition}, or nothing if it has no defect. */
+  static OptionalLong getDefectTick(ComponentDefinition definition) {
+    Map<String, String> params = definition.params();
+    return params.getOrDefault("defect", "NONE").equals("NONE")
+        ? OptionalLong.empty()
+        : OptionalLong.of(Long.parseLong(requireNonNull(params.get("defect_tick"))));
   }
 
   /** Returns a definition of this type with the name and wiring of {@code original}. */

@@ -29,6 +29,7 @@ final class HistoryChecker {
   private final @Nullable SelectionMonitor selections;
   private final Map<Long, String> resetComponentsByTick = new HashMap<>();
   private final Map<String, Long> expectedEpochs = new HashMap<>();
+  private boolean allowsGapBeforeDefect;
 
   /** Accepts no selected state and no absent command. */
   HistoryChecker(SubstationFeed feed) {
@@ -47,11 +48,17 @@ final class HistoryChecker {
     resetComponentsByTick.put(tick, component);
   }
 
+  /** For a run in which a gateway fails during the dispute (bug 320). */
+  void allowGapBeforeDefect() {
+    allowsGapBeforeDefect = true;
+  }
+
   /** Ends the load, waits for the outstanding results, and checks every cycle. */
   void checkHistory(List<Activation> activations) {
     feed.drainCycles();
     Set<AbsentLink> absentLinks =
         feed.readAbsentLinks(activations.getFirst().status().activationTick());
+    long minGapTick = allowsGapBeforeDefect ? 0 : findFirstDefectTick(activations);
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();
     Set<CycleId> uncheckedCycles = new LinkedHashSet<>(feed.getSentPayloads().keySet());
@@ -87,10 +94,12 @@ final class HistoryChecker {
         for (SubstationSpec substation : substations) {
           CycleId id = new CycleId(substation.name(), tick);
           uncheckedCycles.remove(id);
-          checkCycle(id, reference.getCommand(substation.name()));
+          checkCycle(id, reference.getCommand(substation.name()), minGapTick);
         }
         if (selections != null) {
-          selections.getSelections(tick).forEach(reference::adoptSelection);
+          selections
+              .getSelections(tick)
+              .forEach(selection -> reference.adoptSelection(selection, tick));
         }
       }
     }
@@ -102,6 +111,15 @@ final class HistoryChecker {
     }
   }
 
+  /** Returns 0 if no component has a defect. */
+  private static long findFirstDefectTick(List<Activation> activations) {
+    return activations.stream()
+        .flatMap(activation -> activation.network().components().stream())
+        .flatMapToLong(spec -> DefectiveArtifact.getDefectTick(spec.definition()).stream())
+        .min()
+        .orElse(0);
+  }
+
   private byte @Nullable [] getAcceptedPayload(CycleId id) {
     CycleResult result = feed.getResults().get(id);
     return result != null && result.input() == InputAnswer.ACCEPTED
@@ -109,7 +127,7 @@ final class HistoryChecker {
         : null;
   }
 
-  private void checkCycle(CycleId id, Value expected) {
+  private void checkCycle(CycleId id, Value expected, long minGapTick) {
     CycleResult result = feed.getResults().get(id);
     boolean isSent = feed.getSentPayloads().containsKey(id);
     if (result == null) {
@@ -124,6 +142,8 @@ final class HistoryChecker {
         && result.command() == null
         && !result.hasFailed()
         && selections.isInGap(id)) {
+      checkThat(
+          id.tick() >= minGapTick, id, "P2: a command is absent before defect_tick " + minGapTick);
       return;
     }
     boolean isFailureExpected = expected.kind() == ValueKind.FAILED;

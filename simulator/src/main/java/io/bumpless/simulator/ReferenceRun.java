@@ -51,8 +51,8 @@ final class ReferenceRun implements AutoCloseable {
     return interpreters.getFirst().getCommand(substation);
   }
 
-  /** Takes a state that was selected after the last tick. */
-  void adoptSelection(SelectionMonitor.Selection selection) {
+  /** Takes a state that was selected after {@code tick}, the last one that has run. */
+  void adoptSelection(SelectionMonitor.Selection selection, long tick) {
     ComponentDefinition definition = selection.definition();
     if (!selection.isLost()) {
       checkDeterminedWords(definition.name(), selection.image());
@@ -64,6 +64,15 @@ final class ReferenceRun implements AutoCloseable {
     if (selection.isFailed() && network != null) {
       if (!definition.params().getOrDefault("defect", "").startsWith("DIVERGE")) {
         throw new AssertionError("P6: a resolution has failed the correct " + definition.name());
+      }
+      if (tick + 1 < DefectiveArtifact.getDefectTick(definition).orElseThrow()) {
+        throw new AssertionError(
+            "P6: "
+                + definition.name()
+                + " is failed from tick "
+                + (tick + 1)
+                + ", before its defect_tick: "
+                + definition.params());
       }
       failedVersions.add(List.of(definition.name(), definition.version()));
       switchNetwork(network);
