@@ -21,3 +21,4 @@ No formula can serve both: the pinned one makes a step's hashes depend on whethe
 A lazy static constant with a factory method now has its own count (bug 260).
 
 **Test.** In `DeterminismTest`, `lazyScratchObjectChangesNoOrder` and `growthOfAScratchPoolChangesNoOrder`. They compared hashes before, and now compare the order of a set. `identityHashesEqualThoseOfTheLastRelease` pins the formula.
+`concurrentHashMapHasOneOrderAfterARestart` is expected to fail.

@@ -22,4 +22,6 @@ So did requiring it of every subscription that a gateway reports, because those 
 **Cost.** Two more recomputations and a sync of the result logs before such a version is failed, if its change has no restore point. The node protocol's halt checksums and the managers' log changed.
 The successor is still failed while [a replica is lost](bug-255-handover-cut-with-a-replica-down.md), or if fewer workers are up than a cut needs.
 
+A nondeterministic successor is now failed only in a second dispute, at the following snapshots. Its test therefore waits 20 s, where 10 s had been enough.
+
 **Tests.** `LateDisputeTest` and `HandoverCheckTest`. On real processes, a successor that outputs the differing word was failed without the check. With it, the dispute took 0.6 s and no step was lost.
