@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
 
 /** The bytes of a file in memory, and the previous content of each unsynced write. */
 final class FileContent {
+  private static final int SECTOR_BYTES = 512;
+
   private record Overwrite(int position, byte[] previousBytes) {}
 
   private final List<Overwrite> unsyncedWrites = new ArrayList<>();
@@ -52,35 +54,30 @@ final class FileContent {
     syncName();
   }
 
-  /** Keeps all, none or a prefix of each unsynced write, independently of the others. */
+  /**
+   * Keeps all or none of each unsynced write, or a prefix that ends at a sector boundary,
+   * independently of the other writes. The file can end at any byte from {@code syncedSize} on.
+   */
   FileContent copyAfterPowerLoss(RandomGenerator random) {
     byte[] remaining = Arrays.copyOf(bytes, size);
     for (Overwrite write : unsyncedWrites.reversed()) {
       byte[] previous = write.previousBytes();
       int keptBytes = chooseKeptBytes(previous.length, random);
-      revertBytes(
+      if (keptBytes < previous.length) {
+        keptBytes = Math.max(0, keptBytes - (write.position() + keptBytes) % SECTOR_BYTES);
+      }
+      System.arraycopy(
+          previous,
+          keptBytes,
           remaining,
           write.position() + keptBytes,
-          Arrays.copyOfRange(previous, keptBytes, previous.length),
-          keptBytes > 0);
+          previous.length - keptBytes);
     }
     FileContent copy = new FileContent();
     copy.size = syncedSize + chooseKeptBytes(size - syncedSize, random);
     copy.bytes = copy.size == size ? remaining : Arrays.copyOf(remaining, copy.size);
     copy.sync();
     return copy;
-  }
-
-  /** A disk that stops inside a sector garbles it, so a tear never equals one flipped bit. */
-  private static void revertBytes(byte[] content, int offset, byte[] previous, boolean isTorn) {
-    int index =
-        Arrays.mismatch(content, offset, offset + previous.length, previous, 0, previous.length);
-    if (isTorn
-        && index >= 0
-        && Integer.bitCount((content[offset + index] ^ previous[index]) & 0xFF) == 1) {
-      previous[index] = (byte) ~content[offset + index];
-    }
-    System.arraycopy(previous, 0, content, offset, previous.length);
   }
 
   private static int chooseKeptBytes(int sizeBytes, RandomGenerator random) {
