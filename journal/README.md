@@ -414,6 +414,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 298: the rig opened a listener for every pair of nodes](bug-298-relay-listeners.md)
 - [Bug 300: three counts of the status page were misleading](bug-300-status-page-counts.md)
 - [Bug 310: two inputs of one session stop or split its group](bug-310.md)
+- [Bug 311: the first activation of a starting cluster can end in a no-go](bug-311-first-attempt-at-startup.md)
 - [Bug 320: a delivered command is logged as absent](bug-320-delivered-command-logged-as-absent.md)
 - [Bug 330: one timely vote hid a slow disk](bug-330-one-timely-vote-hides-slow-disk.md)
 - [Bug 370: two bridges compete while the cluster is overloaded](bug-370-bridges-compete-under-overload.md)

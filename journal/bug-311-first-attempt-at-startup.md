@@ -1,0 +1,11 @@
+# Bug 311: the first activation of a starting cluster can end in a no-go
+
+**Found by** restoring an assertion of `GroupSealerTest` that "Seal ticks without a leader" had relaxed: no attempt fails from startup on.
+
+**Cause.** The no-go belongs to the first epoch, which has one group. In seed 1, one member started the first four ticks alone, with an attempt
+whose decision tick was the fifth. Its peers started their first tick only then, too late for a go. The second attempt succeeded, and the epoch
+activated 9 ticks later than first proposed. This happened in 2 of seeds 1 to 10. The activation across disjoint groups had no no-go in any of them.
+
+**Not fixed.** It delays the activation, and changes no result. A member could propose no attempt until its group has decided a tick; that is untried.
+
+**Tests.** `GroupSealerTest.noAttemptFailsFromStartupOn` is an expected failure. `firstAttemptSucceedsBetweenGatewaysThatShareNoGroup` allows no no-go after the first epoch.
