@@ -29,3 +29,19 @@ No run had a wrong command. Only the last is within the limit of 0.1% in every w
 The steady tail has improved: in the quiet pair, the release's p99.9 is 76 to 111 ms in the eight change windows, and the new code's is 55 to 99 ms in seven of them.
 But the totals have not. The new code's misses come in a few bursts, whose counts of 40 and 120 suggest whole ticks of every substation, and some cycles have no command. Independent stalls of single nodes
 would not do that, so the cause is probably common to all: the load generator, the shared disk, the host, or all gateways at once.
+
+## Is it the compiler?
+
+The guess was the stall of a real-time thread beside the optimizing compiler ([trained-compiler.md](trained-compiler.md)). A later commit ran alternately with and without that compiler in gateways, managers and the rig.
+
+| seed | compilers | steal | missed | in the worst change | slow cycles that waited for a vote's fsync; mean waits |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Baseline | 8.8% | 2,695 | 745 | 30%; 49 to 145 ms |
+| 1 | Both | 4.9% | 1,721 | 23 | 41%; 163 to 410 ms |
+| 2 | Baseline | 5.8% | 554 | 20 | 31%; 68 to 324 ms |
+| 2 | Both | 0.0% | 0 | 0 | 9%; 33 ms |
+| 3 | Baseline | 0.1% | 295 | 0 | 49%; 68 to 137 ms |
+| 3 | Both | 6.3% | 944 | 290 | 14%; 277 ms |
+
+The bursts do not need that compiler, and the rig sent no input later than 11 ms. Every missed cycle had a late command, so the cycles without one did not recur. For each seed, the run with more steal missed more.
+The traces point at the gateways' fsyncs, which share one disk here, but they cannot tell a slow disk from a process that is stopped during the call. The next experiment is to time fsyncs from a process that does not stall.
