@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.entry;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.api.ChangePreview;
+import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +39,42 @@ class DegradedNodesTest {
         .contains(new Epoch(status.epoch(), status.activationTick()));
     assertThat(cluster.gateways.getFirst().assignment.groups())
         .isEqualTo(cluster.gateways.getLast().assignment.groups());
+  }
+
+  @Test
+  void changeAndPreviewWaitForWorkersThatReturnWithinTheRepairDelay() {
+    var preview = growWhileOnlyADrainedWorkerIsUp();
+
+    cluster.runSeconds(3);
+    assertThat(preview).isNotDone();
+    assertThat(cluster.getChange("grow").state()).isEqualTo(ChangeState.QUEUED);
+    cluster.startNodes("worker-1", "worker-2", "worker-3");
+
+    assertThat(cluster.awaitResult(preview).plan().refusals()).isEmpty();
+    cluster.awaitState("grow", ChangeState.APPLIED);
+  }
+
+  @Test
+  void changeAndPreviewAreRefusedOnceTheWorkersHaveOutlastedTheRepairDelay() {
+    var preview = growWhileOnlyADrainedWorkerIsUp();
+
+    cluster.runSeconds(12);
+
+    assertThat(preview).isDone();
+    assertThat(preview.join().plan().refusals()).isNotEmpty();
+    assertThat(cluster.getChange("grow").state()).isEqualTo(ChangeState.REFUSED);
+  }
+
+  /** The drained worker inspects the new code, but cannot host it. */
+  private CompletableFuture<ChangePreview> growWhileOnlyADrainedWorkerIsUp() {
+    cluster.awaitResult(cluster.service.setDrained(ManagerFixture.USER, "worker-0", true));
+    cluster.network.addRegion(2);
+    cluster.crashNodes("worker-1", "worker-2", "worker-3");
+    cluster.runSeconds(2);
+    cluster.submitChange("grow");
+    return cluster.service.previewChange(
+        ManagerFixture.USER,
+        new ChangeRequest("preview", cluster.network.build(), null, false, ""));
   }
 
   @Test

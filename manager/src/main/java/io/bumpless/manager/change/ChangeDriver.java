@@ -9,6 +9,7 @@ import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.dispute.RegionConnections;
 import io.bumpless.manager.planning.EditConflicts;
 import io.bumpless.manager.planning.Inspection;
+import io.bumpless.manager.planning.PlacementRetry;
 import io.bumpless.manager.planning.Plan;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.planning.Refusals;
@@ -77,6 +78,7 @@ final class ChangeDriver {
   private final PlanningService planning;
   private final ChangeScheduler scheduler;
   private final Change change;
+  private final PlacementRetry placementRetry;
   private final long stateStartNs;
   private long lastBlockedNs;
   private long nextProposalNs;
@@ -92,6 +94,7 @@ final class ChangeDriver {
     this.planning = planning;
     this.scheduler = scheduler;
     this.change = change;
+    placementRetry = new PlacementRetry(context);
     stateStartNs = getMonotonicNs();
     lastBlockedNs = stateStartNs;
     nextProposalNs = stateStartNs;
@@ -219,6 +222,7 @@ final class ChangeDriver {
       return;
     }
     planningStep = PlanningStep.PLACING;
+    placementRetry.recordAttempt(result.inspection());
     planning.placeChange(
         change.getId(),
         change.request(),
@@ -275,6 +279,12 @@ final class ChangeDriver {
                   context.getState().getDesired().deployment(),
                   holders),
               listWarnings(plan.report(), replacement)));
+    } else if (placementRetry.isRetryRequired(plan)) {
+      planningStep = PlanningStep.INSPECTED;
+      nextProposalNs = getMonotonicNs() + PlacementRetry.INTERVAL_NS;
+      context
+          .waitReasonsByQueuedChange()
+          .put(change.getId(), "it does not fit without a worker that has just stopped answering");
     } else {
       refuse(plan.report().refusals());
     }

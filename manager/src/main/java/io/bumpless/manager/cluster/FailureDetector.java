@@ -51,7 +51,11 @@ final class FailureDetector {
   }
 
   boolean hasUndecidedNodes() {
-    return nodes.stream().anyMatch(state -> !isUp(state) && getSilenceNs(state) <= repairDelayNs);
+    return nodes.stream().anyMatch(this::isUndecided);
+  }
+
+  boolean hasUndecidedWorkers() {
+    return nodes.stream().anyMatch(state -> isWorkerInService(state) && isUndecided(state));
   }
 
   /** Records which workers are down together with others. */
@@ -80,6 +84,10 @@ final class FailureDetector {
     }
     return Math.min(silenceNs, clock.getMonotonicNs() - state.lastOutageNs) > repairDelayNs
         || silenceNs > OUTAGE_DELAY_FACTOR * repairDelayNs;
+  }
+
+  private boolean isUndecided(NodeState state) {
+    return !isUp(state) && getSilenceNs(state) <= repairDelayNs;
   }
 
   /** A worker that is retired, or has outlasted the longest repair delay, is in no outage. */

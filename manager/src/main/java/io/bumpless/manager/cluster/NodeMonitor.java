@@ -129,8 +129,12 @@ public final class NodeMonitor {
     return failures.hasUndecidedNodes();
   }
 
-  public Observation observe() {
+  /** Like {@link #hasUndecidedNodes}, for workers that are not retired. */
+  public boolean hasUndecidedWorkers() {
+    return failures.hasUndecidedWorkers();
+  }
 
+  public Observation observe() {
     Map<String, WorkerReport.Status> workers = new LinkedHashMap<>();
     Map<String, GatewayReport.Status> gateways = new LinkedHashMap<>();
     Set<String> currentNodes = new HashSet<>();

@@ -119,6 +119,11 @@ public final class PlanningService {
 
   /** Passes what {@code request} of {@code user} would do now to {@code onPreview}. */
   public void previewChange(String user, ChangeRequest request, Consumer<ChangePreview> onPreview) {
+    attemptPreview(user, request, new PlacementRetry(context), onPreview);
+  }
+
+  private void attemptPreview(
+      String user, ChangeRequest request, PlacementRetry retry, Consumer<ChangePreview> onPreview) {
     Deployment deployment = context.getState().getDesired().deployment();
     Network network = request.applyTo(deployment.network());
     List<String> conflicts = EditConflicts.findRefusals(context.getState(), request);
@@ -140,28 +145,39 @@ public final class PlanningService {
               .deployment()
               .getEpoch()
               .equals(deployment.getEpoch())) {
-            previewChange(user, request, onPreview);
+            attemptPreview(user, request, retry, onPreview);
             return;
           }
           List<String> undoneEdits =
               request.base() != null
                   ? List.of()
                   : EditConflicts.findUndoneEdits(context.getState(), user, inspection.diff());
+          retry.recordAttempt(inspection);
           placeChange(
               request.id(),
               request,
               inspection,
               network,
               Map.of(),
-              plan ->
-                  onPreview.accept(
-                      new ChangePreview(
-                          inspection.errors().isEmpty()
-                              ? PlanAdvice.addWarnings(
-                                  plan.report(), context.topology(), network, inspection.diff())
-                              : plan.report(),
-                          inspection.diff(),
-                          undoneEdits)));
+              plan -> {
+                if (retry.isRetryRequired(plan)) {
+                  context
+                      .environment()
+                      .scheduler()
+                      .schedule(
+                          PlacementRetry.INTERVAL_NS,
+                          () -> attemptPreview(user, request, retry, onPreview));
+                  return;
+                }
+                onPreview.accept(
+                    new ChangePreview(
+                        inspection.errors().isEmpty()
+                            ? PlanAdvice.addWarnings(
+                                plan.report(), context.topology(), network, inspection.diff())
+                            : plan.report(),
+                        inspection.diff(),
+                        undoneEdits));
+              });
         });
   }
 
