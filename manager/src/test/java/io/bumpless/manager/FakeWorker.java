@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentProfile;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StreamReport;
@@ -132,19 +133,14 @@ final class FakeWorker implements Role {
             StreamReport.EMPTY,
             Map.of(),
             true),
-        findStreamIds(
-            plan ->
-                isPending(plan)
-                    && (unprepared.contains(getName(plan))
-                        || transferring.contains(getName(plan)))),
+        listRegions()
+            .flatMap(region -> region.preparations().stream())
+            .map(WorkerAssignment.Preparation::epoch)
+            .distinct()
+            .map(this::createPreparationReport)
+            .toList(),
         IntStream.of(failingIds)
             .mapToObj(id -> new WorkerReport.Failure(assignment.latestEpoch(), id, "step threw"))
-            .toList(),
-        IntStream.of(findStreamIds(plan -> isPending(plan) || isRehearsed(plan)))
-            .mapToObj(
-                id ->
-                    new WorkerReport.Rehearsal(
-                        id, isDownstream(id) ? 0 : 8, 3, 1000, rehearsalDigest))
             .toList(),
         IntStream.of(laggingIds)
             .mapToObj(id -> new WorkerReport.Transfer(id, false, 4, 8))
@@ -161,20 +157,21 @@ final class FakeWorker implements Role {
         0,
         steps,
         clusterRevision,
-        List.of(),
         List.of());
   }
 
-  private boolean isRehearsed(WorkerAssignment.ComponentPlan plan) {
-    return assignment.regions().stream()
-        .flatMap(region -> region.preparations().stream())
-        .anyMatch(preparation -> preparation.rehearsedStreamIds().contains(plan.streamId()));
-  }
-
-  private boolean isDownstream(int streamId) {
-    return assignment.regions().stream()
-        .flatMap(region -> region.preparations().stream())
-        .anyMatch(preparation -> preparation.downstreamIds().contains(streamId));
+  private PreparationReport createPreparationReport(long epoch) {
+    Predicate<ComponentPlan> isRevised = plan -> plan.revisions().getLast().epoch() == epoch;
+    return new PreparationReport(
+        epoch,
+        findStreamIds(
+            isRevised.and(
+                plan ->
+                    unprepared.contains(getName(plan)) || transferring.contains(getName(plan)))),
+        IntStream.of(findStreamIds(isRevised))
+            .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000, rehearsalDigest))
+            .toList(),
+        false);
   }
 
   private boolean isPending(ComponentPlan plan) {

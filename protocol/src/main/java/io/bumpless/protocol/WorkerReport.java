@@ -18,18 +18,14 @@ public sealed interface WorkerReport extends Message {
    * @param incarnation differs after each restart
    * @param assignmentVersion 0 without an assignment
    * @param replicas the facts from which a manager judges their health
-   * @param unpreparedStreamIds replicas that still load, initialize, migrate or rehearse a revision
-   *     that is not activated
+   * @param preparations one for each epoch that the assignment asks this worker to prepare
    * @param failures why the uncommitted epoch must be rolled back, or an activated one cannot run
-   * @param rehearsals the passed rehearsals of the uncommitted epochs, in ascending order of their
-   *     streams
    * @param checkpoints every snapshot on this worker's disk
    * @param stateSizes the replicas with a table that has grown or at least 1 MiB of state, in
    *     ascending order of their streams
    * @param divergenceCount entries, since the restart, whose copies differed
    * @param clusterRevision the revision of this worker's cluster file
    * @param pendingArchiveSources the workers whose archived snapshots this one has yet to copy
-   * @param checkingEpochs the epochs with an unfinished {@link WorkerAssignment.DelayedCheck}
    */
   record Status(
       long sequence,
@@ -37,24 +33,19 @@ public sealed interface WorkerReport extends Message {
       long unixUs,
       long assignmentVersion,
       ReplicaReport replicas,
-      int[] unpreparedStreamIds,
+      List<PreparationReport> preparations,
       List<Failure> failures,
-      List<Rehearsal> rehearsals,
       List<Transfer> transfers,
       List<Checkpoint> checkpoints,
       List<StateSize> stateSizes,
       long divergenceCount,
       StepStatistics steps,
       long clusterRevision,
-      List<String> pendingArchiveSources,
-      List<Long> checkingEpochs)
+      List<String> pendingArchiveSources)
       implements WorkerReport {
-    /** Returns the passed rehearsal of a component, or null. */
-    public @Nullable Rehearsal findRehearsal(int streamId) {
-      int index =
-          Collections.binarySearch(
-              rehearsals, new Rehearsal(streamId, 0, 0, 0, 0), Rehearsal.STREAM_ORDER);
-      return index < 0 ? null : rehearsals.get(index);
+    /** Returns null if this worker has nothing to prepare for {@code epoch}. */
+    public @Nullable PreparationReport findPreparation(long epoch) {
+      return preparations.stream().filter(each -> each.epoch() == epoch).findFirst().orElse(null);
     }
 
     /** Returns the reported state size of a component, or null. */

@@ -73,8 +73,10 @@ final class StatusReporter {
               assignmentVersion.getAsLong(),
               archiveRepair.getPendingSources());
       environment.transport().send(manager, report);
-      if (report.unpreparedStreamIds().length != tracedUnpreparedCount) {
-        tracedUnpreparedCount = report.unpreparedStreamIds().length;
+      int unpreparedCount =
+          report.preparations().stream().mapToInt(each -> each.pendingStreamIds().length).sum();
+      if (unpreparedCount != tracedUnpreparedCount) {
+        tracedUnpreparedCount = unpreparedCount;
         environment
             .tracer()
             .recordEvent(

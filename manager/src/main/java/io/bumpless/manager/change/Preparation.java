@@ -8,6 +8,7 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.TransferMessage;
@@ -41,13 +42,20 @@ public final class Preparation {
   private final Observation observation;
   private final Set<Integer> rehearsedStreamIds;
   private final Set<Integer> differingStreamIds;
+  private final Map<String, PreparationReport> reportsByWorker = new LinkedHashMap<>();
 
   public Preparation(Layout layout, Transition transition, Observation observation) {
     this.layout = layout;
     this.transition = transition;
     this.observation = observation;
     rehearsedStreamIds = new HashSet<>(transition.rehearsedStreamIds());
-    differingStreamIds = RehearsalVote.findDifferingStreamIds(observation);
+    observation
+        .workers()
+        .forEach(
+            (worker, status) ->
+                reportsByWorker.computeIfAbsent(
+                    worker, _ -> status.findPreparation(transition.epoch())));
+    differingStreamIds = RehearsalVote.findDifferingStreamIds(reportsByWorker.values());
     differingStreamIds.retainAll(rehearsedStreamIds);
   }
 
@@ -209,8 +217,8 @@ public final class Preparation {
 
   /** A delayed input couples no regions, so its consumer delays a change only as a straggler. */
   private Optional<String> findDelayedCheck() {
-    return observation.workers().entrySet().stream()
-        .filter(worker -> worker.getValue().checkingEpochs().contains(transition.epoch()))
+    return reportsByWorker.entrySet().stream()
+        .filter(worker -> worker.getValue().isCheckingDelayedInputs())
         .findFirst()
         .map(worker -> worker.getKey() + " is checking the consumer of a delayed input");
   }
@@ -287,8 +295,9 @@ public final class Preparation {
   private boolean isReady(String host, int streamId) {
     DeployedComponent applied = layout.getDesired().deployment().components().get(streamId);
     boolean isMoved = applied != null && !applied.hosting().hosts().contains(host);
-    return observation.isPrepared(host, streamId)
-        && (!rehearsedStreamIds.contains(streamId) || observation.hasRehearsed(host, streamId))
+    PreparationReport report = reportsByWorker.get(host);
+    return observation.currentNodes().contains(host)
+        && (report == null ? !rehearsedStreamIds.contains(streamId) : !report.isPending(streamId))
         && (!isMoved || observation.isCaughtUp(host, streamId));
   }
 
@@ -350,8 +359,8 @@ public final class Preparation {
   List<ChangeStatus.Rehearsal> getRehearsals() {
     Map<String, ChangeStatus.Rehearsal> rehearsals = new TreeMap<>();
     Set<Integer> streamIds = transition.collectStreamIds();
-    for (WorkerReport.Status status : observation.workers().values()) {
-      for (WorkerReport.Rehearsal passed : status.rehearsals()) {
+    for (PreparationReport report : reportsByWorker.values()) {
+      for (WorkerReport.Rehearsal passed : report.rehearsals()) {
         // The check of a downstream consumer counts no steps.
         if (!streamIds.contains(passed.streamId()) || passed.stepCount() == 0) {
           continue;
@@ -367,7 +376,8 @@ public final class Preparation {
   }
 
   private RehearsalVote collectDigests(int streamId) {
-    return RehearsalVote.collectDigests(layout.getOverlap().getComponent(streamId), observation);
+    return RehearsalVote.collectDigests(
+        layout.getOverlap().getComponent(streamId), observation, reportsByWorker);
   }
 
   private String getName(int streamId) {

@@ -2,8 +2,10 @@ package io.bumpless.manager.change;
 
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.WorkerReport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,11 +27,11 @@ import org.agrona.collections.Int2ObjectHashMap;
 record RehearsalVote(String component, Map<Long, List<String>> hostsByDigest, int pendingCount) {
 
   /** Returns the components with more than one digest. No other needs a vote. */
-  static Set<Integer> findDifferingStreamIds(Observation observation) {
+  static Set<Integer> findDifferingStreamIds(Collection<PreparationReport> preparations) {
     Int2ObjectHashMap<WorkerReport.Rehearsal> reportsByStream = new Int2ObjectHashMap<>();
     Set<Integer> streamIds = new TreeSet<>();
-    for (WorkerReport.Status status : observation.workers().values()) {
-      for (WorkerReport.Rehearsal report : status.rehearsals()) {
+    for (PreparationReport preparation : preparations) {
+      for (WorkerReport.Rehearsal report : preparation.rehearsals()) {
         WorkerReport.Rehearsal previous = reportsByStream.put(report.streamId(), report);
         if (previous != null && previous.digest() != report.digest()) {
           streamIds.add(report.streamId());
@@ -39,17 +41,20 @@ record RehearsalVote(String component, Map<Long, List<String>> hostsByDigest, in
     return streamIds;
   }
 
-  static RehearsalVote collectDigests(DeployedComponent component, Observation observation) {
+  static RehearsalVote collectDigests(
+      DeployedComponent component,
+      Observation observation,
+      Map<String, PreparationReport> preparationsByWorker) {
     Map<Long, List<String>> hostsByDigest = new LinkedHashMap<>();
     int pendingCount = 0;
     for (String host : component.hosting().hosts()) {
-      WorkerReport.Status status = observation.workers().get(host);
-      if (status == null) {
+      if (!observation.isUp(host)) {
         continue;
       }
-      WorkerReport.Rehearsal report = status.findRehearsal(component.streamId());
-      // A report under an older assignment may be about another change.
-      if (report != null && observation.currentNodes().contains(host)) {
+      PreparationReport preparation = preparationsByWorker.get(host);
+      WorkerReport.Rehearsal report =
+          preparation == null ? null : preparation.findRehearsal(component.streamId());
+      if (report != null) {
         hostsByDigest.computeIfAbsent(report.digest(), _ -> new ArrayList<>()).add(host);
       } else {
         pendingCount++;

@@ -70,22 +70,6 @@ public record Observation(
         && Arrays.binarySearch(status.replicas().divergedStreamIds(), streamId) >= 0;
   }
 
-  /**
-   * Returns true if that replica can switch to its newest revision as soon as it reaches the
-   * activation tick.
-   */
-  public boolean isPrepared(String worker, int streamId) {
-    WorkerReport.Status status = workers.get(worker);
-    return status != null
-        && currentNodes.contains(worker)
-        && Arrays.binarySearch(status.unpreparedStreamIds(), streamId) < 0;
-  }
-
-  public boolean hasRehearsed(String worker, int streamId) {
-    WorkerReport.Status status = workers.get(worker);
-    return status != null && status.findRehearsal(streamId) != null;
-  }
-
   /** Returns true if any node reports frames without a quorum, or a step that it could not run. */
   public boolean hasDisputes() {
     return gateways.values().stream().anyMatch(status -> !status.streams().disputes().isEmpty())

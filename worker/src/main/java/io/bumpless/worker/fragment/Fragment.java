@@ -102,6 +102,11 @@ public final class Fragment extends Job {
     return isLive && hasStepped;
   }
 
+  /** Returns true between the start of a tick and its end. */
+  public boolean isStepping() {
+    return isStepping;
+  }
+
   /** Returns the declared time of one tick. */
   public long getWcetUs() {
     return wcetUs;
@@ -192,7 +197,7 @@ public final class Fragment extends Job {
     }
     if (isClosed
         || nextTick >= endTick
-        || !host.mayStartTick(isLive() && !isOnProbation())
+        || !host.mayStartTick(this, isLive() && !isOnProbation())
         || host.isRetryDeferred(this)
         || (host.isTemporary() && outputs != null && outputs.isFull())) {
       return false;
@@ -212,7 +217,7 @@ public final class Fragment extends Job {
       replica.startTick();
     }
     traceEvent(EventKind.FRAGMENT_STARTED, nextTick, nextTick + 1);
-    host.handleTickStart();
+
     return true;
   }
 
@@ -256,7 +261,7 @@ public final class Fragment extends Job {
     } else {
       publishFrame(frame);
     }
-    host.handleTickEnd();
+    host.handleTickEnd(this);
   }
 
   private void publishFrame(Frame frame) {
@@ -286,7 +291,7 @@ public final class Fragment extends Job {
                   replica.setReplicaState(isLive ? ReplicaState.LIVE : ReplicaState.CATCHING_UP));
     }
     if (nextTick >= endTick) {
-      host.handleFragmentEnd();
+      host.handleFragmentEnd(this);
     }
     scheduleIfReady();
   }
@@ -326,7 +331,7 @@ public final class Fragment extends Job {
   private boolean isValidEpoch(long epoch) {
     return epoch >= Math.max(plan.firstEpoch(), newestRevisionEpoch)
         && epoch < plan.endEpoch()
-        && host.isPlanned(epoch);
+        && host.isPlanned(this, epoch);
   }
 
   /**

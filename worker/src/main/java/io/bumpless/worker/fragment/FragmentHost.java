@@ -10,21 +10,21 @@ public interface FragmentHost {
   /** Returns true if the replicas only recompute outputs for a consumer, beside the live ones. */
   boolean isTemporary();
 
-  /** Returns false while the region waits for its fragments to finish their ticks. */
-  boolean mayStartTick(boolean isUrgent);
+  /** Returns false while {@code fragment} must wait for a reconciliation. */
+  boolean mayStartTick(Fragment fragment, boolean isUrgent);
 
-  /** Returns true if the fragments were built from a plan that says what {@code epoch} changes. */
-  boolean isPlanned(long epoch);
+  /**
+   * Returns true if {@code fragment} was built from a plan that says what {@code epoch} changes.
+   */
+  boolean isPlanned(Fragment fragment, long epoch);
 
   /** Returns true while {@code fragment} must wait before it repeats a step that has crashed. */
   boolean isRetryDeferred(Fragment fragment);
 
-  void handleTickStart();
+  void handleTickEnd(Fragment fragment);
 
-  void handleTickEnd();
-
-  /** A fragment has stepped its last tick, so those of the next epoch may start. */
-  void handleFragmentEnd();
+  /** {@code fragment} has stepped its last tick, so those of the next epoch may start. */
+  void handleFragmentEnd(Fragment fragment);
 
   /** This machine failed in the step of {@code replica} at {@code tick}. */
   void recordCrash(Replica replica, long tick);

@@ -54,7 +54,7 @@ final class RegionRunner implements FragmentHost {
   private Map<Integer, Replica> replicas = Map.of();
   private PreparationStatus preparationStatus = new PreparationStatus(List.of(), null, List.of());
   private long latestEpoch;
-  private int steppingCount;
+
   private boolean isPlanApplied;
   private boolean isReconcileDue;
 
@@ -191,7 +191,7 @@ final class RegionRunner implements FragmentHost {
   }
 
   @Override
-  public boolean mayStartTick(boolean isUrgent) {
+  public boolean mayStartTick(Fragment fragment, boolean isUrgent) {
     return !isSuspended && (isUrgent || !isReconcileDue);
   }
 
@@ -220,24 +220,19 @@ final class RegionRunner implements FragmentHost {
   }
 
   @Override
-  public boolean isPlanned(long epoch) {
+  public boolean isPlanned(Fragment fragment, long epoch) {
     return epoch <= latestEpoch;
   }
 
   @Override
-  public void handleTickStart() {
-    steppingCount++;
-  }
-
-  @Override
-  public void handleTickEnd() {
-    if (--steppingCount == 0 && isReconcileDue) {
+  public void handleTickEnd(Fragment fragment) {
+    if (isReconcileDue) {
       services.jobs().scheduleBookkeeping(reconcileAction);
     }
   }
 
   @Override
-  public void handleFragmentEnd() {
+  public void handleFragmentEnd(Fragment fragment) {
     fragments.updateTicks();
     requestReconcile();
   }
@@ -271,7 +266,7 @@ final class RegionRunner implements FragmentHost {
   private void reconcile() {
     // A replica that has come from another region may still be stepping there.
     if (!isReconcileDue
-        || steppingCount > 0
+        || fragments.getFragments().stream().anyMatch(Fragment::isStepping)
         || (!isPlanApplied && replicas.values().stream().anyMatch(Replica::isStepping))) {
       return;
     }

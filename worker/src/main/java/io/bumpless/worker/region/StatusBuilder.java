@@ -3,6 +3,7 @@ package io.bumpless.worker.region;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.WorkerReport;
@@ -46,6 +47,7 @@ public final class StatusBuilder {
   private final List<WorkerReport.StateSize> stateSizes = new ArrayList<>();
   private final Map<Integer, String> unmigratedFormats = new TreeMap<>();
   private final Set<Long> checkingEpochs = new TreeSet<>();
+  private final Set<Long> preparedEpochs = new TreeSet<>();
 
   public StatusBuilder(ReplicaServices services) {
     this.services = services;
@@ -71,17 +73,23 @@ public final class StatusBuilder {
             services.hub().getReport(),
             unmigratedFormats,
             services.store().isVerified()),
-        sortIds(unpreparedStreamIds),
+        preparedEpochs.stream()
+            .map(
+                epoch ->
+                    new PreparationReport(
+                        epoch,
+                        sortIds(unpreparedStreamIds),
+                        rehearsals,
+                        checkingEpochs.contains(epoch)))
+            .toList(),
         failures,
-        rehearsals,
         transfers,
         services.store().getReport(),
         stateSizes,
         services.hub().getDivergenceCount(),
         services.statistics().createReport(),
         services.environment().transport().getClusterRevision(),
-        pendingArchiveSources,
-        List.copyOf(checkingEpochs));
+        pendingArchiveSources);
   }
 
   void addRegion(RegionRunner region) {
@@ -124,6 +132,8 @@ public final class StatusBuilder {
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
     region.getRecoveries().collectProgress(transfers);
+    region.getPlan().preparations().forEach(preparation -> preparedEpochs.add(preparation.epoch()));
+    region.getPlan().delayedChecks().forEach(check -> preparedEpochs.add(check.epoch()));
     if (region.isPlanApplied()) {
       crashes.addAll(region.listCrashes());
       addPreparation(region.getPreparationStatus());

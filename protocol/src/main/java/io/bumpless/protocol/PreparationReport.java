@@ -1,0 +1,35 @@
+package io.bumpless.protocol;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one worker is with an epoch that is not activated yet.
+ *
+ * @param pendingStreamIds in ascending order, the replicas that still load, initialize, migrate or
+ *     rehearse for {@code epoch}
+ * @param rehearsals the passed rehearsals of new versions, in ascending order of their streams
+ * @param isCheckingDelayedInputs true while a {@link WorkerAssignment.DelayedCheck} is unfinished
+ */
+public record PreparationReport(
+    long epoch,
+    int[] pendingStreamIds,
+    List<WorkerReport.Rehearsal> rehearsals,
+    boolean isCheckingDelayedInputs) {
+
+  public boolean isPending(int streamId) {
+    return Arrays.binarySearch(pendingStreamIds, streamId) >= 0;
+  }
+
+  /** Returns the passed rehearsal of a new version, or null. */
+  public WorkerReport.@Nullable Rehearsal findRehearsal(int streamId) {
+    int index =
+        Collections.binarySearch(
+            rehearsals,
+            new WorkerReport.Rehearsal(streamId, 0, 0, 0, 0),
+            WorkerReport.Rehearsal.STREAM_ORDER);
+    return index < 0 ? null : rehearsals.get(index);
+  }
+}
