@@ -12,11 +12,6 @@ import java.util.random.RandomGenerator;
  * this elects the bridge that may execute the tick's command, whatever the links and clocks do.
  */
 final class SealHistory {
-  /** A standby starts after one to two times this without another bridge's input. */
-  private static final long MIN_TAKEOVER_US = 100_000;
-
-  private static final int MIN_TAKEOVER_TICKS = 2;
-
   /** A gateway can hold an answer back for 250 ms while the tick's command is late. */
   private static final long MAX_ANSWER_DELAY_US = 500_000;
 
@@ -24,7 +19,7 @@ final class SealHistory {
   private static final long RETENTION_US = 3_600_000_000L;
 
   private final Timing timing;
-  private final RandomGenerator random;
+  private final TakeoverDelay takeoverDelay;
 
   /** The ticks that are known to have no other bridge's input. */
   private final TickRanges exclusiveTicks = new TickRanges();
@@ -39,14 +34,13 @@ final class SealHistory {
 
   SealHistory(Timing timing, RandomGenerator random) {
     this.timing = timing;
-    this.random = random;
+    takeoverDelay = new TakeoverDelay(timing, random);
   }
 
   void recordSeal(long tick, SealedInput input, long tickDeadlineUs) {
+    takeoverDelay.recordSeal(tick, input);
     if (newestTick < 0 || input == SealedInput.OTHER) {
-      // Two bridges that start together both stop. Different delays then let one of them win.
-      long delayTicks = Math.max(MIN_TAKEOVER_TICKS, timing.countTicks(MIN_TAKEOVER_US));
-      takeoverTick = Math.max(newestTick, tick) + random.nextLong(delayTicks, 2 * delayTicks + 1);
+      takeoverTick = Math.max(newestTick, tick) + takeoverDelay.drawDelayTicks();
       exclusiveTicks.removeRange(0, Math.max(1, tick - timing.countTicks(RETENTION_US)));
     }
     if (input != SealedInput.OTHER) {

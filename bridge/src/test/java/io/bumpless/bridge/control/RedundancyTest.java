@@ -71,17 +71,27 @@ class RedundancyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 12, 18})
+  void breakerIsTrippedWhileTheGatewaysRefuseHalfOfTheInputs(int gapTicks) {
+    checkTripWithRefusals(gapTicks);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Bug 370: a standby takes refused inputs for missing ones, and competes",
+      value = "Bug 370: a standby takes a gap of over a second for a failure, and competes",
       withExceptions = AssertionError.class)
-  void breakerIsTrippedWhileTheGatewaysRefuseHalfOfTheInputs() {
+  void breakerIsTrippedWhileTheGatewaysRefuseInputsForOverASecondAtATime() {
+    checkTripWithRefusals(30);
+  }
+
+  private static void checkTripWithRefusals(int gapTicks) {
     StationSpec spec = createSpec(true);
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       World world = new World(spec, seed, Fault.NONE, Fault.NONE);
-      world.isRefused = tick -> tick / 6 % 2 == 0;
+      world.isRefused = tick -> tick / gapTicks % 2 == 0;
 
-      assertThat(world.runScenario()).as("seed=%d", seed).isNotEmpty();
+      assertThat(world.runScenario()).as("seed=%d", seed).hasSize(1);
     }
   }
 
