@@ -6,6 +6,7 @@ import io.bumpless.benchmarks.planning.ChangeTimeCommand;
 import io.bumpless.benchmarks.planning.CommandTimeCommand;
 import io.bumpless.benchmarks.planning.ShadowRunCommand;
 import io.bumpless.benchmarks.plot.PlotCommand;
+import io.bumpless.benchmarks.regression.RegressionCommand;
 import io.bumpless.model.file.InvalidFileException;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       GenerateIrregularCommand.class,
       PlotCommand.class,
       JarSwapCommand.class,
+      RegressionCommand.class,
       RooflineCommand.class,
       ShadowRunCommand.class,
       StateCommand.class,

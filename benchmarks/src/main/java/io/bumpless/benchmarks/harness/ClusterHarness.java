@@ -22,9 +22,19 @@ public final class ClusterHarness {
       description = "Receives the scenarios, histories and logs.")
   private Path outputDirectory = Path.of("target", "benchmark");
 
-  /** Returns the path of the {@code bumpless} command. */
+  private String launcher = getLauncher();
+
+  /** Returns the path of this build's {@code bumpless} command. */
   public static String getLauncher() {
     return System.getProperty("bumpless.launcher", "./bumpless");
+  }
+
+  /** Returns a harness with the same output directory that runs another build. */
+  public ClusterHarness withLauncher(Path otherLauncher) {
+    ClusterHarness harness = new ClusterHarness();
+    harness.outputDirectory = outputDirectory;
+    harness.launcher = otherLauncher.toAbsolutePath().toString();
+    return harness;
   }
 
   /** Creates and returns the subdirectory {@code name} of the output directory. */
@@ -50,7 +60,7 @@ public final class ClusterHarness {
     history.prepare();
     Path logFile = scenarioFile.resolveSibling("rig.log");
     ProcessBuilder builder =
-        new ProcessBuilder(getLauncher(), "rig", "run")
+        new ProcessBuilder(launcher, "rig", "run")
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
     builder.command().addAll(List.of(scenarioFile.toString(), "--output=" + history.path()));
