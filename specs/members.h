@@ -78,6 +78,12 @@ inline find_members(tick) {
 #define IS_DECIDED_AFTER_THE_ANSWERS \
   (recovered_count > 0 && recovered_count == change_count && entry_tick >= recovered_end_tick)
 #endif
+/* From this tick on, a restarted gateway votes in first rounds. restarts.h needs that it never has. */
+#ifdef BUG_FIRST_ROUND_VOTE_WITHIN_THE_WINDOW
+#define FIRST_FAST_TICK recovered_end_tick
+#else
+#define FIRST_FAST_TICK (recovered_end_tick + ALPHA)
+#endif
 #define IS_MAJORITY(mask) (2 * COUNT((mask) & members) > COUNT(members))
 
 /* VoterRecovery.finishIfComplete, for the members of one tick. */
@@ -106,6 +112,7 @@ inline cast_vote(offset, value) {
      /* The rounds of a tick are safe only if all voters count the same majorities. */
      assert(assumed_members[t] == 0 || assumed_members[t] == members);
      assumed_members[t] = members;
+     assert(g != restarted || t < FIRST_FAST_TICK || !((lost_votes[0] | lost_votes[1]) & BIT(t)));
      VOTERS(t, value) = VOTERS(t, value) | BIT(g)
   :: else
   fi;

@@ -3,7 +3,7 @@
  * an earlier loss. All decisions must be equal.
  *
  * Each of these macros plants a bug in restarts.h that the check must find:
- * BUG_REPEAT_A_CONTESTED_ROUND.
+ * BUG_REPEAT_A_CONTESTED_ROUND, BUG_FIRST_ROUND_VOTE_AFTER_A_RESTART.
  */
 #ifndef ROUNDS
 #define ROUNDS 2

@@ -3,7 +3,6 @@
  * defines ROUNDS, RESTARTS and RESTARTING_MEMBERS, and selects the planted bugs.
  */
 #define VALUES 2
-#define IS_COMPLETE(value) (value == 1)
 #define NOBODY 3
 #define NO_ANSWER 255
 #define PAIR(first, second) ((first) * 3 + (second))
@@ -18,12 +17,19 @@ byte unrecovered_disk = NOBODY;
 /* A copy of the disk of member 0. */
 byte old_disk;
 byte restart_count;
+bool has_restarted[3];
+byte slow_member = NOBODY;
+#define SLOW_MEMBER slow_member
 hidden byte first, second, highest, top_count;
 
 #ifdef BUG_VOTE_WITHOUT_RECOVERY
-#define MAY_VOTE(m) true
+#define MAY_VOTE(m) (slow_member != NOBODY)
 #else
-#define MAY_VOTE(m) !is_recovering[m]
+#define MAY_VOTE(m) (slow_member != NOBODY && !is_recovering[m])
+#endif
+/* An earlier incarnation may have voted for another record, and an old disk may bring that back. */
+#ifndef BUG_FIRST_ROUND_VOTE_AFTER_A_RESTART
+#define MAY_VOTE_FIRST(m) (m != SLOW_MEMBER && !has_restarted[m])
 #endif
 #ifdef BUG_NO_FENCING
 #define HEARS(receiver, sender) true
@@ -43,12 +49,14 @@ hidden byte first, second, highest, top_count;
 #else
 #define HAS_ANSWERS (ANSWER(1) != NO_ANSWER && ANSWER(2) != NO_ANSWER)
 #endif
-/* The members are symmetric, so member 0 restarts first. */
-#define MAY_RESTART (restart_count < RESTARTS && (m == 0 || (restart_count > 0 && m < RESTARTING_MEMBERS)))
+/* The members are symmetric but for the choice of the slow one, so member 0 restarts first. */
+#define MAY_RESTART \
+  (slow_member != NOBODY && restart_count < RESTARTS && (m == 0 || (restart_count > 0 && m < RESTARTING_MEMBERS)))
 #define MAY_LOSE_DISK (MAY_RESTART && (unrecovered_disk == NOBODY || unrecovered_disk == m))
 
 inline restart() {
   restart_count++;
+  has_restarted[m] = true;
   is_recovering[m] = true;
   is_fenced[PAIR(m, m)] = true;
   ANSWER(1) = NO_ANSWER;
@@ -78,12 +86,15 @@ inline get_answer(offset) {
   skip
 }
 
+/* Of different estimates that are all votes, or none, the merge may be any value. */
+#define IS_AMBIGUOUS(estimate) ((estimate) != highest && (estimate) / 4 == highest / 4)
+
 /*
- * TickInstance.recover. The lost incarnation may have sent anything in a round that a peer has
+ * TickInstance.deriveRecoveredEstimate. The lost incarnation may have sent anything in a round that a peer has
  * reached. So the member repeats the highest estimate only if no other is in that round, and
  * otherwise continues with its value in the next round, without a vote.
  */
-inline finish_recovery() {
+inline finish_recovery(merged_value) {
   first = (ANSWER(1) == NO_ANSWER -> 0 : ANSWER(1));
   second = (ANSWER(2) == NO_ANSWER -> 0 : ANSWER(2));
 #ifdef BUG_OWN_DISK_IGNORED
@@ -94,7 +105,12 @@ inline finish_recovery() {
 #ifdef BUG_REPEAT_A_CONTESTED_ROUND
   top_count = 1;
 #endif
-  OWN = (highest == 0 || top_count == 1 -> highest : ESTIMATE(ROUND(highest) + 1, false, VALUE(highest)));
+  if
+  :: highest == 0 || top_count == 1 -> OWN = (highest == OWN -> OWN : COPY_OF(highest))
+  :: else -> OWN = ESTIMATE(ROUND(highest) + 1, false, (IS_AMBIGUOUS(OWN) || IS_AMBIGUOUS(first) || IS_AMBIGUOUS(second) -> merged_value : VALUE(highest)))
+  fi;
+  /* Another record would be decided only in a round beyond the bound. */
+  assert(decision == 0 || ROUND(OWN) <= ROUND(decision) || VALUE(OWN) == VALUE(decision));
 #ifndef BUG_NO_FENCING
   for (round_index : 1 .. ROUNDS) { SENT(m, round_index) = 0 }
 #endif
@@ -116,15 +132,17 @@ active [3] proctype recovery() {
   byte m = _pid - 3;
 end:
   do
+  :: d_step { slow_member == NOBODY && m <= RESTARTING_MEMBERS -> slow_member = m }
   :: d_step { MAY_RESTART -> restart() }
   :: d_step { MAY_LOSE_DISK -> restart(); unrecovered_disk = m; OWN = 0 }
 #ifdef OLD_DISKS
-  :: d_step { MAY_RESTART -> old_disk = OWN }
+  :: d_step { m == 0 && MAY_RESTART -> old_disk = OWN }
   /* The lost content becomes the next old disk. */
-  :: d_step { MAY_LOSE_DISK -> restart(); unrecovered_disk = m; scratch = OWN; OWN = old_disk; old_disk = scratch }
+  :: d_step { m == 0 && MAY_LOSE_DISK -> restart(); unrecovered_disk = m; scratch = OWN; OWN = old_disk; old_disk = scratch }
 #endif
   :: d_step { is_recovering[m] && ANSWER(1) == NO_ANSWER -> get_answer(1) }
   :: d_step { is_recovering[m] && ANSWER(2) == NO_ANSWER -> get_answer(2) }
-  :: d_step { is_recovering[m] && HAS_ANSWERS -> finish_recovery() }
+  :: d_step { is_recovering[m] && HAS_ANSWERS -> finish_recovery(1) }
+  :: d_step { is_recovering[m] && HAS_ANSWERS -> finish_recovery(2) }
   od
 }

@@ -3,8 +3,9 @@
  *
  * A member sends one estimate per round, after its fsync. A sent estimate stays deliverable, which
  * covers loss, delay, duplication and reordering. A receiver acts on any that it can hear, at any
- * time, which covers every timeout. The including model defines ROUNDS, VALUES, HEARS and
- * IS_COMPLETE, and may replace the rules that it plants bugs in.
+ * time, which covers every timeout. A member may start with any record, so nothing is assumed about
+ * clients. The including model defines ROUNDS, VALUES, HEARS and the SLOW_MEMBER that is outside the
+ * fast quorum, and may replace the rules that it plants bugs in.
  */
 #define PEER(m, offset) (((m) + (offset)) % 3)
 
@@ -37,8 +38,11 @@
 #ifndef IS_BINDING
 #define IS_BINDING(estimate) IS_VOTE(estimate)
 #endif
-#ifndef HAS_TWO_VOTES
-#define HAS_TWO_VOTES(first, second) (IS_VOTE(first) && IS_VOTE(second))
+#ifndef MAY_VOTE_FIRST
+#define MAY_VOTE_FIRST(m) (m != SLOW_MEMBER)
+#endif
+#ifndef COPY_OF
+#define COPY_OF(estimate) (ROUND(estimate) == 1 -> ESTIMATE(1, false, VALUE(estimate)) : estimate)
 #endif
 #ifndef IS_MERGE_A_VOTE
 #define IS_MERGE_A_VOTE false
@@ -55,11 +59,12 @@
 
 byte current[3];
 byte sent[3 * ROUNDS];
+/* The deciding vote of the lowest round. */
 byte decision;
 hidden byte learner, scratch, round_index, sender_index;
 
 /*
- * Every member learns what it can, at once. Different votes in a round would block two members.
+ * Every member learns what it can, at once. Only the first round can have different votes.
  * Estimates that no member can use any more are removed.
  */
 inline finish_step() {
@@ -71,8 +76,8 @@ inline finish_step() {
         assert(round_index == 1 || !ARE_DIFFERENT_VOTES(scratch, HEARD(m, PEER(sender_index, 1), round_index)));
         if
         :: DECIDES(scratch, HEARD(m, PEER(sender_index, 1), round_index)) && HAS_OWN_VOTE(scratch) ->
-           assert(decision == 0 || decision == VALUE(scratch));
-           decision = VALUE(scratch)
+           assert(decision == 0 || VALUE(decision) == VALUE(scratch));
+           decision = (decision == 0 || scratch < decision -> scratch : decision)
         :: else
         fi
       }
@@ -89,29 +94,28 @@ inline finish_step() {
 
 #define SEND(estimate) scratch = (estimate); OWN = scratch; SENT(m, ROUND(scratch)) = scratch; finish_step()
 
-/* The first estimate: the member's own inputs. It is a vote only for a complete record. */
+/* The first estimate: the member's own inputs. Only the fast quorum may vote with it. */
 #define PROPOSE(value) \
   :: d_step { MAY_VOTE(m) && MAY_PROPOSE && value <= VALUES -> SEND(ESTIMATE(1, false, value)) } \
-  :: d_step { MAY_VOTE(m) && MAY_PROPOSE && IS_COMPLETE(value) -> SEND(ESTIMATE(1, true, value)) }
+  :: d_step { MAY_VOTE(m) && MAY_PROPOSE && value <= VALUES && MAY_VOTE_FIRST(m) -> SEND(ESTIMATE(1, true, value)) }
 
 /* A majority is equal: vote. */
 #define VOTE_WITH(offset) \
   :: d_step { MAY_ADVANCE && VALUE(OTHER(offset)) == VALUE(OWN) -> \
        SEND(ESTIMATE(ROUND(OWN) + 1, true, VALUE(OWN))) }
 
-/* A majority differs: keep a vote's value. Without a vote, any value stands for the merge. */
+/* A majority differs: keep the value of its only vote. Otherwise any value stands for the merge. */
 #define MERGE_WITH(offset, value) \
   :: d_step { MAY_ADVANCE && value <= VALUES && OTHER(offset) > 0 && VALUE(OTHER(offset)) != VALUE(OWN) && \
-       !HAS_TWO_VOTES(OWN, OTHER(offset)) && \
-       (IS_BINDING(OWN) -> value == VALUE(OWN) : !IS_BINDING(OTHER(offset)) || value == VALUE(OTHER(offset))) -> \
+       (IS_BINDING(OWN) == IS_BINDING(OTHER(offset)) || value == VALUE((IS_BINDING(OWN) -> OWN : OTHER(offset)))) -> \
        SEND(ESTIMATE(ROUND(OWN) + 1, IS_MERGE_A_VOTE, value)) }
 
-/* A member that is behind repeats a peer's estimate of a later round. */
+/* A member that is behind repeats a peer's estimate of a later round, in the first without its vote. */
 #define COPY(round) \
   :: d_step { MAY_VOTE(m) && round <= ROUNDS && MAY_COPY(round) && HEARD(m, PEER(m, 1), round) > 0 -> \
-       SEND(SENT(PEER(m, 1), round)) } \
+       SEND(COPY_OF(SENT(PEER(m, 1), round))) } \
   :: d_step { MAY_VOTE(m) && round <= ROUNDS && MAY_COPY(round) && HEARD(m, PEER(m, 2), round) > 0 -> \
-       SEND(SENT(PEER(m, 2), round)) }
+       SEND(COPY_OF(SENT(PEER(m, 2), round))) }
 
 active [3] proctype member() {
   byte m = _pid;

@@ -1,30 +1,20 @@
 package io.bumpless.protocol;
 
-import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who decides the ticks of an input group from {@code firstTick} on, and which record of them is
- * complete. It is a function of the group's earlier seal records.
+ * Who decides the ticks of an input group from {@code firstTick} on. It is a function of the
+ * group's earlier seal records.
  *
- * @param streamIds the inputs of a complete record, ascending
- * @param senders the session from which each of those inputs must come
+ * @param fastQuorum the one majority of the members that may vote in the first round
  */
-public record GroupConfiguration(
-    long firstTick, Membership membership, int[] streamIds, long[] senders) {
-  /** No session. A stream with this sender is no part of a complete record. */
-  public static final long NO_SENDER = 0;
-
+public record GroupConfiguration(long firstTick, Membership membership, List<String> fastQuorum) {
   /**
    * An entry of a seal record that changes the configuration.
    *
    * @param membership the new members, or null to keep them
-   * @param streamIds the inputs whose sender changes, ascending
+   * @param slowMember a member that is to leave the fast quorum, or null
    */
-  public record Change(@Nullable Membership membership, int[] streamIds, long[] senders) {}
-
-  public long getSender(int streamId) {
-    int index = Arrays.binarySearch(streamIds, streamId);
-    return index < 0 ? NO_SENDER : senders[index];
-  }
+  public record Change(@Nullable Membership membership, @Nullable String slowMember) {}
 }

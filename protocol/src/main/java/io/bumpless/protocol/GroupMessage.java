@@ -8,8 +8,8 @@ public sealed interface GroupMessage {
   /**
    * The sender's only record for one round of one tick, sent to every member after the fsync.
    *
-   * @param isVote whether no other record can get a vote in this round. A majority's votes in one
-   *     round decide the tick
+   * @param isVote whether it counts towards a decision, which takes a majority's equal votes in one
+   *     round
    */
   record Estimate(long round, boolean isVote, SealRecord sealRecord) implements GroupMessage {
     public static final long FIRST_ROUND = 1;
@@ -34,6 +34,7 @@ public sealed interface GroupMessage {
    * @param punctualStreamIds while it is backlogged, those of the substations that lack no overdue
    *     command
    * @param disconnectedStreamIds those of the substations that it has not heard for a while
+   * @param slowPeer the member whose estimates usually reach the sender last, if there is one
    */
   record Progress(
       long decidedEndTick,
@@ -43,7 +44,8 @@ public sealed interface GroupMessage {
       boolean isBacklogged,
       List<Integer> stalledStreamIds,
       List<Integer> punctualStreamIds,
-      List<Integer> disconnectedStreamIds)
+      List<Integer> disconnectedStreamIds,
+      @Nullable String slowPeer)
       implements GroupMessage {}
 
   /**

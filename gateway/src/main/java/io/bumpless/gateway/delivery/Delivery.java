@@ -206,9 +206,8 @@ public final class Delivery {
 
   private final class GroupAccess implements HostedGroups {
     @Override
-    public void submitInput(
-        int groupId, String substation, long sessionId, long tick, Value payload) {
-      context.sealer().submitInput(groupId, substation, sessionId, tick, payload);
+    public void submitInput(int groupId, String substation, long tick, Value payload) {
+      context.sealer().submitInput(groupId, substation, tick, payload);
     }
 
     @Override

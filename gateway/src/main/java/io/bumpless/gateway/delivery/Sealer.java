@@ -12,7 +12,7 @@ public interface Sealer {
    * Offers an input, which is dropped if it is too late or its group or substation is unknown.
    * {@code payload} is valid only during the call, and {@code tick} is not validated.
    */
-  void submitInput(int groupId, String substation, long sessionId, long tick, Value payload);
+  void submitInput(int groupId, String substation, long tick, Value payload);
 
   /** Notes that a session of {@code substation} is alive, so that its inputs are waited for. */
   void recordHeartbeat(int groupId, String substation);

@@ -1,22 +1,15 @@
 package io.bumpless.gateway.sealing;
 
-import static io.bumpless.protocol.GroupConfiguration.NO_SENDER;
-
-import io.bumpless.protocol.GatewayAssignment.DelayedLink;
-import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.Membership;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the changes of a group's configuration: the members that the managers have planned, and
- * the senders that this member hears.
+ * the fastest of them as the fast quorum.
  */
 final class ConfigurationProposer {
   /** A gateway is ready to be a member for this long after a heartbeat that showed it. */
@@ -25,22 +18,16 @@ final class ConfigurationProposer {
   private final String ownName;
   private final DecidedLog decided;
   private final GroupTimeline timeline;
-  private final InputSources sources;
-  private final DelayedInputs delayedInputs;
+  private final MemberRanking ranking;
   private final Map<String, Long> readyUntilNsByGateway = new HashMap<>();
-  private long nextSenderCheckTick;
+  private long nextRankingTick;
 
   ConfigurationProposer(
-      String ownName,
-      DecidedLog decided,
-      GroupTimeline timeline,
-      InputSources sources,
-      DelayedInputs delayedInputs) {
+      String ownName, DecidedLog decided, GroupTimeline timeline, MemberRanking ranking) {
     this.ownName = ownName;
     this.decided = decided;
     this.timeline = timeline;
-    this.sources = sources;
-    this.delayedInputs = delayedInputs;
+    this.ranking = ranking;
   }
 
   /** A gateway is ready if it has recovered, and can catch up before a change takes effect. */
@@ -57,16 +44,18 @@ final class ConfigurationProposer {
     Membership target = timeline.getPlan().targetMembership();
     if (target.version() > newest.membership().version()
         && mayChange(newest.membership(), target, nowNs)) {
-      return SealRecords.createChange(target, new TreeMap<>());
+      return new GroupConfiguration.Change(target, null);
     }
-    // One change per window bounds the stored configurations if members hear different senders.
-    if (tick < Math.max(nextSenderCheckTick, newest.firstTick())) {
+    // One change per window bounds the stored configurations.
+    if (tick < Math.max(nextRankingTick, newest.firstTick())) {
       return null;
     }
-    nextSenderCheckTick = tick + decided.getConfigurations().getWindowTicks();
-    SortedMap<Integer, Long> senders = chooseSenders(newest, tick);
-    senders.entrySet().removeIf(entry -> entry.getValue() == newest.getSender(entry.getKey()));
-    return senders.isEmpty() ? null : SealRecords.createChange(null, senders);
+    String slowMember = ranking.findSlowMember();
+    if (slowMember == null || !newest.fastQuorum().contains(slowMember)) {
+      return null;
+    }
+    nextRankingTick = tick + decided.getConfigurations().getWindowTicks();
+    return new GroupConfiguration.Change(null, slowMember);
   }
 
   /** A group does not shrink by a member that works, and that only the managers cannot reach. */
@@ -81,24 +70,5 @@ final class ConfigurationProposer {
             gateway ->
                 gateway.equals(ownName)
                     || readyUntilNsByGateway.getOrDefault(gateway, Long.MIN_VALUE) > nowNs);
-  }
-
-  private SortedMap<Integer, Long> chooseSenders(GroupConfiguration newest, long tick) {
-    SortedMap<Integer, Long> senders = new TreeMap<>();
-    GroupRevision revision = timeline.findRevision(decided.getEpochAt(tick));
-    if (revision == null) {
-      return senders;
-    }
-    for (int streamId : newest.streamIds()) {
-      senders.put(streamId, NO_SENDER);
-    }
-    for (SubstationPlan substation : revision.substations()) {
-      int streamId = substation.inputStreamId();
-      senders.put(streamId, sources.chooseSender(substation, newest.getSender(streamId)));
-    }
-    for (DelayedLink link : revision.delayedLinks()) {
-      senders.put(link.sealedStreamId(), delayedInputs.getSender(link));
-    }
-    return senders;
   }
 }

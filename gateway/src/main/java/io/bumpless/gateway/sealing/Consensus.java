@@ -65,6 +65,9 @@ final class Consensus {
   /** This member may vote among the members of the versions up to this one. */
   private long recoveredVersion = -1;
 
+  /** An earlier process may have voted in the first round of the ticks before this one. */
+  private long firstFastTick;
+
   private long inFlightBytes;
   private long sentEndTick;
 
@@ -85,13 +88,13 @@ final class Consensus {
     tracer = context.environment().tracer();
     for (StoredGroup.Logged logged : stored.undecided.tailMap(decided.getEndTick()).values()) {
       Slot slot = getSlot(logged.estimate().getTick());
-      slot.instance.setOwnEstimate(logged.estimate(), clock.getMonotonicNs());
+      slot.instance.restoreOwnEstimate(logged.estimate(), clock.getMonotonicNs());
       slot.position = logged.position();
       inFlightBytes += logged.estimate().sealRecord().payloads().length;
     }
   }
 
-  /** Returns the tick after the last one whose members and senders are known. */
+  /** Returns the tick after the last one whose configuration is known. */
   long getWindowEndTick() {
     return decided.getEndTick() + decided.getConfigurations().getWindowTicks();
   }
@@ -156,12 +159,16 @@ final class Consensus {
   }
 
   /**
-   * Enters the first round of a tick. It is a vote only if {@code sealed} is the complete record.
+   * Enters the first round of a tick. The fast quorum votes for a record that {@code isComplete}.
+   * Any other waits for a second round, which adds the inputs that only the peers have.
    */
   void startTick(SealRecord sealed, boolean isComplete) {
-    Slot slot = getSlot(sealed.tick());
-    boolean isVote = isComplete || slot.instance.hasFirstRoundVote(sealed);
-    logEstimate(slot, new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
+    long tick = sealed.tick();
+    boolean isVote =
+        isComplete
+            && tick >= firstFastTick
+            && decided.getConfigurations().getAt(tick).fastQuorum().contains(members.getOwnName());
+    logEstimate(getSlot(tick), new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
   }
 
   /** A member that is more than two windows behind drops it, and fetches the decision later. */
@@ -200,9 +207,11 @@ final class Consensus {
 
   /**
    * Lets this member vote among the members of {@code version}, after it has continued their ticks
-   * from {@code answers}, the estimates of its peers.
+   * from {@code answers}, the estimates of its peers. No earlier process has decided {@code
+   * endTick}.
    */
-  void recoverVotes(long version, List<Estimate> answers) {
+  void recoverVotes(long version, List<Estimate> answers, long endTick) {
+    firstFastTick = endTick + decided.getConfigurations().getWindowTicks();
     Map<Long, List<Estimate>> answersByTick = new TreeMap<>();
     slots.keySet().forEach(tick -> answersByTick.put(tick, new ArrayList<>()));
     for (Estimate answer : answers) {
@@ -282,11 +291,8 @@ final class Consensus {
   }
 
   private boolean appendIfDecided(Slot slot) {
-    Estimate own = slot.instance.getOwnEstimate();
-    if (own == null
-        || slot.durable == null
-        || slot.durable.round() != own.round()
-        || !slot.instance.isDecided(members.getCurrent())) {
+    Estimate own = slot.durable;
+    if (own == null || !slot.instance.isDecided(own, members.getCurrent())) {
       return false;
     }
     if (own.sealRecord().extraTickCount() == 0) {

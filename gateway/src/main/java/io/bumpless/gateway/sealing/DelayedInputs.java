@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.trace.EventKind;
@@ -23,9 +22,6 @@ import java.util.TreeMap;
  * replicas of its consumers agree on whether it came in time.
  */
 final class DelayedInputs {
-  /** Stands for a quorum of the producer, which has one value per tick. */
-  private static final long QUORUM_SENDER = 1;
-
   private final int groupId;
   private final StreamHub hub;
   private final Tracer tracer;
@@ -60,11 +56,6 @@ final class DelayedInputs {
     readersBySealedStream.values().forEach(LinkReader::updateRoute);
   }
 
-  /** Returns no sender if the first of several copies counts, because those may differ. */
-  long getSender(DelayedLink link) {
-    return requireNonNull(readersBySealedStream.get(link.sealedStreamId())).sender;
-  }
-
   /** Returns false while a link's producer has never had an output, as before its first tick. */
   boolean hasStarted(DelayedLink link) {
     return requireNonNull(readersBySealedStream.get(link.sealedStreamId())).nextTick != 0;
@@ -88,8 +79,6 @@ final class DelayedInputs {
     final DelayedLink link;
     final Subscription subscription;
     long nextTick;
-    long sender;
-
     int historyHash;
     private boolean isClosed;
 
@@ -100,9 +89,7 @@ final class DelayedInputs {
     }
 
     void updateRoute() {
-      StreamRoute route = hub.getRoute(link.producerStreamId());
-      sender = route.hasUnvotedReplicas() ? GroupConfiguration.NO_SENDER : QUORUM_SENDER;
-      subscription.setRoute(route, StreamRoute.NO_PIPELINE);
+      subscription.setRoute(hub.getRoute(link.producerStreamId()), StreamRoute.NO_PIPELINE);
     }
 
     void close() {
@@ -118,7 +105,7 @@ final class DelayedInputs {
         frame.readValue(0, value);
         historyHash = (int) frame.getHistoryHash(0);
         tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, groupId, nextTick, link.producer());
-        collector.addInput(nextTick, link.sealedStreamId(), sender, value);
+        collector.addInput(nextTick, link.sealedStreamId(), value);
       }
       subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));
       onInput.run();

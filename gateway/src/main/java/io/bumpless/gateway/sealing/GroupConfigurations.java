@@ -6,16 +6,16 @@ import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.SealRecord;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of each tick of one group. A change in the record of tick t takes effect at t +
- * {@link #getWindowTicks}, so that many ticks can be in flight with known members and senders.
+ * {@link #getWindowTicks}, so that many ticks can be in flight with known quorums.
  */
 final class GroupConfigurations {
 
@@ -27,9 +27,10 @@ final class GroupConfigurations {
   GroupConfigurations(GatewayAssignment.GroupPlan plan) {
     // The rate is fixed for a cluster's life.
     windowTicks = plan.revisions().getFirst().timing().countSealingWindowTicks();
+    Membership membership = new Membership(0, plan.initialGateways());
     initial =
         new GroupConfiguration(
-            Long.MIN_VALUE, new Membership(0, plan.initialGateways()), new int[0], new long[0]);
+            Long.MIN_VALUE, membership, selectFastQuorum(membership, List.of(), null));
     newest = initial;
   }
 
@@ -82,18 +83,24 @@ final class GroupConfigurations {
         proposed != null && proposed.version() > newest.membership().version()
             ? proposed
             : newest.membership();
-    SortedMap<Integer, Long> senders =
-        SealRecords.indexSenders(newest.streamIds(), newest.senders());
-    senders.putAll(SealRecords.indexSenders(change.streamIds(), change.senders()));
-    senders.values().removeIf(sender -> sender == GroupConfiguration.NO_SENDER);
-    GroupConfiguration.Change all = SealRecords.createChange(membership, senders);
+    List<String> fastQuorum =
+        selectFastQuorum(membership, newest.fastQuorum(), change.slowMember());
     if (membership.version() > newest.membership().version()
-        || !Arrays.equals(all.streamIds(), newest.streamIds())
-        || !Arrays.equals(all.senders(), newest.senders())) {
-      addConfiguration(
-          new GroupConfiguration(
-              sealed.tick() + windowTicks, membership, all.streamIds(), all.senders()));
+        || !fastQuorum.equals(newest.fastQuorum())) {
+      addConfiguration(new GroupConfiguration(sealed.tick() + windowTicks, membership, fastQuorum));
     }
+  }
+
+  /** Returns a majority that keeps {@code previous} and avoids {@code slowMember}, if it can. */
+  private static List<String> selectFastQuorum(
+      Membership membership, List<String> previous, @Nullable String slowMember) {
+    return membership.gateways().stream()
+        .sorted(
+            Comparator.<String, Boolean>comparing(gateway -> gateway.equals(slowMember))
+                .thenComparing(gateway -> !previous.contains(gateway)))
+        .limit(membership.gateways().size() / 2 + 1)
+        .sorted()
+        .toList();
   }
 
   private void addConfiguration(GroupConfiguration configuration) {

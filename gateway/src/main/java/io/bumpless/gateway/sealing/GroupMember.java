@@ -31,6 +31,7 @@ final class GroupMember {
   private final InputAdmission admission;
   private final MemberTime time;
   private final VoteLagMonitor voteLags;
+  private final MemberRanking ranking;
   private final InputSources sources;
   private final InputCollector collector;
   private final DelayedInputs delayedInputs;
@@ -72,6 +73,7 @@ final class GroupMember {
     members = new Members(decided, timeline, context);
     admission = new InputAdmission(members, decided, context);
     voteLags = new VoteLagMonitor(members);
+    ranking = new MemberRanking(members);
     time = new MemberTime(members, decided, context);
     sources = new InputSources(members);
     StalledLinks stalledLinks = new StalledLinks();
@@ -84,7 +86,7 @@ final class GroupMember {
     fetcher = new DecisionFetcher(members, decided, timeline, consensus);
     activation = new ActivationParticipant(groupId, decided, members, context);
     configurationProposer =
-        new ConfigurationProposer(members.getOwnName(), decided, timeline, sources, delayedInputs);
+        new ConfigurationProposer(members.getOwnName(), decided, timeline, ranking);
     entries = new EntrySchedule(members, this::proposeEntries);
     var recordSources = new TickStarter.RecordSources(collector, awaitedInputs, admission, entries);
     starter = new TickStarter(consensus, decided, timeline, time, recordSources, tracer);
@@ -106,12 +108,11 @@ final class GroupMember {
     delayedInputs.applyRevisions(List.of());
   }
 
-  void submitInput(String substation, long sender, long tick, Value payload) {
+  void submitInput(String substation, long tick, Value payload) {
     InputSources.Source source = sources.recordContact(substation);
     if (source != null) {
-      sources.recordInput(source, sender);
       for (int index = 0; index < source.streamIds.size(); index++) {
-        collector.storeInput(tick, source.streamIds.getInt(index), sender, payload);
+        collector.storeInput(tick, source.streamIds.getInt(index), payload);
       }
     }
     tracer.recordLatest(EventKind.INPUT_RECEIVED, groupId, tick, substation);
@@ -143,7 +144,7 @@ final class GroupMember {
       case GroupMessage.Resolve resolve -> activation.handleResolve(resolve.outcome());
       case GroupMessage.ForwardActivate forward -> activation.handleActivate(forward.request());
     }
-    // The third estimate of each tick arrives after the decision, and changes nothing.
+    // An estimate that arrives after the decision changes nothing.
     if (!(message instanceof GroupMessage.Estimate)) {
       requestPoll();
     }
@@ -315,6 +316,7 @@ final class GroupMember {
       collector.addPeerInputs(estimate.sealRecord());
     }
     consensus.handleEstimate(gateway, estimate);
+    ranking.recordEstimate(gateway, tick);
     voteLags.recordVote(gateway, tick + 1, nowNs, timeline.getTiming());
   }
 
@@ -323,6 +325,7 @@ final class GroupMember {
     time.addReport(gateway, progress, nowNs);
     admission.addReport(gateway, progress, nowNs);
     sources.addReport(gateway, progress.disconnectedStreamIds(), nowNs);
+    ranking.addReport(gateway, progress.slowPeer());
     configurationProposer.addReport(gateway, progress, nowNs);
   }
 
@@ -343,6 +346,7 @@ final class GroupMember {
             admission.isBackloggedLocally(),
             admission.getStalledStreamIds(),
             admission.getPunctualStreamIds(),
-            sources.getUnheardStreamIds()));
+            sources.getUnheardStreamIds(),
+            ranking.findSlowPeer()));
   }
 }

@@ -11,7 +11,6 @@ import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
-import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.StreamReport;
@@ -207,12 +206,10 @@ public final class GroupSealer implements Sealer {
   }
 
   @Override
-  public void submitInput(
-      int groupId, String substation, long sessionId, long tick, Value payload) {
+  public void submitInput(int groupId, String substation, long tick, Value payload) {
     GroupMember group = groups.get(groupId);
     if (group != null) {
-      long sender = sessionId == GroupConfiguration.NO_SENDER ? Long.MIN_VALUE : sessionId;
-      group.submitInput(substation, sender, tick, payload);
+      group.submitInput(substation, tick, payload);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
-import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.SealRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,13 +50,13 @@ final class InputCollector {
   }
 
   /** Offers the value of a delayed link. */
-  void addInput(long tick, int streamId, long sender, Value value) {
+  void addInput(long tick, int streamId, Value value) {
     stalledLinks.recordValue(streamId, tick);
-    storeInput(tick, streamId, sender, value);
+    storeInput(tick, streamId, value);
   }
 
   /** Keeps an input, unless its tick is decided, too far ahead or full. */
-  void storeInput(long tick, int streamId, long sender, Value value) {
+  void storeInput(long tick, int streamId, Value value) {
     if (tick < firstTick
         || (tick > firstTick + WINDOW_TICKS
             && (tick < getOldestRecentTick() || tick > clockTick + leadTicks))) {
@@ -73,7 +72,7 @@ final class InputCollector {
               tick, _ -> spareBuffers.isEmpty() ? new TickInputs() : spareBuffers.pop());
     }
     int previousBytes = cachedInputs.getSizeBytes();
-    cachedInputs.addInput(streamId, sender, value);
+    cachedInputs.addInput(streamId, value);
     budget.addBytes(cachedInputs.getSizeBytes() - previousBytes);
   }
 
@@ -82,7 +81,7 @@ final class InputCollector {
     Value value = new Value();
     for (int streamId : sealed.streamIds()) {
       sealed.readInput(streamId, value);
-      storeInput(sealed.tick(), streamId, GroupConfiguration.NO_SENDER, value);
+      storeInput(sealed.tick(), streamId, value);
     }
   }
 

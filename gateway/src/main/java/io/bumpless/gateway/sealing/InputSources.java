@@ -1,7 +1,5 @@
 package io.bumpless.gateway.sealing;
 
-import static io.bumpless.protocol.GroupConfiguration.NO_SENDER;
-
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import java.util.ArrayList;
@@ -15,8 +13,8 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one member knows of a group's substations: which session sends the inputs of each, and which
- * are disconnected. A group does not wait for a substation that a majority no longer hears.
+ * Which of a group's substations are disconnected. A group does not wait for a substation that a
+ * majority no longer hears.
  */
 final class InputSources {
   /** Three of a client's heartbeat periods. */
@@ -25,16 +23,12 @@ final class InputSources {
   /** A longer time between two checks is a pause of this gateway, in which it could hear nobody. */
   private static final long MAX_CHECK_INTERVAL_NS = 300_000_000;
 
-  /** A sender is replaced by any other once it has sent nothing for this long. */
-  private static final long SENDER_TIMEOUT_NS = 1_000_000_000;
-
-  /** One substation. Its times are values of {@link #runningNs}. */
+  /** One substation. */
   static final class Source {
     /** One stream, or two while the substation's name is being reused. */
     final IntArrayList streamIds = new IntArrayList();
 
-    private long sender = NO_SENDER;
-    private long senderInputNs;
+    /** A value of {@link #runningNs}. */
     private long heardNs;
 
     private Source(long heardNs) {
@@ -86,16 +80,6 @@ final class InputSources {
     return source;
   }
 
-  /** Of several running senders, every member prefers the lowest, so that the choice is stable. */
-  void recordInput(Source source, long sender) {
-    if (source.sender == NO_SENDER
-        || sender <= source.sender
-        || runningNs - source.senderInputNs > SENDER_TIMEOUT_NS) {
-      source.sender = sender;
-      source.senderInputNs = runningNs;
-    }
-  }
-
   /** Finds the disconnected substations. Call it several times a second. */
   void checkConnections(long nowNs) {
     runningNs += lastCheckNs > nowNs ? 0 : Math.min(nowNs - lastCheckNs, MAX_CHECK_INTERVAL_NS);
@@ -126,19 +110,5 @@ final class InputSources {
   /** Returns true if neither this member nor a majority hears the stream's substation. */
   boolean isDisconnected(int streamId) {
     return disconnectedStreamIds.contains(streamId);
-  }
-
-  /**
-   * Returns the sender whose input a complete record should have. That stays {@code currentSender}
-   * while this member has had no input.
-   */
-  long chooseSender(SubstationPlan substation, long currentSender) {
-    Source source = sourcesByName.get(substation.name());
-    if (source == null || isDisconnected(substation.inputStreamId())) {
-      return NO_SENDER;
-    }
-    boolean isRunning =
-        source.sender != NO_SENDER && runningNs - source.senderInputNs <= SENDER_TIMEOUT_NS;
-    return isRunning ? source.sender : currentSender;
   }
 }

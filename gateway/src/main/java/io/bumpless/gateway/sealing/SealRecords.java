@@ -8,8 +8,6 @@ import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.SealRecord;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +25,8 @@ final class SealRecords {
 
   private static final BinaryOperator<Membership> LATER_MEMBERSHIP =
       BinaryOperator.maxBy(Comparator.comparingLong(Membership::version));
+
+  private static final BinaryOperator<String> LOWER_NAME = BinaryOperator.minBy(String::compareTo);
 
   private static final BinaryOperator<GroupConfiguration.Change> MERGED_CHANGE =
       SealRecords::mergeChanges;
@@ -57,7 +57,7 @@ final class SealRecords {
     for (SealRecord sealed : new SealRecord[] {first, second}) {
       for (int streamId : sealed.streamIds()) {
         sealed.readInput(streamId, value);
-        inputs.addInput(streamId, GroupConfiguration.NO_SENDER, value);
+        inputs.addInput(streamId, value);
       }
     }
     return inputs
@@ -73,29 +73,11 @@ final class SealRecords {
         .withEntries(sealed.outcome(), sealed.attempt(), sealed.change());
   }
 
-  static SortedMap<Integer, Long> indexSenders(int[] streamIds, long[] senders) {
-    SortedMap<Integer, Long> sendersByStreamId = new TreeMap<>();
-    for (int index = 0; index < streamIds.length; index++) {
-      sendersByStreamId.put(streamIds[index], senders[index]);
-    }
-    return sendersByStreamId;
-  }
-
-  static GroupConfiguration.Change createChange(
-      @Nullable Membership membership, SortedMap<Integer, Long> sendersByStreamId) {
-    return new GroupConfiguration.Change(
-        membership,
-        sendersByStreamId.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        sendersByStreamId.values().stream().mapToLong(Long::longValue).toArray());
-  }
-
   private static GroupConfiguration.Change mergeChanges(
       GroupConfiguration.Change first, GroupConfiguration.Change second) {
-    SortedMap<Integer, Long> senders = indexSenders(first.streamIds(), first.senders());
-    indexSenders(second.streamIds(), second.senders())
-        .forEach((streamId, sender) -> senders.merge(streamId, sender, Math::min));
-    return createChange(
-        mergeEntries(first.membership(), second.membership(), LATER_MEMBERSHIP), senders);
+    return new GroupConfiguration.Change(
+        mergeEntries(first.membership(), second.membership(), LATER_MEMBERSHIP),
+        mergeEntries(first.slowMember(), second.slowMember(), LOWER_NAME));
   }
 
   private static <T> @Nullable T mergeEntries(

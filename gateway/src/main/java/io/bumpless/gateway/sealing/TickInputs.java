@@ -2,7 +2,6 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.SealRecord;
 import java.util.Arrays;
 import java.util.Set;
@@ -19,8 +18,6 @@ final class TickInputs {
   /** Ascending. */
   private int[] streamIds = new int[4];
 
-  private long[] senders = new long[4];
-
   /** The offset of each payload in the upper half, and its length in the lower. */
   private long[] extents = new long[4];
 
@@ -33,6 +30,10 @@ final class TickInputs {
     return presentCount == 0;
   }
 
+  int getPresentCount() {
+    return presentCount;
+  }
+
   int getSizeBytes() {
     return sizeBytes;
   }
@@ -42,25 +43,7 @@ final class TickInputs {
     return Arrays.binarySearch(streamIds, 0, count, streamId) >= 0;
   }
 
-  /**
-   * Returns true if each stream of {@code configuration} is resolved by its sender, and no other
-   * has an input. A sender has one input per tick, so only one record of a tick can be complete.
-   */
-  boolean isComplete(GroupConfiguration configuration) {
-    int matchCount = 0;
-    for (int index = 0; index < count; index++) {
-      if (matchCount < configuration.streamIds().length
-          && streamIds[index] == configuration.streamIds()[matchCount]
-          && senders[index] == configuration.senders()[matchCount]) {
-        matchCount++;
-      } else if (extents[index] != ABSENT) {
-        return false;
-      }
-    }
-    return matchCount == configuration.streamIds().length;
-  }
-
-  void addInput(int streamId, long sender, Value value) {
+  void addInput(int streamId, Value value) {
     boolean isPresent = value.kind() == ValueKind.PRESENT;
     if (isPresent && sizeBytes + value.length() > MAX_BYTES) {
       return;
@@ -73,7 +56,6 @@ final class TickInputs {
     } else if (!isPresent || extents[index] != ABSENT) {
       return;
     }
-    senders[index] = sender;
     extents[index] = isPresent ? appendPayload(value) : ABSENT;
   }
 
@@ -91,7 +73,7 @@ final class TickInputs {
       if (extents[index] != ABSENT && isRetained.test(streamIds[index])) {
         value.wrap(
             ValueKind.PRESENT, payloads, (int) (extents[index] >>> 32), (int) extents[index]);
-        remaining.addInput(streamIds[index], senders[index], value);
+        remaining.addInput(streamIds[index], value);
       }
     }
     return remaining;
@@ -123,12 +105,10 @@ final class TickInputs {
   private void insertStream(int index, int streamId) {
     if (count == streamIds.length) {
       streamIds = Arrays.copyOf(streamIds, count * 2);
-      senders = Arrays.copyOf(senders, count * 2);
       extents = Arrays.copyOf(extents, count * 2);
     }
     if (index < count) {
       System.arraycopy(streamIds, index, streamIds, index + 1, count - index);
-      System.arraycopy(senders, index, senders, index + 1, count - index);
       System.arraycopy(extents, index, extents, index + 1, count - index);
     }
     streamIds[index] = streamId;

@@ -14,14 +14,18 @@ import org.jspecify.annotations.Nullable;
  * specs/rounds.h} has the same rules.
  *
  * <p>Each member has one {@link Estimate} per round, and derives the next from those of a majority.
- * At most one record gets votes in a round: in the first, the complete one; later, the one that a
- * majority had in the round before, or else the merge of all members' records. If a majority has
- * voted for a record, every majority of that round includes such a vote, so no later round has
- * another record.
+ * At most one record can get a majority's votes in a round. In the first, only the fast quorum
+ * votes, which is one majority. Later, a vote is for the record that a majority had in the round
+ * before, or else for the merge of all members' records. If a majority has voted for a record,
+ * every majority of that round includes such a vote, so no later round has another record.
  */
 final class TickInstance {
-  /** The newest estimate of {@code gateway}, and when this member obtained it. */
-  private record Held(String gateway, Estimate estimate, long timeNs) {}
+  /**
+   * The newest estimate of {@code gateway}, and when this member obtained it.
+   *
+   * @param hasFirstRoundVote whether {@code gateway} has voted for that record in the first round
+   */
+  private record Held(String gateway, Estimate estimate, long timeNs, boolean hasFirstRoundVote) {}
 
   private static final Comparator<Estimate> PRECEDENCE =
       Comparator.comparingLong(Estimate::round).thenComparing(Estimate::isVote);
@@ -51,6 +55,11 @@ final class TickInstance {
     return putEstimate(ownName, estimate, nowNs);
   }
 
+  /** Takes the estimate of an earlier process, whose vote counts only once it is recovered. */
+  void restoreOwnEstimate(Estimate estimate, long nowNs) {
+    estimates.add(new Held(ownName, estimate, nowNs, false));
+  }
+
   /** Stores a peer's estimate, unless one of at least its round is known. */
   void addEstimate(String peer, Estimate estimate, long nowNs) {
     Held known = findHeld(peer);
@@ -59,39 +68,35 @@ final class TickInstance {
     }
   }
 
-  void discardEstimate(String peer) {
-    estimates.removeIf(held -> held.gateway().equals(peer));
-  }
-
-  /** Returns true if a peer has shown that {@code sealed} is the complete record. */
-  boolean hasFirstRoundVote(SealRecord sealed) {
-    for (Held held : estimates) {
-      Estimate estimate = held.estimate();
-      if (estimate.round() == Estimate.FIRST_ROUND
-          && estimate.isVote()
-          && SealRecords.areEqual(estimate.sealRecord(), sealed)) {
-        return true;
+  void discardEstimate(String gateway) {
+    for (int index = 0; index < estimates.size(); index++) {
+      if (estimates.get(index).gateway().equals(gateway)) {
+        estimates.remove(index);
+        return;
       }
     }
-    return false;
   }
 
   /**
-   * Returns true if a majority has voted for this member's record in one round. This member must
-   * have voted for it too, in that round or a later one, and the caller must have fsynced that.
-   * Otherwise a peer that lost its disk could get answers that both lack the record.
+   * Returns true if a majority has voted for the record of {@code own} in one round. That must be
+   * this member's vote of that round or a later one, which the caller has fsynced. Otherwise a peer
+   * that lost its disk could get answers that both lack the record.
    */
-  boolean isDecided(Membership membership) {
-    Estimate own = getOwnEstimate();
-    if (own == null || !own.isVote()) {
+  boolean isDecided(Estimate own, Membership membership) {
+    Estimate newestOwn = getOwnEstimate();
+    if (!own.isVote() || newestOwn == null || !isSameRecord(own, newestOwn)) {
       return false;
     }
+    int firstRoundVoteCount = 0;
     for (Held held : estimates) {
       Estimate vote = held.estimate();
-      if (vote.round() <= own.round()
-          && isSameRecord(vote, own)
-          && membership.isMajority(countEqual(vote, membership, true))) {
-        return true;
+      if (isSameRecord(vote, own) && membership.gateways().contains(held.gateway())) {
+        firstRoundVoteCount += held.hasFirstRoundVote() ? 1 : 0;
+        if (membership.isMajority(firstRoundVoteCount)
+            || (vote.round() <= own.round()
+                && membership.isMajority(countEqual(vote, membership, true)))) {
+          return true;
+        }
       }
     }
     return false;
@@ -104,14 +109,14 @@ final class TickInstance {
   @Nullable Estimate deriveEstimate(Membership membership, boolean hasTimedOut) {
     Estimate own = getOwnEstimate();
     Estimate newest = findNewest(membership);
-    if (newest == null || isDecided(membership)) {
+    if (newest == null || (own != null && isDecided(own, membership))) {
       return null;
     }
     if (own == null) {
       // One report of the first round may come from a fast clock, so it ends no input wait.
       return newest.round() > Estimate.FIRST_ROUND
               || membership.isMajority(countEqual(newest, membership, false))
-          ? newest
+          ? copyEstimate(newest)
           : null;
     }
     if (newest.round() > own.round()) {
@@ -129,17 +134,7 @@ final class TickInstance {
     if (round.size() == membership.gateways().size()) {
       return new Estimate(own.round() + 1, true, mergeRecords(round));
     }
-    // No stream or lambda: this path first runs during a fault, and linking one takes milliseconds.
-    List<Estimate> votes = new ArrayList<>();
-    for (Estimate estimate : round) {
-      if (estimate.isVote()) {
-        votes.add(estimate);
-      }
-    }
-    // Two votes differ only if a sender gave two inputs for the tick. Either may be decided.
-    return hasTimedOut && votes.size() <= 1
-        ? new Estimate(own.round() + 1, false, mergeRecords(votes.isEmpty() ? round : votes))
-        : null;
+    return hasTimedOut ? new Estimate(own.round() + 1, false, mergeVotes(round)) : null;
   }
 
   /**
@@ -183,24 +178,32 @@ final class TickInstance {
     }
     known.removeIf(estimate -> estimate.round() < highest.round());
     if (known.size() == 1) {
-      return highest;
+      return highest.equals(own) ? own : copyEstimate(highest);
     }
-    known.removeIf(estimate -> PRECEDENCE.compare(estimate, highest) < 0);
-    // Votes differ only if a sender gave two inputs for the tick. Two equal ones may be decided.
-    SealRecord sealed =
-        !highest.isVote()
-            ? mergeRecords(known)
-            : known.stream()
-                .map(Estimate::sealRecord)
-                .max(Comparator.comparingLong(candidate -> countRecords(known, candidate)))
-                .orElseThrow();
-    return new Estimate(highest.round() + 1, false, sealed);
+    return new Estimate(highest.round() + 1, false, mergeVotes(known));
   }
 
-  private static long countRecords(List<Estimate> estimates, SealRecord sealed) {
-    return estimates.stream()
-        .filter(each -> SealRecords.areEqual(each.sealRecord(), sealed))
-        .count();
+  /** Returns a peer's estimate as this member's. Only the peer could vote in the first round. */
+  private static Estimate copyEstimate(Estimate estimate) {
+    return estimate.round() == Estimate.FIRST_ROUND
+        ? new Estimate(Estimate.FIRST_ROUND, false, estimate.sealRecord())
+        : estimate;
+  }
+
+  /**
+   * Merges the votes among the estimates of one round, whose record may be decided, or all if there
+   * are none. Votes differ only if both members of the fast quorum cast them, and then decide
+   * nothing.
+   */
+  private static SealRecord mergeVotes(List<Estimate> round) {
+    // No stream or lambda: this path first runs during a fault, and linking one takes milliseconds.
+    List<Estimate> votes = new ArrayList<>();
+    for (Estimate estimate : round) {
+      if (estimate.isVote()) {
+        votes.add(estimate);
+      }
+    }
+    return mergeRecords(votes.isEmpty() ? round : votes);
   }
 
   private static SealRecord mergeRecords(List<Estimate> estimates) {
@@ -271,14 +274,15 @@ final class TickInstance {
         break;
       }
     }
-    Held replacement = new Held(gateway, stored, nowNs);
-    for (int index = 0; index < estimates.size(); index++) {
-      if (estimates.get(index).gateway().equals(gateway)) {
-        estimates.set(index, replacement);
-        return stored;
-      }
-    }
-    estimates.add(replacement);
+    Held previous = findHeld(gateway);
+    boolean hasFirstRoundVote =
+        estimate.round() == Estimate.FIRST_ROUND
+            ? estimate.isVote()
+            : previous != null
+                && previous.hasFirstRoundVote()
+                && isSameRecord(previous.estimate(), stored);
+    discardEstimate(gateway);
+    estimates.add(new Held(gateway, stored, nowNs, hasFirstRoundVote));
     return stored;
   }
 }

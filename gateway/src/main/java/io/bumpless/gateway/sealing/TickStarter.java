@@ -99,13 +99,14 @@ final class TickStarter {
     SealRecord sealed = accepted.createRecord(tick);
     SealRecord entries = sources.entries().takeEntries(tick, nowNs);
     long rangeEndTick = sealed.isEmpty() ? findRangeEndTick(expiredEndTick) : tick;
+    boolean isComplete = isResolved && accepted.getPresentCount() == inputs.getPresentCount();
     if (entries != null) {
       consensus.startTick(
-          sealed.withEntries(entries.outcome(), entries.attempt(), entries.change()), false);
+          sealed.withEntries(entries.outcome(), entries.attempt(), entries.change()), isComplete);
     } else if (rangeEndTick - tick >= MIN_RANGE_TICKS) {
       consensus.startTick(SealRecord.createEmpty(tick, rangeEndTick), false);
     } else {
-      consensus.startTick(sealed, accepted.isComplete(decided.getConfigurations().getAt(tick)));
+      consensus.startTick(sealed, isComplete);
     }
     return true;
   }

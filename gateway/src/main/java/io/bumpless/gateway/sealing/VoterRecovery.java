@@ -134,7 +134,7 @@ final class VoterRecovery {
   }
 
   private void finishRecovery(Membership membership, List<Estimate> answers) {
-    consensus.recoverVotes(membership.version(), answers);
+    consensus.recoverVotes(membership.version(), answers, recoveredEndTick);
     context
         .sealLog()
         .runWhenDurable(

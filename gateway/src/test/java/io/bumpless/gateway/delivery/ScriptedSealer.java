@@ -34,8 +34,7 @@ final class ScriptedSealer implements Sealer, InputHistory {
   public void recordHeartbeat(int groupId, String substation) {}
 
   @Override
-  public void submitInput(
-      int groupId, String substation, long sessionId, long tick, Value payload) {
+  public void submitInput(int groupId, String substation, long tick, Value payload) {
     if (tick >= endTick) {
       payloadsByCycle.putIfAbsent(substation + "@" + tick, payload.copyPayload());
     }

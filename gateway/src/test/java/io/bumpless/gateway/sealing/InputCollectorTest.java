@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 class InputCollectorTest {
   private static final long FIRST_TICK = 1000;
   private static final int STREAM_ID = 7;
-  private static final long SENDER = 1;
 
   private final InputBudget budget = new InputBudget();
   private final StalledLinks stalledLinks = new StalledLinks();
@@ -23,30 +22,30 @@ class InputCollectorTest {
     Value payload = new Value();
     payload.wrap(ValueKind.PRESENT, new byte[2 << 20], 0, 2 << 20);
     LongStream.range(FIRST_TICK, FIRST_TICK + 50)
-        .forEach(tick -> early.storeInput(tick, STREAM_ID, SENDER, payload));
+        .forEach(tick -> early.storeInput(tick, STREAM_ID, payload));
     assertThat(early.getNewestTick())
         .isEqualTo(FIRST_TICK + InputBudget.MAX_BYTES / payload.length() - 1);
 
-    punctual.storeInput(FIRST_TICK + 1, STREAM_ID, SENDER, payload);
-    punctual.storeInput(FIRST_TICK + 10, STREAM_ID, SENDER, payload);
+    punctual.storeInput(FIRST_TICK + 1, STREAM_ID, payload);
+    punctual.storeInput(FIRST_TICK + 10, STREAM_ID, payload);
     assertThat(punctual.getNewestTick()).isEqualTo(FIRST_TICK + 1);
 
     early.discardAll();
-    punctual.storeInput(FIRST_TICK + 10, STREAM_ID, SENDER, payload);
+    punctual.storeInput(FIRST_TICK + 10, STREAM_ID, payload);
     assertThat(punctual.getNewestTick()).isEqualTo(FIRST_TICK + 10);
   }
 
   @Test
   void linkIsStalledUntilItsProducerIsNearlyCurrent() {
     InputCollector collector = createCollector();
-    collector.addInput(FIRST_TICK - 20, STREAM_ID, SENDER, new Value());
+    collector.addInput(FIRST_TICK - 20, STREAM_ID, new Value());
     assertThat(
             LongStream.range(FIRST_TICK, FIRST_TICK + 32)
                 .filter(tick -> !stalledLinks.isStalled(STREAM_ID, tick, 0)))
         .hasSize(2);
     assertThat(stalledLinks.isStalled(STREAM_ID, FIRST_TICK, FIRST_TICK - 1)).isFalse();
 
-    collector.addInput(FIRST_TICK - 1, STREAM_ID, SENDER, new Value());
+    collector.addInput(FIRST_TICK - 1, STREAM_ID, new Value());
     assertThat(stalledLinks.isStalled(STREAM_ID, FIRST_TICK, 0)).isFalse();
   }
 
@@ -54,8 +53,8 @@ class InputCollectorTest {
   void keepsInputsUpToTwoSecondsAheadAtAHighRate() {
     InputCollector collector = createCollector();
     collector.setTiming(new Timing(100, 100_000, 0));
-    collector.storeInput(FIRST_TICK + 200, STREAM_ID, SENDER, new Value());
-    collector.storeInput(FIRST_TICK + 201, STREAM_ID, SENDER, new Value());
+    collector.storeInput(FIRST_TICK + 200, STREAM_ID, new Value());
+    collector.storeInput(FIRST_TICK + 201, STREAM_ID, new Value());
 
     assertThat(collector.getNewestTick()).isEqualTo(FIRST_TICK + 200);
   }

@@ -117,12 +117,7 @@ final class SealerRole implements Role {
     while (batch.hasRemaining()) {
       entry.readFrom(batch);
       int groupId = entry.handle() / InputFeed.SUBSTATIONS_PER_GROUP;
-      sealer.submitInput(
-          groupId,
-          Integer.toString(entry.handle()),
-          inputs.sessionId(),
-          entry.tick(),
-          entry.payload());
+      sealer.submitInput(groupId, Integer.toString(entry.handle()), entry.tick(), entry.payload());
     }
   }
 

@@ -45,9 +45,26 @@ class TickInstanceTest {
   }
 
   @Test
-  void waitsForTheThirdMemberIfASenderGaveTwoCompleteRecords() {
+  void mergesDifferentVotesOfTheFastQuorum() {
     addEstimates(createVote(1, 1), createVote(1, 2), null);
-    assertThat(describeNext(true)).isEqualTo("none");
+    assertThat(describeNext(true)).isEqualTo("2 report [1, 2]");
+  }
+
+  @Test
+  void copiesNoVoteOfTheFirstRound() {
+    addEstimates(null, createVote(1, 1), createVote(1, 1));
+    assertThat(describeNext(false)).isEqualTo("1 report [1]");
+    assertThat(describeEstimate(instance.deriveRecoveredEstimate(List.of(createVote(1, 1)))))
+        .isEqualTo("1 report [1]");
+  }
+
+  @Test
+  void firstRoundVotesDecideAfterTheSecondRoundHasBegun() {
+    Estimate durable = instance.setOwnEstimate(createVote(1, 1), 0);
+    addEstimates(createVote(2, 1), null, createReport(1, 1));
+    assertThat(instance.isDecided(durable, MEMBERS)).isFalse();
+    addEstimates(null, createVote(1, 1), null);
+    assertThat(instance.isDecided(durable, MEMBERS)).isTrue();
   }
 
   @Test
@@ -61,16 +78,16 @@ class TickInstanceTest {
   @Test
   void decidesOnlyWithAVoteOfItsOwn() {
     addEstimates(createReport(1, 1), createVote(1, 2), createVote(1, 2));
-    assertThat(instance.isDecided(MEMBERS)).isFalse();
+    assertThat(isDecided()).isFalse();
     instance.setOwnEstimate(requireNonNull(instance.deriveEstimate(MEMBERS, false)), 0);
-    assertThat(instance.isDecided(MEMBERS)).isTrue();
+    assertThat(isDecided()).isTrue();
   }
 
   @Test
   void countsNoVoteOfAnotherRoundOrOfAGatewayThatIsNoMember() {
     addEstimates(createVote(2, 1), createVote(1, 1), null);
     instance.addEstimate("d", createVote(2, 1), 0);
-    assertThat(instance.isDecided(MEMBERS)).isFalse();
+    assertThat(isDecided()).isFalse();
   }
 
   @Test
@@ -107,6 +124,10 @@ class TickInstanceTest {
     }
   }
 
+  private boolean isDecided() {
+    return instance.isDecided(requireNonNull(instance.getOwnEstimate()), MEMBERS);
+  }
+
   private String describeNext(boolean hasTimedOut) {
     return describeEstimate(instance.deriveEstimate(MEMBERS, hasTimedOut));
   }
@@ -136,7 +157,7 @@ class TickInstanceTest {
     Value payload = new Value();
     payload.wrap(ValueKind.PRESENT, new byte[] {7}, 0, 1);
     TickInputs inputs = new TickInputs();
-    inputs.addInput(streamId, 1, payload);
+    inputs.addInput(streamId, payload);
     return inputs.createRecord(100);
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 public interface HostedGroups {
 
   /** Offers an input for sealing. {@code payload} is valid only during the call. */
-  void submitInput(int groupId, String substation, long sessionId, long tick, Value payload);
+  void submitInput(int groupId, String substation, long tick, Value payload);
 
   /** Notes that a session of {@code substation} is alive, so that its inputs are waited for. */
   void recordHeartbeat(int groupId, String substation);

@@ -158,12 +158,7 @@ public final class SubstationServer {
       if (binding == null) {
         hasUnboundHandle = true;
       } else {
-        groups.submitInput(
-            binding.groupId(),
-            binding.substation(),
-            session.sessionId,
-            input.tick(),
-            input.payload());
+        groups.submitInput(binding.groupId(), binding.substation(), input.tick(), input.payload());
       }
     }
     if (hasUnboundHandle) {

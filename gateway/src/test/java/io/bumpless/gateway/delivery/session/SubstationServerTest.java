@@ -472,8 +472,7 @@ class SubstationServerTest {
     public void recordHeartbeat(int groupId, String substation) {}
 
     @Override
-    public void submitInput(
-        int groupId, String substation, long sessionId, long tick, Value payload) {
+    public void submitInput(int groupId, String substation, long tick, Value payload) {
       submittedSubstations.add(substation);
     }
 
