@@ -6,78 +6,31 @@ import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One session sends different inputs for one substation and tick to different members. */
+@ParameterizedClass
+@CsvSource({"0,0", "0,1", "0,2", "1,0", "1,1", "1,2", "2,0", "2,1", "2,2"})
 class ConflictingInputsTest {
   private final SealingCluster cluster = new SealingCluster(1, 3, 1);
-  private final List<String> members = cluster.manager.getGroups().getFirst().gateways();
-  private final SimulatedNode lastMember = cluster.simulation.getNode(members.getLast());
+  private final SimulatedNode faultyMember;
+  private final long tick;
 
-  private long tick;
-
-  /** After 3 s the configuration names the session, so its inputs make a record complete. */
-  @BeforeEach
-  void runUntilSessionIsExpected() {
+  /** Changes the last byte of one payload of {@link #tick}, in one member's copy only. */
+  ConflictingInputsTest(int receiverIndex, int faultyIndex) {
+    faultyMember = cluster.gateways.get(faultyIndex);
+    // Members vote in the first round from one window after their start.
     cluster.runForMs(3020);
     tick = cluster.getTick() + 1;
-  }
-
-  @Test
-  void sealsConflictingInputsWithoutFaults() {
-    sendConflictingInputToFirstMember();
-    assertSealingContinues();
-  }
-
-  @Test
-  void sealsEqualInputsWhileAMemberIsDown() {
-    lastMember.crash();
-    assertSealingContinues();
-  }
-
-  @Test
-  @ExpectedToFail("Bug 310: two different votes of the first round wait for the third member")
-  void sealsConflictingInputsWhileAMemberIsDown() {
-    sendConflictingInputToFirstMember();
-    lastMember.crash();
-    assertSealingContinues();
-  }
-
-  @Test
-  void keepsTheDecisionOnEqualInputsAfterADiskLoss() {
-    crashLastMemberAfterItsDecision();
-    lastMember.setStorage(new MemoryStorage());
-    assertDecisionSurvivesRestart();
-  }
-
-  @Test
-  void keepsTheDecisionOnConflictingInputsAfterARestart() {
-    sendConflictingInputToFirstMember();
-    crashLastMemberAfterItsDecision();
-    assertDecisionSurvivesRestart();
-  }
-
-  @Test
-  @ExpectedToFail("Bug 310: recovery cannot tell which of two different votes was decided")
-  void keepsTheDecisionOnConflictingInputsAfterADiskLoss() {
-    sendConflictingInputToFirstMember();
-    crashLastMemberAfterItsDecision();
-    lastMember.setStorage(new MemoryStorage());
-    assertDecisionSurvivesRestart();
-  }
-
-  /** Changes the last byte of one payload of {@link #tick}, in the first member's copy only. */
-  private void sendConflictingInputToFirstMember() {
     cluster
         .simulation
         .getNetwork()
         .addFilter(
             (_, receiver, message) -> {
               if (message instanceof SubstationRequest.Inputs inputs
-                  && receiver.equals(members.getFirst())
+                  && receiver.equals(cluster.gateways.get(receiverIndex).getName())
                   && cluster.getTick() == tick) {
                 inputs.batch()[inputs.batch().length - 1] = 1;
               }
@@ -85,21 +38,45 @@ class ConflictingInputsTest {
             });
   }
 
-  /** The last member receives its peers' votes and releases {@link #tick}. Its own vote is lost. */
-  private void crashLastMemberAfterItsDecision() {
+  @Test
+  void sealsConflictingInputsWithoutFaults() {
+    assertSealingContinues();
+  }
+
+  @Test
+  void sealsConflictingInputsWhileAMemberIsDown() {
+    faultyMember.crash();
+    assertSealingContinues();
+  }
+
+  @Test
+  void keepsTheDecisionOnConflictingInputsAfterARestart() {
+    crashMemberAfterItsDecision();
+    assertDecisionSurvivesRestart();
+  }
+
+  @Test
+  void keepsTheDecisionOnConflictingInputsAfterADiskLoss() {
+    crashMemberAfterItsDecision();
+    faultyMember.setStorage(new MemoryStorage());
+    assertDecisionSurvivesRestart();
+  }
+
+  /** The member receives its peers' votes and releases {@link #tick}. Its own vote is lost. */
+  private void crashMemberAfterItsDecision() {
     Runnable heal =
         cluster
             .simulation
             .getNetwork()
-            .addFilter((sender, _, _) -> !sender.equals(lastMember.getName()));
-    GroupSealer sealer = cluster.getRole(lastMember).getSealer();
+            .addFilter((sender, _, _) -> !sender.equals(faultyMember.getName()));
+    GroupSealer sealer = cluster.getRole(faultyMember).getSealer();
     assertThat(
             cluster.simulation.runUntil(
                 () -> sealer.getReleasedEndTick(0) > tick, Duration.ofSeconds(1)))
-        .as("the last member has released tick=%d", tick)
+        .as("the member has released tick=%d", tick)
         .isTrue();
     assertThat(cluster.history.getReleases(0)).containsKey(tick);
-    lastMember.crash();
+    faultyMember.crash();
     heal.run();
   }
 
@@ -112,7 +89,7 @@ class ConflictingInputsTest {
 
   /** {@link SealHistory} throws if any member releases a payload other than the first one. */
   private void assertDecisionSurvivesRestart() {
-    lastMember.start();
+    faultyMember.start();
     cluster.waitUntilRecovered();
   }
 }

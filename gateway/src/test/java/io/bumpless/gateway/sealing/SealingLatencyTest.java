@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.runtime.simulation.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,14 +19,35 @@ class SealingLatencyTest {
   /** The fsyncs and the simulated network's own delays. */
   private static final long OVERHEAD_US = 5_000;
 
+  /** The time to find the slow member, and one window until the change takes effect. */
+  private static final long RANKING_MS = 2_500;
+
   private static final int WITHOUT_FIRST_MASK = ALL_PRESENT_MASK - 1;
 
   private final SealingCluster cluster = startCluster();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void completeTickTakesOneHopWhileAnyMemberIsPaused(int gatewayIndex) {
+  void pausedMemberCostsASecondHopUntilItHasLeftTheFastQuorum(int gatewayIndex) {
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
     cluster.gateways.get(gatewayIndex).setPaused(true);
+    assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
+    cluster.runForMs(RANKING_MS - 1_000);
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-0", "gateway-1", "gateway-2"})
+  void nearestMembersBecomeTheFastQuorum(String farGateway) {
+    cluster
+        .simulation
+        .getNetwork()
+        .setLinkDelaysNs(
+            (sender, receiver) ->
+                !sender.startsWith("gateway") || !receiver.startsWith("gateway")
+                    ? 0
+                    : 1000 * HOP_US * (List.of(sender, receiver).contains(farGateway) ? 3 : 1));
+    cluster.runForMs(RANKING_MS);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
@@ -63,8 +85,6 @@ class SealingLatencyTest {
     assertLatency(WITHOUT_FIRST_MASK, HOP_US);
 
     cluster.feed.setSentMask(ALL_PRESENT_MASK);
-    assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
-    cluster.runForMs(2_000);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
@@ -109,11 +129,11 @@ class SealingLatencyTest {
     cluster.runForMs(3_000);
 
     cluster.gateways.getLast().crash();
-    assertLatency(ALL_PRESENT_MASK, HOP_US);
+    assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
   }
 
   @Test
-  void memberSendsOneBatchPerPeerAndTickForAllGroups() {
+  void memberSendsOneBatchPerPeerAndRoundForAllGroups() {
     int[] batchCount = {0};
     cluster
         .simulation
@@ -130,10 +150,9 @@ class SealingLatencyTest {
 
     cluster.runForMs(1_000);
 
-    assertThat(batchCount[0]).isBetween(TIMING.rateHz(), TIMING.rateHz() + 1);
+    assertThat(batchCount[0]).isBetween(TIMING.rateHz(), 2 * TIMING.rateHz() + 1);
   }
 
-  /** Returns a cluster whose configurations name the feed as the sender of all inputs. */
   private static SealingCluster startCluster() {
     SealingCluster cluster = new SealingCluster(1, 3, 2, Long.MAX_VALUE, TIMING);
     var gateways = cluster.gateways.stream().map(SimulatedNode::getName).toList();
