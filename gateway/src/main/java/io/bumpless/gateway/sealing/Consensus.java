@@ -164,10 +164,7 @@ final class Consensus {
    */
   void startTick(SealRecord sealed, boolean isComplete) {
     long tick = sealed.tick();
-    boolean isVote =
-        isComplete
-            && tick >= firstFastTick
-            && decided.getConfigurations().getAt(tick).fastQuorum().contains(members.getOwnName());
+    boolean isVote = isComplete && tick >= firstFastTick;
     logEstimate(getSlot(tick), new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
   }
 
