@@ -164,7 +164,10 @@ final class Consensus {
    */
   void startTick(SealRecord sealed, boolean isComplete) {
     long tick = sealed.tick();
-    boolean isVote = isComplete && tick >= firstFastTick;
+    boolean isVote =
+        isComplete
+            && tick >= firstFastTick
+            && decided.getConfigurations().getAt(tick).fastQuorum().contains(members.getOwnName());
     logEstimate(getSlot(tick), new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
   }
 

@@ -92,9 +92,8 @@ final class TickInstance {
       Estimate vote = held.estimate();
       if (isSameRecord(vote, own) && membership.gateways().contains(held.gateway())) {
         firstRoundVoteCount += held.hasFirstRoundVote() ? 1 : 0;
-        if (firstRoundVoteCount == membership.gateways().size()
-            || (vote.round() > Estimate.FIRST_ROUND
-                && vote.round() <= own.round()
+        if (membership.isMajority(firstRoundVoteCount)
+            || (vote.round() <= own.round()
                 && membership.isMajority(countEqual(vote, membership, true)))) {
           return true;
         }
@@ -200,7 +199,7 @@ final class TickInstance {
     // No stream or lambda: this path first runs during a fault, and linking one takes milliseconds.
     List<Estimate> votes = new ArrayList<>();
     for (Estimate estimate : round) {
-      if (estimate.isVote() && estimate.round() > Estimate.FIRST_ROUND) {
+      if (estimate.isVote()) {
         votes.add(estimate);
       }
     }
