@@ -34,7 +34,7 @@ public sealed interface GroupMessage {
    * @param punctualStreamIds while it is backlogged, those of the substations that lack no overdue
    *     command
    * @param disconnectedStreamIds those of the substations that it has not heard for a while
-   * @param slowPeer the member whose estimates usually reach the sender last, if there is one
+   * @param peerTimings one for each other member, if the sender is a member
    */
   record Progress(
       long decidedEndTick,
@@ -45,8 +45,16 @@ public sealed interface GroupMessage {
       List<Integer> stalledStreamIds,
       List<Integer> punctualStreamIds,
       List<Integer> disconnectedStreamIds,
-      @Nullable String slowPeer)
+      List<PeerTiming> peerTimings)
       implements GroupMessage {}
+
+  /**
+   * How the estimates of {@code gateway} arrive at another member.
+   *
+   * @param delayUs the one-way delay of the link
+   * @param latePermille the share of recent ticks in which they were sent later than that member's
+   */
+  record PeerTiming(String gateway, long delayUs, int latePermille) {}
 
   /**
    * From a gateway that cannot decide {@code firstTick}. Asks for the {@link Decided} records from

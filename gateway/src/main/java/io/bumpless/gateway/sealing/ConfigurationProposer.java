@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the changes of a group's configuration: the members that the managers have planned, and
- * the fastest of them as the fast quorum.
+ * their fast quorum.
  */
 final class ConfigurationProposer {
   /** A gateway is ready to be a member for this long after a heartbeat that showed it. */
@@ -18,20 +18,19 @@ final class ConfigurationProposer {
   private final String ownName;
   private final DecidedLog decided;
   private final GroupTimeline timeline;
-  private final MemberRanking ranking;
+  private final FastQuorumSelector selector = new FastQuorumSelector();
   private final Map<String, Long> readyUntilNsByGateway = new HashMap<>();
-  private long nextRankingTick;
+  private long nextSelectionTick;
 
-  ConfigurationProposer(
-      String ownName, DecidedLog decided, GroupTimeline timeline, MemberRanking ranking) {
+  ConfigurationProposer(String ownName, DecidedLog decided, GroupTimeline timeline) {
     this.ownName = ownName;
     this.decided = decided;
     this.timeline = timeline;
-    this.ranking = ranking;
   }
 
   /** A gateway is ready if it has recovered, and can catch up before a change takes effect. */
   void addReport(String gateway, GroupMessage.Progress progress, long nowNs) {
+    selector.addReport(gateway, progress.peerTimings(), nowNs);
     long maxLagTicks = decided.getConfigurations().getWindowTicks() / 2;
     boolean isReady =
         progress.isRecovered() && progress.decidedEndTick() >= decided.getEndTick() - maxLagTicks;
@@ -47,15 +46,12 @@ final class ConfigurationProposer {
       return new GroupConfiguration.Change(target, null);
     }
     // One change per window bounds the stored configurations.
-    if (tick < Math.max(nextRankingTick, newest.firstTick())) {
+    if (tick < Math.max(nextSelectionTick, newest.firstTick())) {
       return null;
     }
-    String slowMember = ranking.findSlowMember();
-    if (slowMember == null || !newest.fastQuorum().contains(slowMember)) {
-      return null;
-    }
-    nextRankingTick = tick + decided.getConfigurations().getWindowTicks();
-    return new GroupConfiguration.Change(null, slowMember);
+    nextSelectionTick = tick + decided.getConfigurations().getWindowTicks() / 4;
+    String slowMember = selector.findSlowMember(newest, nowNs);
+    return slowMember == null ? null : new GroupConfiguration.Change(null, slowMember);
   }
 
   /** A group does not shrink by a member that works, and that only the managers cannot reach. */

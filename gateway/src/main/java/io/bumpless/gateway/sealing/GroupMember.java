@@ -31,7 +31,7 @@ final class GroupMember {
   private final InputAdmission admission;
   private final MemberTime time;
   private final VoteLagMonitor voteLags;
-  private final MemberRanking ranking;
+  private final PeerLateness lateness;
   private final InputSources sources;
   private final InputCollector collector;
   private final DelayedInputs delayedInputs;
@@ -73,7 +73,7 @@ final class GroupMember {
     members = new Members(decided, timeline, context);
     admission = new InputAdmission(members, decided, context);
     voteLags = new VoteLagMonitor(members);
-    ranking = new MemberRanking(members);
+    lateness = new PeerLateness(members);
     time = new MemberTime(members, decided, context);
     sources = new InputSources(members);
     StalledLinks stalledLinks = new StalledLinks();
@@ -85,8 +85,7 @@ final class GroupMember {
     recovery = new VoterRecovery(members, consensus, decided, timeline, stored, context);
     fetcher = new DecisionFetcher(members, decided, timeline, consensus);
     activation = new ActivationParticipant(groupId, decided, members, context);
-    configurationProposer =
-        new ConfigurationProposer(members.getOwnName(), decided, timeline, ranking);
+    configurationProposer = new ConfigurationProposer(members.getOwnName(), decided, timeline);
     entries = new EntrySchedule(members, this::proposeEntries);
     var recordSources = new TickStarter.RecordSources(collector, awaitedInputs, admission, entries);
     starter = new TickStarter(consensus, decided, timeline, time, recordSources, tracer);
@@ -220,6 +219,7 @@ final class GroupMember {
     long nowNs = clock.getMonotonicNs();
     Timing timing = timeline.getTiming();
     voteLags.recordVote(members.getOwnName(), consensus.getSentEndTick(), nowNs, timing);
+    lateness.recordOwnEstimate(consensus.getSentEndTick(), nowNs);
     voteLags.recordDecisions(decided.getEndTick(), nowNs);
     recovery.finishIfComplete();
     nextPollNs = startTicks(timing, nowNs);
@@ -316,7 +316,7 @@ final class GroupMember {
       collector.addPeerInputs(estimate.sealRecord());
     }
     consensus.handleEstimate(gateway, estimate);
-    ranking.recordEstimate(gateway, tick);
+    lateness.recordEstimate(gateway, tick + 1, nowNs);
     voteLags.recordVote(gateway, tick + 1, nowNs, timeline.getTiming());
   }
 
@@ -325,7 +325,6 @@ final class GroupMember {
     time.addReport(gateway, progress, nowNs);
     admission.addReport(gateway, progress, nowNs);
     sources.addReport(gateway, progress.disconnectedStreamIds(), nowNs);
-    ranking.addReport(gateway, progress.slowPeer());
     configurationProposer.addReport(gateway, progress, nowNs);
   }
 
@@ -337,7 +336,7 @@ final class GroupMember {
   }
 
   private void sendProgress() {
-    members.sendToHosts(
+    var progress =
         new GroupMessage.Progress(
             decided.getEndTick(),
             recovery.isRecovered(),
@@ -347,6 +346,8 @@ final class GroupMember {
             admission.getStalledStreamIds(),
             admission.getPunctualStreamIds(),
             sources.getUnheardStreamIds(),
-            ranking.findSlowPeer()));
+            lateness.listTimings());
+    configurationProposer.addReport(members.getOwnName(), progress, clock.getMonotonicNs());
+    members.sendToHosts(progress);
   }
 }

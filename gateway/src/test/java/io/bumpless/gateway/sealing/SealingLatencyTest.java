@@ -20,7 +20,7 @@ class SealingLatencyTest {
   private static final long OVERHEAD_US = 5_000;
 
   /** The time to find the slow member, and one window until the change takes effect. */
-  private static final long RANKING_MS = 2_500;
+  private static final long SELECTION_MS = 2_500;
 
   private static final int WITHOUT_FIRST_MASK = ALL_PRESENT_MASK - 1;
 
@@ -32,7 +32,7 @@ class SealingLatencyTest {
     assertLatency(ALL_PRESENT_MASK, HOP_US);
     cluster.gateways.get(gatewayIndex).setPaused(true);
     assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
-    cluster.runForMs(RANKING_MS - 1_000);
+    cluster.runForMs(SELECTION_MS - 1_000);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
@@ -47,7 +47,7 @@ class SealingLatencyTest {
                 !sender.startsWith("gateway") || !receiver.startsWith("gateway")
                     ? 0
                     : 1000 * HOP_US * (List.of(sender, receiver).contains(farGateway) ? 3 : 1));
-    cluster.runForMs(RANKING_MS);
+    cluster.runForMs(SELECTION_MS);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
