@@ -186,7 +186,8 @@ public final class Subscription {
     unsubscribeAll();
   }
 
-  void setListener(Runnable newOnFrames) {
+  /** Replaces the action that runs whenever frames have been accepted. */
+  public void setListener(Runnable newOnFrames) {
     onFrames = newOnFrames;
   }
 

@@ -7,9 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One substation's commands under one revision. They form one history: a frame that does not
- * continue the delivered ones, as when all replicas of nondeterministic code have restarted, stops
- * the feed until a resolution.
+ * One substation's commands. Those of an epoch form one history: a frame that does not continue the
+ * delivered ones, as when all replicas of nondeterministic code have restarted, stops the feed
+ * until a resolution.
  */
 final class CommandFeed {
   /** Where the commands before {@code endTick} are, unless {@code previous} has them. */
@@ -21,6 +21,9 @@ final class CommandFeed {
     CHAINED,
     FORKED
   }
+
+  /** The substation's index in its revisions. */
+  final int index;
 
   final int streamId;
 
@@ -34,6 +37,7 @@ final class CommandFeed {
   /** The last tick that was delivered from a frame, or 0. */
   private long hashedTick;
 
+  private long hashedEpoch;
   private int historyHash;
   private List<CommandGap> gaps = List.of();
 
@@ -45,12 +49,9 @@ final class CommandFeed {
    */
   private long abandonedTick = Long.MAX_VALUE;
 
-  CommandFeed(int streamId) {
+  CommandFeed(int index, int streamId) {
+    this.index = index;
     this.streamId = streamId;
-  }
-
-  @Nullable Source getSource() {
-    return source;
   }
 
   /**
@@ -122,6 +123,7 @@ final class CommandFeed {
   boolean checkContinuity(Frame frame, int slot) {
     if (continuity == Continuity.CHAINED
         && frame.getTick() == hashedTick + 1
+        && frame.getEpoch() == hashedEpoch
         && frame.getPreviousHash(slot) != historyHash) {
       continuity = Continuity.FORKED;
     }
@@ -129,7 +131,8 @@ final class CommandFeed {
   }
 
   /** Records that the frames up to {@code tick} are delivered. */
-  void recordDelivery(long tick, long hash) {
+  void recordDelivery(long tick, long epoch, long hash) {
+    hashedEpoch = epoch;
     hashedTick = tick;
     historyHash = (int) hash;
     continuity = Continuity.CHAINED;

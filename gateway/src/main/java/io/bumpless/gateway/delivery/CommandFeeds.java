@@ -1,7 +1,5 @@
 package io.bumpless.gateway.delivery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.GatewayAssignment;
@@ -12,15 +10,17 @@ import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Map;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subscriptions to the command streams of one revision of a group. They open when the revision
- * is prepared, so that its first tick costs no round trip.
+ * The subscriptions to one list of command streams. Consecutive revisions of a group with equal
+ * lists share them, so that most changes cost no message.
  */
 final class CommandFeeds {
   /** The group that the commands are for. */
@@ -32,17 +32,20 @@ final class CommandFeeds {
     long getFirstRetainedTick();
 
     /**
-     * Reports, in tick order, that the substation at {@code index} has its command.
+     * Reports, in tick order, that the substation at {@code index} has its command at {@code
+     * unixUs}.
      *
      * @return the next tick to report, which skips the rest of a range of equal commands
      */
-    long handleCommand(int index, long tick);
+    long handleCommand(int index, long tick, long unixUs);
 
     /** Reports that a subscription has gained frames. */
     void requestTurn();
   }
 
-  final long epoch;
+  /** That of the first revision. */
+  final long firstEpoch;
+
   private final DeliveryContext context;
   private final int groupId;
   private final Receiver receiver;
@@ -52,13 +55,18 @@ final class CommandFeeds {
   private final Value value = new Value();
   private SubscriptionSet subscriptions;
 
-  /** The ticks that this gateway has seen sealed under the revision; empty before the first. */
+  private List<FeedGroup> feedGroups = List.of();
+
+  /** The ticks that this gateway has seen sealed under the revisions; empty before the first. */
   private long firstTick;
 
   private long endTick;
 
-  /** No feed needs a frame before this tick from the subscription with the same index. */
-  private long[] resumeTicks = {};
+  /** The group that last kept {@link #isDelivered} from returning true. */
+  private int laggingGroupIndex;
+
+  /** The tick after the last one that a resolution has left without frames, for any feed. */
+  private long maxResumeTick;
 
   CommandFeeds(
       DeliveryContext context,
@@ -68,19 +76,32 @@ final class CommandFeeds {
     this.context = context;
     this.groupId = groupId;
     this.receiver = receiver;
-    epoch = revision.epoch().number();
-    feeds =
-        revision.substations().stream()
-            .map(substation -> new CommandFeed(substation.commandStreamId()))
-            .toArray(CommandFeed[]::new);
+    firstEpoch = revision.epoch().number();
+    feeds = new CommandFeed[revision.substations().size()];
     for (int index = 0; index < feeds.length; index++) {
+      feeds[index] = new CommandFeed(index, revision.substations().get(index).commandStreamId());
       indexesByStream.put(feeds[index].streamId, index);
       applyResolutions(feeds[index]);
     }
     subscriptions = subscribe(null);
   }
 
-  boolean isStarted() {
+  /** Returns true if the substations of {@code revision} take their commands from these feeds. */
+  boolean canServe(GatewayAssignment.GroupRevision revision) {
+    List<GatewayAssignment.SubstationPlan> substations = revision.substations();
+    boolean isEqual = substations.size() == feeds.length;
+    for (int index = 0; isEqual && index < feeds.length; index++) {
+      isEqual = substations.get(index).commandStreamId() == feeds[index].streamId;
+    }
+    return isEqual;
+  }
+
+  /** Returns the tick after the last admitted one. */
+  long getEndTick() {
+    return endTick;
+  }
+
+  private boolean isStarted() {
     return endTick > firstTick;
   }
 
@@ -117,7 +138,7 @@ final class CommandFeeds {
     if (isOutdated) {
       subscriptions = subscribe(subscriptions);
       releaseLoggedTicks();
-      handleFrames();
+      feedGroups.forEach(this::handleFrames);
     }
   }
 
@@ -133,17 +154,16 @@ final class CommandFeeds {
   }
 
   long getBufferedBytes() {
-    return subscriptions.getSubscriptions().stream()
-        .mapToLong(Subscription::getBufferedBytes)
-        .sum();
+    return feedGroups.stream().mapToLong(group -> group.subscription.getBufferedBytes()).sum();
   }
 
   /** Returns true if every substation has been sent its command of {@code tick}. */
   boolean isDelivered(long tick) {
-    for (CommandFeed feed : feeds) {
-      if (feed.nextTick <= tick) {
+    for (int count = feedGroups.size(); count > 0; count--) {
+      if (feedGroups.get(laggingGroupIndex).deliveredEndTick <= tick) {
         return false;
       }
+      laggingGroupIndex = (laggingGroupIndex + 1) % feedGroups.size();
     }
     return true;
   }
@@ -155,7 +175,7 @@ final class CommandFeeds {
     }
     endTick = rangeEndTick;
     releaseLoggedTicks();
-    deliverCommands();
+    feedGroups.forEach(this::deliverCommands);
   }
 
   /**
@@ -180,7 +200,7 @@ final class CommandFeeds {
     long gapEndTick = feed.findGapEndTick(tick);
     if (gapEndTick > tick) {
       value.setMarker(ValueKind.ABSENT);
-      target.setCommand(epoch, 0, value);
+      target.setCommand(0, 0, value);
     }
     return gapEndTick;
   }
@@ -200,7 +220,7 @@ final class CommandFeeds {
         feed.abandonTicks(tick);
       }
     }
-    handleFrames();
+    feedGroups.forEach(this::handleFrames);
   }
 
   void unsubscribeAll() {
@@ -217,82 +237,84 @@ final class CommandFeeds {
     }
     firstTick = Math.max(firstTick, Math.min(receiver.getFirstPendingTick(), endTick));
     long retainedTick = Math.min(receiver.getFirstRetainedTick(), endTick);
-    long[] keptTicks =
-        retainedTick <= firstTick
-            ? resumeTicks
-            : findMinTicks(
-                subscriptions,
-                feed -> Math.max(feed.getResumeTick(), Math.min(feed.nextTick, retainedTick)));
-    for (int index = 0; index < keptTicks.length; index++) {
-      subscriptions.getSubscriptions().get(index).seek(Math.max(firstTick, keptTicks[index]));
+    for (FeedGroup group : feedGroups) {
+      long keptTick =
+          retainedTick <= firstTick
+              ? group.minResumeTick
+              : group.findMinTick(
+                  feed -> Math.max(feed.getResumeTick(), Math.min(feed.nextTick, retainedTick)));
+      group.subscription.seek(Math.max(firstTick, keptTick));
     }
   }
 
   private boolean applyResolutions(CommandFeed feed) {
-    return feed.applyResolutions(
-        context.hub().getRoute(feed.streamId).generation(),
-        context.gaps().listGaps(groupId, feed.streamId));
+    boolean isInvalidated =
+        feed.applyResolutions(
+            context.hub().getRoute(feed.streamId).generation(),
+            context.gaps().listGaps(groupId, feed.streamId));
+    maxResumeTick = Math.max(maxResumeTick, feed.getResumeTick());
+    return isInvalidated;
   }
 
   private SubscriptionSet subscribe(@Nullable SubscriptionSet previous) {
     Subscription.Start start =
-        new Subscription.Start(isStarted() ? firstTick : StreamMessage.NEWEST_TICK, epoch, false);
+        new Subscription.Start(
+            isStarted() ? firstTick : StreamMessage.NEWEST_TICK, firstEpoch, false);
     List<Integer> streamIds = Arrays.stream(feeds).map(feed -> feed.streamId).toList();
     SubscriptionSet set =
         new SubscriptionSet(
-            context.hub(), streamIds, start, StreamRoute.NO_PIPELINE, this::handleFrames, previous);
+            context.hub(), streamIds, start, StreamRoute.NO_PIPELINE, () -> {}, previous);
+    Map<Subscription, List<CommandFeed>> feedsBySubscription = new LinkedHashMap<>();
     for (CommandFeed feed : feeds) {
       SubscriptionSet.Location location = set.locateStream(feed.streamId);
-      feed.setSource(
-          set.getSubscriptions().get(location.subscriptionIndex()), location.slot(), firstTick);
+      Subscription subscription = set.getSubscriptions().get(location.subscriptionIndex());
+      feed.setSource(subscription, location.slot(), firstTick);
+      feedsBySubscription.computeIfAbsent(subscription, _ -> new ArrayList<>()).add(feed);
     }
-    resumeTicks = findMinTicks(set, CommandFeed::getResumeTick);
+    feedGroups = new ArrayList<>();
+    laggingGroupIndex = 0;
+    feedsBySubscription.forEach(
+        (subscription, supplied) -> {
+          FeedGroup group = new FeedGroup(subscription, supplied.toArray(CommandFeed[]::new));
+          subscription.setListener(() -> handleFrames(group));
+          feedGroups.add(group);
+        });
     return set;
   }
 
-  /** Returns the lowest tick among the feeds of each subscription of {@code set}. */
-  private long[] findMinTicks(SubscriptionSet set, ToLongFunction<CommandFeed> getTick) {
-    long[] ticks = new long[set.getSubscriptions().size()];
-    Arrays.fill(ticks, Long.MAX_VALUE);
-    for (CommandFeed feed : feeds) {
-      int index = set.locateStream(feed.streamId).subscriptionIndex();
-      ticks[index] = Math.min(ticks[index], getTick.applyAsLong(feed));
-    }
-    return ticks;
-  }
-
-  private void handleFrames() {
+  private void handleFrames(FeedGroup group) {
     if (isStarted()) {
-      deliverCommands();
+      deliverCommands(group);
       receiver.requestTurn();
     }
   }
 
-  private void deliverCommands() {
+  private void deliverCommands(FeedGroup group) {
     long pendingTick = Math.max(firstTick, receiver.getFirstPendingTick());
-    for (int index = 0; index < feeds.length; index++) {
-      CommandFeed feed = feeds[index];
-      long availableEndTick =
-          Math.min(
-              endTick,
-              Math.max(
-                  feed.getResumeTick(),
-                  requireNonNull(feed.getSource()).subscription().getEndTick()));
+    long receivedEndTick = group.subscription.getEndTick();
+    if (Math.max(receivedEndTick, maxResumeTick) <= Math.max(group.deliveredEndTick, pendingTick)) {
+      return;
+    }
+    long unixUs = context.environment().clock().getUnixUs();
+    long deliveredEndTick = Long.MAX_VALUE;
+    for (CommandFeed feed : group.feeds) {
+      long availableEndTick = Math.min(endTick, Math.max(feed.getResumeTick(), receivedEndTick));
       long evictedEndTick = Math.min(availableEndTick, receiver.getFirstRetainedTick());
       if (evictedEndTick > Math.max(feed.nextTick, pendingTick)) {
         // Clients read these from the result log.
         feed.nextTick = evictedEndTick;
       }
       long tick = Math.max(feed.nextTick, pendingTick);
-      while (tick < availableEndTick && deliverCommand(index, tick)) {
+      while (tick < availableEndTick && deliverCommand(feed, tick, unixUs)) {
         tick = feed.nextTick;
       }
+      deliveredEndTick = Math.min(deliveredEndTick, feed.nextTick);
     }
+    group.deliveredEndTick = deliveredEndTick;
   }
 
   /** Returns false if the command must come from a peer or a resolution. */
-  private boolean deliverCommand(int index, long tick) {
-    CommandFeed feed = feeds[index];
+  private boolean deliverCommand(CommandFeed feed, long tick, long unixUs) {
     CommandFeed.Source source = feed.readFrame(tick, frame);
     if (source == null
         ? feed.findGapEndTick(tick) == tick
@@ -300,11 +322,12 @@ final class CommandFeeds {
       return false;
     }
     long historyHash = source == null ? 0 : frame.getHistoryHash(source.slot());
+    long epoch = frame.getEpoch();
     // This lets the receiver read the command.
     feed.nextTick = tick + 1;
-    feed.nextTick = receiver.handleCommand(index, tick);
+    feed.nextTick = receiver.handleCommand(feed.index, tick, unixUs);
     if (source != null) {
-      feed.recordDelivery(feed.nextTick - 1, historyHash);
+      feed.recordDelivery(feed.nextTick - 1, epoch, historyHash);
     }
     return true;
   }

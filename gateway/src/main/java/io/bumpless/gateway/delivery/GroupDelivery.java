@@ -39,6 +39,10 @@ final class GroupDelivery {
   private final CRC32 crc = new CRC32();
   private final InputHasher hasher = new InputHasher();
   private final Set<String> substationNames = new HashSet<>();
+
+  /** {@link #substationNames} has those of all revisions up to this epoch. */
+  private long namedEpoch = -1;
+
   private long cutTick;
 
   /** Reads the commands of the ticks that {@link #window} has evicted, and logs their results. */
@@ -71,8 +75,11 @@ final class GroupDelivery {
     }
     skipLoggedTicks();
     for (GroupRevision revision : plan.revisions()) {
-      revision.substations().forEach(substation -> substationNames.add(substation.name()));
+      if (revision.epoch().number() > namedEpoch) {
+        revision.substations().forEach(substation -> substationNames.add(substation.name()));
+      }
     }
+    namedEpoch = window.feeds.getAdmittedEpoch();
   }
 
   /**

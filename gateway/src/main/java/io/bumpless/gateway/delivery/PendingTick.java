@@ -1,7 +1,10 @@
 package io.bumpless.gateway.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.substation.CycleRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sealed tick of a group, or a range of ticks without inputs, that is not in the result log yet
@@ -22,6 +25,9 @@ final class PendingTick {
 
   /** Per delayed link of the revision: 1 if it was sealed absent. */
   final byte[] absentLinks;
+
+  /** The source of its commands; null until a window admits it. */
+  @Nullable CommandFeeds feeds;
 
   int acceptedCount;
 
@@ -45,6 +51,10 @@ final class PendingTick {
     this.inputHashes = new long[inputDigests.length];
     this.absentLinks = new byte[revision.delayedLinks().size()];
     this.missingCommandCount = inputDigests.length;
+  }
+
+  CommandFeeds getFeeds() {
+    return requireNonNull(feeds);
   }
 
   boolean hasInput(int index) {

@@ -139,8 +139,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     }
     long limitTick = Math.min(deliveredEndTick, getOverdueTick());
     while (ticks.firstEntry().getValue().endTick <= limitTick
-        && (hasEvictedTicks()
-            || !feeds.getFeeds(getTick(firstTick).revision).isDelivered(firstTick))
+        && (hasEvictedTicks() || !getTick(firstTick).getFeeds().isDelivered(firstTick))
         && (hasTooManyCommands
             || (ticks.size() >= CAPACITY_TICKS && context.windowBudget().isExhausted()))) {
       removeRetainedTicksBefore(ticks.firstEntry().getValue().endTick);
@@ -193,7 +192,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   void close() {
-    feeds.closeFeedsBefore(Long.MAX_VALUE);
+    feeds.close();
     setExcessBytes(0);
   }
 
@@ -215,7 +214,8 @@ final class PendingWindow implements CommandFeeds.Receiver {
     ticks.put(pending.tick, pending);
     endTick = pending.endTick;
     updateBudget();
-    feeds.getFeeds(pending.revision).admitTicks(pending.tick, pending.endTick);
+    pending.feeds = feeds.selectFeeds(pending.revision);
+    pending.feeds.admitTicks(pending.tick, pending.endTick);
   }
 
   /** Drops the ticks before {@code tick}, whose results come from elsewhere. */
@@ -236,7 +236,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     if (hasEvictedTicks()) {
       feeds.releaseLoggedTicks();
     } else if (!isEmpty()) {
-      feeds.getFeeds(getTick(firstTick).revision).releaseLoggedTicks();
+      getTick(firstTick).getFeeds().releaseLoggedTicks();
     }
   }
 
@@ -255,7 +255,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   @Override
-  public long handleCommand(int index, long tick) {
+  public long handleCommand(int index, long tick, long unixUs) {
     PendingTick pending = getTick(tick);
     long commandEndTick = Math.max(tick + 1, readRecord(pending, tick, index));
     deliveredEndTick = Math.max(deliveredEndTick, commandEndTick);
@@ -270,7 +270,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     if (pending.acceptedCount > 0) {
       String substation = pending.revision.substations().get(index).name();
       context.environment().tracer().recordEvent(EventKind.COMMAND_SENT, groupId, tick, substation);
-      recordArrival(pending, index, kind);
+      recordArrival(pending, index, kind, unixUs);
     }
     return commandEndTick;
   }
@@ -314,7 +314,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   boolean logFirstTick() {
     if (isEmpty()
         || hasEvictedTicks()
-        || !feeds.getFeeds(getTick(firstTick).revision).isDelivered(firstTick)
+        || !getTick(firstTick).getFeeds().isDelivered(firstTick)
         || !context.log().hasCapacity()) {
       return false;
     }
@@ -336,7 +336,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     removeTicksBefore(equalEndTick);
     skipTo(context.log().findMissingTick(groupId, firstTick));
     releaseLoggedTicks();
-    feeds.closeFeedsBefore(pending.revision.epoch().number());
+    feeds.closeFeedsBefore(pendingTick);
     return true;
   }
 
@@ -365,9 +365,9 @@ final class PendingWindow implements CommandFeeds.Receiver {
     }
   }
 
-  private void recordArrival(PendingTick pending, int index, ValueKind kind) {
+  private void recordArrival(PendingTick pending, int index, ValueKind kind, long unixUs) {
     Timing timing = pending.revision.timing();
-    long latencyUs = context.environment().clock().getUnixUs() - timing.getStartUs(pending.tick);
+    long latencyUs = unixUs - timing.getStartUs(pending.tick);
     boolean isLate = latencyUs > timing.deadlineUs();
     boolean isExecutable = !isLate && kind == ValueKind.PRESENT;
     // The command of a substation without an input may depend on the inputs of the others.
@@ -404,8 +404,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
    */
   private long readRecord(PendingTick pending, long tick, int index) {
     record.setAnswer(pending.inputDigests[index], pending.inputHashes[index]);
-    return Math.min(
-        pending.endTick, feeds.getFeeds(pending.revision).readCommand(index, tick, record));
+    return Math.min(pending.endTick, pending.getFeeds().readCommand(index, tick, record));
   }
 
   private void sendRecord(PendingTick pending, long tick, int index) {

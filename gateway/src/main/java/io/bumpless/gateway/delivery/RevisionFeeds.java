@@ -5,18 +5,25 @@ import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.StreamReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link CommandFeeds} of each revision of one group that may still need commands. */
+/** The {@link CommandFeeds} of the revisions of one group that may still need commands. */
 final class RevisionFeeds {
   private final DeliveryContext context;
   private final int groupId;
   private final CommandFeeds.Receiver receiver;
-  private final List<CommandFeeds> openFeeds = new ArrayList<>();
+
+  /** Those that have admitted ticks, oldest first. */
+  private final List<CommandFeeds> startedFeeds = new ArrayList<>();
+
   private final List<StreamReport.Delivery> closedDeliveries = new ArrayList<>();
 
-  /** The revisions before this epoch have all their ticks in the result log. */
-  private long firstEpoch;
+  /** Those of later revisions, by epoch. They are open so that a first tick costs no round trip. */
+  private List<CommandFeeds> preparedFeeds = new ArrayList<>();
+
+  /** The epoch of the newest admitted tick. */
+  private long admittedEpoch = -1;
 
   RevisionFeeds(DeliveryContext context, int groupId, CommandFeeds.Receiver receiver) {
     this.context = context;
@@ -24,80 +31,101 @@ final class RevisionFeeds {
     this.receiver = receiver;
   }
 
-  /** Subscribes for new revisions, and unsubscribes for those that were rolled back. */
+  /** Subscribes for revisions with new streams, and unsubscribes for rolled-back ones. */
   void applyPlan(GroupPlan plan) {
     closedDeliveries.removeIf(last -> last.tick() <= plan.cutTick());
-    List<CommandFeeds> unplanned = new ArrayList<>(openFeeds);
+    List<CommandFeeds> unplanned = preparedFeeds;
+    preparedFeeds = new ArrayList<>();
+    CommandFeeds previous = startedFeeds.isEmpty() ? null : startedFeeds.getLast();
     for (GroupRevision revision : plan.revisions()) {
-      if (revision.epoch().number() >= firstEpoch) {
-        unplanned.remove(getFeeds(revision));
+      if (revision.epoch().number() > admittedEpoch
+          && (previous == null || !previous.canServe(revision))) {
+        previous = takeOrOpenFeeds(unplanned, revision);
+        preparedFeeds.add(previous);
       }
     }
-    for (CommandFeeds feeds : unplanned) {
-      if (!feeds.isStarted()) {
-        closeFeeds(feeds);
-      }
-    }
+    unplanned.forEach(CommandFeeds::unsubscribeAll);
     updateRoutes();
   }
 
+  long getAdmittedEpoch() {
+    return admittedEpoch;
+  }
+
   void updateRoutes() {
-    openFeeds.forEach(CommandFeeds::updateRoutes);
+    streamOpenFeeds().forEach(CommandFeeds::updateRoutes);
+  }
+
+  /** Returns the feeds for the next tick to admit, which has {@code revision}. */
+  CommandFeeds selectFeeds(GroupRevision revision) {
+    long epoch = revision.epoch().number();
+    if (epoch != admittedEpoch) {
+      admittedEpoch = epoch;
+      if (startedFeeds.isEmpty() || !startedFeeds.getLast().canServe(revision)) {
+        startedFeeds.add(takeOrOpenFeeds(preparedFeeds, revision));
+      }
+      // The results of these revisions have come from a peer.
+      while (!preparedFeeds.isEmpty() && preparedFeeds.getFirst().firstEpoch <= epoch) {
+        preparedFeeds.removeFirst().unsubscribeAll();
+      }
+    }
+    return startedFeeds.getLast();
   }
 
   /** Returns the feeds of a pending {@code tick}, or null if no revision has admitted it. */
   @Nullable CommandFeeds findFeeds(long tick) {
-    return openFeeds.stream().filter(feeds -> feeds.containsTick(tick)).findFirst().orElse(null);
+    return startedFeeds.stream().filter(feeds -> feeds.containsTick(tick)).findFirst().orElse(null);
   }
 
   /** See {@link CommandFeeds#releaseLoggedTicks}. */
   void releaseLoggedTicks() {
-    openFeeds.forEach(CommandFeeds::releaseLoggedTicks);
+    startedFeeds.forEach(CommandFeeds::releaseLoggedTicks);
   }
 
   long getBufferedBytes() {
-    return openFeeds.stream().mapToLong(CommandFeeds::getBufferedBytes).sum();
-  }
-
-  /** Returns the feeds of {@code revision}, and opens them if necessary. */
-  CommandFeeds getFeeds(GroupRevision revision) {
-    for (int index = 0; index < openFeeds.size(); index++) {
-      if (openFeeds.get(index).epoch == revision.epoch().number()) {
-        return openFeeds.get(index);
-      }
-    }
-    openFeeds.add(new CommandFeeds(context, groupId, revision, receiver));
-    return openFeeds.getLast();
+    return streamOpenFeeds().mapToLong(CommandFeeds::getBufferedBytes).sum();
   }
 
   /** Returns true if no pending tick before {@code tick} lacks the command of {@code streamId}. */
   boolean isDeliveredBefore(int streamId, long tick) {
-    return openFeeds.stream().allMatch(feeds -> feeds.isDeliveredBefore(streamId, tick));
+    return startedFeeds.stream().allMatch(feeds -> feeds.isDeliveredBefore(streamId, tick));
   }
 
-  void closeFeedsBefore(long epoch) {
-    firstEpoch = epoch;
-    for (int index = openFeeds.size() - 1; index >= 0; index--) {
-      if (openFeeds.get(index).epoch < epoch) {
-        closeFeeds(openFeeds.get(index));
-      }
+  /** Closes the feeds that others have replaced before {@code tick}. */
+  void closeFeedsBefore(long tick) {
+    while (startedFeeds.size() > 1 && startedFeeds.getFirst().getEndTick() <= tick) {
+      CommandFeeds feeds = startedFeeds.removeFirst();
+      closedDeliveries.addAll(feeds.listDeliveries());
+      feeds.unsubscribeAll();
     }
   }
 
-  /** Returns the last delivered command of each stream and revision. */
+  void close() {
+    streamOpenFeeds().forEach(CommandFeeds::unsubscribeAll);
+  }
+
+  /** Returns the last delivered command of each stream, and possibly earlier ones. */
   List<StreamReport.Delivery> listDeliveries() {
     List<StreamReport.Delivery> deliveries = new ArrayList<>(closedDeliveries);
-    openFeeds.forEach(feeds -> deliveries.addAll(feeds.listDeliveries()));
+    startedFeeds.forEach(feeds -> deliveries.addAll(feeds.listDeliveries()));
     return deliveries;
   }
 
   List<StreamReport.Position> listForks() {
-    return openFeeds.stream().flatMap(feeds -> feeds.listForks().stream()).toList();
+    return startedFeeds.stream().flatMap(feeds -> feeds.listForks().stream()).toList();
   }
 
-  private void closeFeeds(CommandFeeds feeds) {
-    closedDeliveries.addAll(feeds.listDeliveries());
-    feeds.unsubscribeAll();
-    openFeeds.remove(feeds);
+  private CommandFeeds takeOrOpenFeeds(List<CommandFeeds> candidates, GroupRevision revision) {
+    for (int index = 0; index < candidates.size(); index++) {
+      CommandFeeds feeds = candidates.get(index);
+      if (feeds.firstEpoch <= revision.epoch().number() && feeds.canServe(revision)) {
+        return candidates.remove(index);
+      }
+    }
+    return new CommandFeeds(context, groupId, revision, receiver);
+  }
+
+  private Stream<CommandFeeds> streamOpenFeeds() {
+    return Stream.concat(startedFeeds.stream(), preparedFeeds.stream());
   }
 }

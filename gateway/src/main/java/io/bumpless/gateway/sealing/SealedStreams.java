@@ -12,13 +12,16 @@ import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.FrameSource;
 import io.bumpless.stream.Publication;
 import io.bumpless.stream.StreamHub;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Publishes a group's released ticks to workers: the sealed inputs of each revision, and the epoch.
+ * Publishes a group's released ticks to workers: the sealed inputs, and the epoch. Consecutive
+ * revisions with the same streams share a publication, so most changes touch no subscriber.
  */
 final class SealedStreams {
   private final StreamHub hub;
@@ -26,11 +29,15 @@ final class SealedStreams {
   private final DecidedLog decided;
   private final GroupTimeline timeline;
   private final Publication epochPublication;
-  private final SortedMap<Long, Publication> publicationsByEpoch = new TreeMap<>();
+
+  /** By epoch. Those before {@link #finishedCount} have all their ticks published. */
+  private final List<InputSource> sources = new ArrayList<>();
+
+  private int finishedCount;
   private long publishedEndTick;
 
-  /** The epochs before this one have all their ticks published. */
-  private long finishedEndEpoch;
+  /** The epoch of the newest published tick. No plan changes the revisions up to it. */
+  private long publishedEpoch = -1;
 
   SealedStreams(StreamHub hub, Tracer tracer, DecidedLog decided, GroupTimeline timeline) {
     this.hub = hub;
@@ -42,20 +49,43 @@ final class SealedStreams {
 
   /** Publishes the inputs of {@code revisions}, and no others. Without any, the group has ended. */
   void applyRevisions(List<GroupRevision> revisions) {
-    Map<Long, Publication> unplanned = new TreeMap<>(publicationsByEpoch);
+    if (revisions.isEmpty()) {
+      sources.forEach(source -> source.publication.close());
+      sources.clear();
+      finishedCount = 0;
+      epochPublication.close();
+      return;
+    }
+    while (finishedCount > 0
+        && sources.getFirst().endEpoch <= revisions.getFirst().epoch().number()) {
+      sources.removeFirst().publication.close();
+      finishedCount--;
+    }
+    Map<Long, InputSource> unplanned = new TreeMap<>();
+    while (!sources.isEmpty() && sources.getLast().firstEpoch > publishedEpoch) {
+      unplanned.put(sources.getLast().firstEpoch, sources.removeLast());
+    }
     for (GroupRevision revision : revisions) {
-      long epoch = revision.epoch().number();
-      if (unplanned.remove(epoch) == null) {
-        int[] streamIds =
-            revision.getSealedStreamIds().stream().mapToInt(Integer::intValue).toArray();
-        publicationsByEpoch.put(epoch, hub.publish(streamIds, new InputSource(epoch, streamIds)));
+      if (revision.epoch().number() > publishedEpoch || sources.isEmpty()) {
+        addRevision(revision, unplanned);
       }
     }
-    unplanned.values().forEach(Publication::close);
-    publicationsByEpoch.keySet().removeAll(unplanned.keySet());
-    if (revisions.isEmpty()) {
-      epochPublication.close();
+    sources.getLast().endEpoch = Long.MAX_VALUE;
+    unplanned.values().forEach(source -> source.publication.close());
+  }
+
+  private void addRevision(GroupRevision revision, Map<Long, InputSource> unplanned) {
+    long epoch = revision.epoch().number();
+    int[] streamIds = revision.getSealedStreamIds().stream().mapToInt(Integer::intValue).toArray();
+    if (!sources.isEmpty()) {
+      if (Arrays.equals(sources.getLast().streamIds, streamIds)) {
+        return;
+      }
+      sources.getLast().endEpoch = epoch;
     }
+    sources.add(
+        Objects.requireNonNullElseGet(
+            unplanned.remove(epoch), () -> new InputSource(epoch, streamIds)));
   }
 
   /** Sends the ticks that were released since the last call. Returns false if there are none. */
@@ -64,22 +94,24 @@ final class SealedStreams {
     if (endTick == publishedEndTick) {
       return false;
     }
-    long firstEpoch = decided.getEpochAt(Math.min(publishedEndTick, endTick - 1)).number();
     tracer.recordRange(
         EventKind.SEALED, timeline.getPlan().groupId(), publishedEndTick, endTick, Tracer.NO_PEER);
     publishedEndTick = endTick;
-    long lastEpoch = decided.getEpochAt(endTick - 1).number();
-    if (lastEpoch > finishedEndEpoch) {
-      publicationsByEpoch.headMap(lastEpoch).values().forEach(Publication::finish);
-      finishedEndEpoch = lastEpoch;
+    publishedEpoch = Math.max(publishedEpoch, decided.getEpochAt(endTick - 1).number());
+    int firstIndex = finishedCount;
+    while (finishedCount < sources.size()
+        && sources.get(finishedCount).endEpoch <= publishedEpoch) {
+      sources.get(finishedCount++).publication.finish();
     }
-    publicationsByEpoch.subMap(firstEpoch, lastEpoch + 1).values().forEach(Publication::sendFrames);
+    for (int index = firstIndex; index <= finishedCount && index < sources.size(); index++) {
+      sources.get(index).publication.sendFrames();
+    }
     epochPublication.sendFrames();
     return true;
   }
 
   void handleLoadedRecords() {
-    publicationsByEpoch.values().forEach(Publication::sendFrames);
+    sources.forEach(source -> source.publication.sendFrames());
   }
 
   private final class EpochSource implements FrameSource {
@@ -100,27 +132,38 @@ final class SealedStreams {
     }
   }
 
+  /** The inputs of the ticks with epochs in [{@code firstEpoch}, {@code endEpoch}). */
   private final class InputSource implements FrameSource {
-    private final long epoch;
-    private final int[] streamIds;
+    final long firstEpoch;
+    final int[] streamIds;
+    final Publication publication;
+    long endEpoch = Long.MAX_VALUE;
+
+    /** Caches the first tick from {@link #firstEpoch} on, once that is known. */
+    private long activationTick = Epoch.NOT_ACTIVATED;
+
     private final FrameBuilder builder = new FrameBuilder();
     private final Value input = new Value();
 
-    InputSource(long epoch, int[] streamIds) {
-      this.epoch = epoch;
+    InputSource(long firstEpoch, int[] streamIds) {
+      this.firstEpoch = firstEpoch;
       this.streamIds = streamIds;
+      publication = hub.publish(streamIds, this);
     }
 
     @Override
     public long getFirstTick() {
-      return Math.max(decided.getFirstTickFrom(epoch), timeline.getFirstTick());
+      if (activationTick >= publishedEndTick) {
+        activationTick = decided.getFirstTickFrom(firstEpoch);
+      }
+      return Math.max(activationTick, timeline.getFirstTick());
     }
 
     @Override
     public long getEndTick() {
       return getFirstTick() == Epoch.NOT_ACTIVATED
           ? 0
-          : Math.min(publishedEndTick, decided.getFirstTickFrom(epoch + 1));
+          : Math.min(publishedEndTick, decided.getFirstTickFrom(endEpoch));
     }
 
     @Override
@@ -142,7 +185,7 @@ final class SealedStreams {
       builder.startFrame(
           tick,
           Math.clamp(decided.getEmptyEndTick(tick), tick + 1, getEndTick()),
-          epoch,
+          decided.getEpochAt(tick).number(),
           streamIds.length);
       for (int streamId : streamIds) {
         sealed.readInput(streamId, input);

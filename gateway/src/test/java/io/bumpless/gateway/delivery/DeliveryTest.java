@@ -15,6 +15,7 @@ import io.bumpless.model.Timing;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
@@ -70,6 +71,47 @@ class DeliveryTest {
         default -> assertThat(result.status() == CycleStatus.FAILED).isEqualTo(isNew);
       }
     }
+  }
+
+  @Test
+  void revisionsWithTheSameCommandStreamsShareTheirSubscriptions() {
+    fixture.runForSeconds(1);
+    List<StreamMessage.Control> requests = new ArrayList<>();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof StreamMessage.Controls controls) {
+                requests.addAll(controls.controls());
+              }
+              return true;
+            });
+    for (int count = 0; count < 5; count++) {
+      fixture.addRevision(TIMING, Map.of("a", 0, "b", 1));
+      fixture.runForSeconds(1);
+    }
+
+    assertThat(requests).hasOnlyElementsOfType(StreamMessage.Renew.class);
+    assertThat(fixture.drainResults())
+        .extracting(CycleResult::status)
+        .containsOnly(CycleStatus.ON_TIME);
+  }
+
+  @Test
+  void returnsToEarlierCommandStreamsWhileTheirTicksArePending() {
+    fixture.addRevision(TIMING, Map.of("a", 0, "b", ScriptedWorker.STALLED_STREAM_ID));
+    fixture.runForSeconds(1);
+    getNode(ScriptedWorker.STALLED_WORKER).start();
+    fixture.addRevision(TIMING, Map.of("a", 2, "b", 1));
+    fixture.simulation.runFor(Duration.ofMillis(100));
+    fixture.addRevision(TIMING, Map.of("a", 0, "b", ScriptedWorker.STALLED_STREAM_ID));
+    fixture.runForSeconds(2);
+
+    assertThat(fixture.drainResults())
+        .filteredOn(result -> result.substation().equals("a"))
+        .extracting(CycleResult::status)
+        .containsOnly(CycleStatus.ON_TIME);
   }
 
   @Test
