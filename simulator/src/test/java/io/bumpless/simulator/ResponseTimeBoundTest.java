@@ -52,8 +52,9 @@ class ResponseTimeBoundTest {
   /** Returns the bound after sealing, as a multiple of the worst simulated cycle after sealing. */
   private static double compareBound(int seed) {
     Random random = new Random(seed);
-    Topology topology =
-        SimulatedCluster.createTopology(3, 3 * random.nextInt(3, 8), 3, 1_000L * random.nextInt(5));
+    int workerCount = 3 * random.nextInt(3, 8);
+    long linkDelayUs = 1_000L * random.nextInt(5);
+    Topology topology = SimulatedCluster.createTopology(3, workerCount, 3, linkDelayUs);
     Network network = IrregularNetworks.createNetwork(random);
     Simulation simulation = new Simulation(seed);
     simulation.getNetwork().setConditions(HOPS);
@@ -63,7 +64,7 @@ class ResponseTimeBoundTest {
       simulation.getNode(node.name()).setStepTimeFactor(1);
       simulation.getNode(node.name()).setTurnNs(TURN_NS);
     }
-    SortedMap<Long, Long> sealedTimesUs = recordSealedTimes(simulation);
+    SortedMap<Long, Long> sealedTimesUs = recordSealedTimes(simulation, linkDelayUs);
     new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation)).applyNetwork(network);
     simulation.runFor(Duration.ofMillis(500));
     long firstTick = TIMING.getTickAt(simulation.getUnixUs()) + 1;
@@ -103,7 +104,7 @@ class ResponseTimeBoundTest {
   }
 
   /** Returns a map that gets, by tick, the time at which the last gateway starts to publish it. */
-  private static SortedMap<Long, Long> recordSealedTimes(Simulation simulation) {
+  private static SortedMap<Long, Long> recordSealedTimes(Simulation simulation, long linkDelayUs) {
     SortedMap<Long, Long> sealedTimesUs = new TreeMap<>();
     Map<String, Long> lastTicksByGateway = new HashMap<>();
     var _ =
@@ -111,7 +112,9 @@ class ResponseTimeBoundTest {
             .getNetwork()
             .addFilter(
                 (sender, receiver, message) -> {
-                  long tick = TIMING.getTickAt(simulation.getUnixUs());
+                  // Sealing takes at least one link delay, and can end just after the next tick
+                  // starts.
+                  long tick = TIMING.getTickAt(simulation.getUnixUs() - linkDelayUs);
                   if (message instanceof StreamMessage.Entries
                       && sender.startsWith("gateway")
                       && !Objects.equals(lastTicksByGateway.put(sender, tick), tick)) {
