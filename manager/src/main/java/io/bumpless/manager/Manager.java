@@ -100,8 +100,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       leader.getContext().traces().handleReply(sender, reply);
     } else if (leader != null) {
       switch (message) {
-        case WorkerReport.Status status ->
-            leader.getContext().monitor().handleStatus(sender, status);
+        case WorkerReport.Status _, WorkerReport.StatusDelta _ ->
+            leader.getContext().monitor().handleWorkerStatus(sender, message);
         case GatewayReport.Status status ->
             leader.getContext().monitor().handleStatus(sender, status);
         case WorkerReport.ShadowStatus status ->

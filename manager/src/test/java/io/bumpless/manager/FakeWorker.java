@@ -117,6 +117,7 @@ final class FakeWorker implements Role {
                     && assignment.latestEpoch() <= lastFailingEpoch);
     return new WorkerReport.Status(
         sequence,
+        sequence,
         1,
         environment.clock().getUnixUs(),
         version,

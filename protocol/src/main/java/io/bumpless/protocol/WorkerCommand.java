@@ -11,10 +11,20 @@ public sealed interface WorkerCommand extends Message {
   record Assign(long version, byte[] assignment) implements WorkerCommand {}
 
   /**
-   * Asks for a {@link WorkerReport.Status}. {@code isPauseMasked} is false while any worker is down
-   * or recovering.
+   * Asks for a {@link WorkerReport.Status}.
+   *
+   * @param isPauseMasked false while any worker is down or recovering
+   * @param knownStatusId that of the sender's newest status of this worker, on which a {@link
+   *     WorkerReport.StatusDelta} may build
    */
-  record Poll(long sequence, boolean isPauseMasked) implements WorkerCommand {}
+  record Poll(long sequence, boolean isPauseMasked, long knownStatusId) implements WorkerCommand {
+    public static final long NO_STATUS_ID = 0;
+
+    /** Asks for a complete status. */
+    public Poll(long sequence, boolean isPauseMasked) {
+      this(sequence, isPauseMasked, NO_STATUS_ID);
+    }
+  }
 
   /** Asks for a {@link WorkerReport.Inspection} of definitions that a change proposes. */
   record Inspect(long requestId, List<Candidate> candidates) implements WorkerCommand {}

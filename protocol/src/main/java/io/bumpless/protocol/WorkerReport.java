@@ -15,6 +15,8 @@ public sealed interface WorkerReport extends Message {
   /**
    * The answer to a {@link WorkerCommand.Poll}, as of {@code assignmentVersion}.
    *
+   * @param id differs between all statuses of a worker
+   * @param sequence that of the newest poll; a worker also reports progress between polls
    * @param incarnation differs after each restart
    * @param assignmentVersion 0 without an assignment
    * @param replicas the facts from which a manager judges their health
@@ -28,6 +30,7 @@ public sealed interface WorkerReport extends Message {
    * @param pendingArchiveSources the workers whose archived snapshots this one has yet to copy
    */
   record Status(
+      long id,
       long sequence,
       long incarnation,
       long unixUs,
@@ -68,6 +71,13 @@ public sealed interface WorkerReport extends Message {
       return null;
     }
   }
+
+  /**
+   * Stands for a {@link Status} that equals the one of {@code baseId}, except for {@code
+   * changedFields}. A {@link StatusDecoder} restores it.
+   */
+  record StatusDelta(long baseId, SortedMap<Integer, byte[]> changedFields)
+      implements WorkerReport {}
 
   /**
    * A component whose revision of {@code epoch} cannot run.

@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import io.bumpless.protocol.StatusDecoder;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.Codec;
@@ -22,6 +23,7 @@ final class SavedStateMonitor implements SimulatedNetwork.Filter {
 
   private final Map<String, WorkerCommand.Assign> assignments = new TreeMap<>();
   private final Map<String, WorkerReport.Status> reports = new TreeMap<>();
+  private final StatusDecoder decoder = new StatusDecoder();
 
   @Override
   public boolean acceptMessage(String sender, String receiver, Message message) {
@@ -30,7 +32,9 @@ final class SavedStateMonitor implements SimulatedNetwork.Filter {
           receiver,
           assign,
           BinaryOperator.maxBy(Comparator.comparingLong(WorkerCommand.Assign::version)));
-    } else if (message instanceof WorkerReport.Status status) {
+    }
+    WorkerReport.Status status = decoder.decodeStatus(sender, message);
+    if (status != null) {
       reports.put(sender, status);
     }
     return true;

@@ -359,8 +359,8 @@ class DeliveredHistoryTest {
         .getNetwork()
         .addFilter(
             (_, _, message) -> {
-              if (message instanceof WorkerReport.Status status) {
-                sizes.accept(Codec.of(WorkerReport.Status.class).encode(status).length);
+              if (message instanceof WorkerReport report) {
+                sizes.accept(Codec.of(WorkerReport.class).encode(report).length);
               } else if (message instanceof WorkerCommand.Assign assign) {
                 sizes.accept(assign.assignment().length);
               }

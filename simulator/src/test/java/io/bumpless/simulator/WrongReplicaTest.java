@@ -249,8 +249,10 @@ class WrongReplicaTest {
     assertThat(fixture.simulation.runUntil(() -> !receivers.isEmpty(), Duration.ofSeconds(30)))
         .isTrue();
     fixture.corruptInputPermanently("worker-0");
+    StatusFilter workerFilter =
+        new StatusFilter((_, status) -> status.replicas().streams().disputes().isEmpty());
     Runnable restoreReports =
-        fixture.simulation.getNetwork().addFilter((_, _, message) -> !hasDispute(message));
+        fixture.simulation.getNetwork().addFilter((sender, receiver, message) -> workerFilter.acceptMessage(sender, receiver, message) && !isGatewayDispute(message));
     receivers.clear();
     isCorrupted.set(true);
     assertThat(
@@ -273,11 +275,8 @@ class WrongReplicaTest {
         .allMatch(route -> route.quorum() == 1 || route.isPipelined());
   }
 
-  private static boolean hasDispute(Message message) {
-    return (message instanceof GatewayReport.Status gateway
-            && !gateway.streams().disputes().isEmpty())
-        || (message instanceof WorkerReport.Status worker
-            && !worker.replicas().streams().disputes().isEmpty());
+  private static boolean isGatewayDispute(Message message) {
+    return message instanceof GatewayReport.Status status && !status.streams().disputes().isEmpty();
   }
 
   @Test

@@ -165,8 +165,7 @@ class WrongSavedStateTest {
         .simulation
         .getNetwork()
         .addFilter(
-            (sender, _, message) -> {
-              if (message instanceof WorkerReport.Status status) {
+            new StatusFilter((sender, status) -> {
                 status.checkpoints().stream()
                     .filter(checkpoint -> SavedStateId.isReserved(checkpoint.streamIds()[0]))
                     .forEach(
@@ -174,9 +173,8 @@ class WrongSavedStateTest {
                             digestsByWorker
                                 .computeIfAbsent(sender, _ -> new ArrayList<>())
                                 .add(checkpoint.digests()[0]));
-              }
               return true;
-            });
+            }));
     return digestsByWorker;
   }
 }

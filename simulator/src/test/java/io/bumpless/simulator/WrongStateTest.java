@@ -1,5 +1,7 @@
 package io.bumpless.simulator;
 
+import java.util.stream.Stream;
+import io.bumpless.protocol.StatusDecoder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +37,7 @@ class WrongStateTest {
   private final Simulation simulation = new Simulation(1);
   private final NavigableMap<Long, Map<String, Integer>> digestsByTickAndWorker = new TreeMap<>();
   private final Set<String> outvotedWorkers = new TreeSet<>();
+  private final StatusDecoder decoder = new StatusDecoder();
   private boolean isCorruptionDue;
   private boolean hadDifferentDigests;
   private long corruptTransferId;
@@ -178,8 +181,9 @@ class WrongStateTest {
         chunk.bytes()[chunk.bytes().length - 1] ^= 1;
       }
       case TransferMessage.Chunk chunk -> lastImageByte = chunk.bytes()[chunk.bytes().length - 1];
-      case WorkerReport.Status status ->
-          status.checkpoints().forEach(checkpoint -> recordCheckpoint(sender, checkpoint));
+      case WorkerReport _ ->
+          Stream.ofNullable(decoder.decodeStatus(sender, message)).flatMap(status -> status.checkpoints().stream())
+          .forEach(checkpoint -> recordCheckpoint(sender, checkpoint));
       case WorkerCommand.Assign assign ->
           Codec.of(WorkerAssignment.class)
               .decode(assign.assignment())

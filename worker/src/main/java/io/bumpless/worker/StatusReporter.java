@@ -1,5 +1,7 @@
 package io.bumpless.worker;
 
+import io.bumpless.protocol.StatusEncoder;
+import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.trace.EventKind;
@@ -14,19 +16,22 @@ import org.jspecify.annotations.Nullable;
  * one.
  */
 final class StatusReporter {
-  /** Merges the reports of replicas that progress together. */
-  private static final long MIN_DELAY_NS = 15_000_000;
+  /** Merges the reports of replicas that progress together. The first of them leaves at once. */
+  private static final long MIN_INTERVAL_NS = 5_000_000;
 
-  /** A report describes every replica, so a worker with more of them reports less often. */
-  private static final long DELAY_NS_PER_REPLICA = 25_000;
+  /** A report that takes long, because many replicas are recovering, is repeated more rarely. */
+  private static final int INTERVAL_PER_DURATION = 10;
 
   private final Environment environment;
   private final ReplicaSet replicas;
   private final LongSupplier assignmentVersion;
   private final ArchiveRepair archiveRepair;
   private final long incarnation;
+  private final StatusEncoder encoder = new StatusEncoder();
   private @Nullable String manager;
   private long sequence;
+  private long statusCount;
+  private long nextReportNs = Long.MIN_VALUE / 2;
   private boolean isReportScheduled;
   private int tracedUnpreparedCount;
 
@@ -42,24 +47,31 @@ final class StatusReporter {
     this.incarnation = environment.random().nextLong();
   }
 
-  void handlePoll(String sender, long pollSequence) {
+  void handlePoll(String sender, WorkerCommand.Poll poll) {
     manager = sender;
-    sequence = pollSequence;
+    sequence = poll.sequence();
+    encoder.acknowledgeStatus(poll.knownStatusId());
     sendStatus();
   }
 
+  /** Reports as soon as no live step is ready, and the last progress report is old enough. */
   void scheduleReport() {
     if (!isReportScheduled) {
       isReportScheduled = true;
       environment
           .scheduler()
           .schedule(
-              Math.max(MIN_DELAY_NS, DELAY_NS_PER_REPLICA * replicas.getReplicaCount()),
-              () -> {
-                isReportScheduled = false;
-                sendStatus();
-              });
+              Math.max(0, nextReportNs - environment.clock().getMonotonicNs()),
+              () -> replicas.getServices().jobs().scheduleBookkeeping(this::reportProgress));
     }
+  }
+
+  private void reportProgress() {
+    isReportScheduled = false;
+    long startNs = environment.clock().getMonotonicNs();
+    sendStatus();
+    long durationNs = environment.clock().getMonotonicNs() - startNs;
+    nextReportNs = startNs + Math.max(MIN_INTERVAL_NS, INTERVAL_PER_DURATION * durationNs);
   }
 
   private void sendStatus() {
@@ -68,11 +80,12 @@ final class StatusReporter {
       replicas.collectStatus(status);
       WorkerReport.Status report =
           status.build(
+              incarnation + statusCount++,
               sequence,
               incarnation,
               assignmentVersion.getAsLong(),
               archiveRepair.getPendingSources());
-      environment.transport().send(manager, report);
+      environment.transport().send(manager, encoder.encodeStatus(report));
       int unpreparedCount =
           report.preparations().stream().mapToInt(each -> each.pendingStreamIds().length).sum();
       if (unpreparedCount != tracedUnpreparedCount) {

@@ -165,7 +165,7 @@ public final class Worker implements Role {
       case WorkerCommand.StopShadow stop -> shadows.stopRun(stop.id());
       case WorkerCommand.Poll poll -> {
         isPauseMasked = poll.isPauseMasked();
-        reporter.handlePoll(manager, poll.sequence());
+        reporter.handlePoll(manager, poll);
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.bumpless.manager.cluster;
 
+import io.bumpless.protocol.StatusDecoder;
+import io.bumpless.protocol.Message;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.DesiredState;
@@ -31,6 +33,7 @@ public final class NodeMonitor {
   private final long startNs;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final ReportTotals totals = new ReportTotals();
+  private final StatusDecoder statusDecoder = new StatusDecoder();
   private @Nullable Layout layout;
   private boolean isBuildingLayout;
 
@@ -85,7 +88,7 @@ public final class NodeMonitor {
     failures.recordOutages();
     boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
     for (String worker : topology.getNames(NodeRole.WORKER)) {
-      environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs(), isPauseMasked));
+      environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs(), isPauseMasked, statusDecoder.getStatusId(worker)));
     }
   }
 
@@ -99,7 +102,12 @@ public final class NodeMonitor {
     }
   }
 
-  public void handleStatus(String worker, WorkerReport.Status status) {
+  /** Takes a {@link WorkerReport.Status} or a {@link WorkerReport.StatusDelta}. */
+  public void handleWorkerStatus(String worker, Message message) {
+    WorkerReport.Status status = statusDecoder.decodeStatus(worker, message);
+    if (status == null) {
+      return;
+    }
     NodeState state =
         recordAnswer(worker, status.sequence(), status.assignmentVersion(), status.unixUs());
     if (state != null) {

@@ -54,10 +54,11 @@ public final class StatusBuilder {
   }
 
   public WorkerReport.Status build(
-      long sequence, long incarnation, long assignmentVersion, List<String> pendingArchiveSources) {
+      long id, long sequence, long incarnation, long assignmentVersion, List<String> pendingArchiveSources) {
     rehearsals.sort(WorkerReport.Rehearsal.STREAM_ORDER);
     stateSizes.sort(WorkerReport.StateSize.STREAM_ORDER);
     return new WorkerReport.Status(
+        id,
         sequence,
         incarnation,
         services.environment().clock().getUnixUs(),
