@@ -34,6 +34,10 @@ public final class State implements AutoCloseable {
     return getSizeBytes() > tables.getLayout().getInitialSizeBytes();
   }
 
+  public boolean isGrowable() {
+    return tables.isGrowable();
+  }
+
   public List<Long> getRecordCounts() {
     return LongStream.of(tables.getRecordCounts()).boxed().toList();
   }

@@ -198,6 +198,7 @@ public final class Worker implements Role {
 
   private void checkTimeouts() {
     long nowNs = services.environment().clock().getMonotonicNs();
+    services.watchList().declareLostOutputsExpired();
     replicas.checkTimeouts();
     imageServer.checkTimeouts(nowNs);
     shadows.checkTimeouts(nowNs);

@@ -46,6 +46,10 @@ public final class TableSet extends ReferenceCounted {
     return layout;
   }
 
+  public boolean isGrowable() {
+    return recordCountsBeforeStep != null;
+  }
+
   public StoredTable getTable(int tableIndex) {
     return tables[tableIndex];
   }

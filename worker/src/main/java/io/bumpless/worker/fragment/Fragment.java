@@ -1,5 +1,6 @@
 package io.bumpless.worker.fragment;
 
+import io.bumpless.worker.replica.TickCursor;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
@@ -42,7 +43,11 @@ public final class Fragment extends Job {
   private final boolean stepsWhenAbsent;
   private WorkerAssignment.FragmentPlan plan;
   private FragmentInputs inputs;
+
+  /** It exists together with {@link #cursor}. */
   private @Nullable Program program;
+
+  private @Nullable TickCursor cursor;
   private @Nullable FragmentOutputs outputs;
   private long nextTick;
   private long endTick;
@@ -133,10 +138,10 @@ public final class Fragment extends Job {
     plan = newPlan;
     if (!inputs.set.hasCurrentRoutes(getPipeline())) {
       inputs = subscribe(inputs.set);
-      program = null;
+      discardProgram();
     }
     if (program != null && !program.isCompiledFrom(revisions)) {
-      program = null;
+      discardProgram();
     }
     if (outputs != null && !outputs.hasExportedSlots(findExportedSlots())) {
       finishOutputs();
@@ -195,6 +200,9 @@ public final class Fragment extends Job {
     if (outputs != null && outputs.isWithdrawn()) {
       finishOutputs();
     }
+    if (cursor != null && cursor.isClosed()) {
+      discardProgram();
+    }
     if (isClosed
         || nextTick >= endTick
         || !host.mayStartTick(this, isLive() && !isOnProbation())
@@ -213,9 +221,7 @@ public final class Fragment extends Job {
             rangeEndTick == nextTick + 1 ? rangeEndTick : limitRange(rangeEndTick),
             epoch);
     isStepping = true;
-    for (Replica replica : replicas) {
-      replica.startTick();
-    }
+    requireNonNull(cursor).startTick();
     traceEvent(EventKind.FRAGMENT_STARTED, nextTick, nextTick + 1);
 
     return true;
@@ -256,8 +262,9 @@ public final class Fragment extends Job {
       host.recordCrash(replicas[finished.getCompletedStepCount()], nextTick);
     }
     if (finished.hasCrashed() || requireNonNull(outputs).isWithdrawn()) {
+      TickCursor abandoned = requireNonNull(cursor);
       finishOutputs();
-      getReplicas().forEach(Replica::abandonTick);
+      abandoned.abandonTick();
     } else {
       publishFrame(frame);
     }
@@ -267,28 +274,18 @@ public final class Fragment extends Job {
   private void publishFrame(Frame frame) {
     traceEvent(EventKind.FRAGMENT_FINISHED, nextTick, frame.getEndTick());
     requireNonNull(program).recordHistories();
-    for (int slot = 0; isLive && slot < replicas.length; slot++) {
-      if (frame.getKind(slot) != ValueKind.ABSENT) {
-        replicas[slot].recordLiveOutput(nextTick);
-      }
-    }
     nextTick = frame.getEndTick();
     requireNonNull(outputs).publishFrame(frame);
     services.hub().deliverLocalFrames();
     inputs.release(nextTick);
     requireNonNull(program).recordStatistics();
-    for (Replica replica : replicas) {
-      replica.finishTick(nextTick);
-    }
+    requireNonNull(cursor).finishTick(frame);
     if (!host.isTemporary()) {
       writeDueSnapshots(nextTick - 1);
     }
     if (isLive != (getBacklogTicks() <= (isLive ? maxLiveBacklogTicks : 0))) {
       isLive = !isLive;
-      getReplicas()
-          .forEach(
-              replica ->
-                  replica.setReplicaState(isLive ? ReplicaState.LIVE : ReplicaState.CATCHING_UP));
+      requireNonNull(cursor).setLive(isLive);
     }
     if (nextTick >= endTick) {
       host.handleFragmentEnd(this);
@@ -342,10 +339,7 @@ public final class Fragment extends Job {
     long lastTick = stepsWhenAbsent ? nextTick : Math.min(rangeEndTick, endTick) - 1;
     long checkpointTick = host.getPlan().checkpoints().getLastTick(lastTick);
     lastTick = checkpointTick >= nextTick ? checkpointTick : lastTick;
-    for (Replica replica : replicas) {
-      lastTick = Math.min(lastTick, replica.getImageRequests().getFirstTick());
-    }
-    return lastTick + 1;
+    return Math.min(lastTick, requireNonNull(cursor).findFirstImageTick()) + 1;
   }
 
   private boolean compileProgram() {
@@ -356,6 +350,7 @@ public final class Fragment extends Job {
     }
     program = new Program(services.environment().clock(), revisions, inputs.set, inputs.frames);
     isLive = areReplicasLive();
+    cursor = services.watchList().openCursor(getReplicas(), host.getPlan().regionId(), nextTick, isLive);
     if (outputs == null) {
       outputs =
           new FragmentOutputs(services.outputLogs(), getReplicas(), findExportedSlots(), nextTick);
@@ -368,6 +363,14 @@ public final class Fragment extends Job {
       outputs.finish();
     }
     outputs = null;
+    discardProgram();
+  }
+
+  private void discardProgram() {
+    if (cursor != null) {
+      cursor.close();
+    }
+    cursor = null;
     program = null;
   }
 

@@ -141,7 +141,6 @@ final class RegionRunner implements FragmentHost {
 
   void checkTimeouts() {
     if (isPlanApplied) {
-      replicas.values().forEach(Replica::declareLostOutputsExpired);
       recoveries.checkFragments(fragments.getFragments());
       fragments.updateTicks();
     }

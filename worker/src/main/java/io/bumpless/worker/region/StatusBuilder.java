@@ -1,5 +1,7 @@
 package io.bumpless.worker.region;
 
+import java.util.Collection;
+import org.agrona.collections.Long2LongHashMap;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
@@ -26,12 +28,12 @@ import org.agrona.collections.IntArrayList;
  * them.
  */
 public final class StatusBuilder {
-  private static final long MIN_REPORTED_STATE_BYTES = 1 << 20;
-
   /** One failure rolls a change back, and each may hold a stack trace. */
   private static final int MAX_FAILURE_COUNT = 8;
 
   private final ReplicaServices services;
+  private final Set<Replica> watchedReplicas;
+  private final Long2LongHashMap fragmentTicksByRegion;
   private final IntArrayList laggingStreamIds = new IntArrayList();
   private final IntArrayList statelessStreamIds = new IntArrayList();
   private final IntArrayList divergedStreamIds = new IntArrayList();
@@ -51,6 +53,8 @@ public final class StatusBuilder {
 
   public StatusBuilder(ReplicaServices services) {
     this.services = services;
+    watchedReplicas = services.watchList().findReplicas();
+    fragmentTicksByRegion = services.watchList().findNextTicks();
   }
 
   public WorkerReport.Status build(
@@ -94,42 +98,17 @@ public final class StatusBuilder {
   }
 
   void addRegion(RegionRunner region) {
-    long nextTick = Long.MAX_VALUE;
-    for (Replica replica : region.getReplicas().values()) {
-      switch (replica.getReplicaState()) {
-        case LIVE -> {
-          if (replica.getPlan().halt() == null) {
-            nextTick = Math.min(nextTick, replica.getNextTick());
-          } else {
-            laggingStreamIds.addInt(replica.getStreamId());
-          }
-        }
-        case LOADING, CATCHING_UP -> laggingStreamIds.addInt(replica.getStreamId());
-        case EMPTY, DIVERGED -> {
-          laggingStreamIds.addInt(replica.getStreamId());
-          statelessStreamIds.addInt(replica.getStreamId());
-          if (replica.getReplicaState() == ReplicaState.DIVERGED) {
-            divergedStreamIds.addInt(replica.getStreamId());
-          }
-        }
-        case RETIRED -> {}
+    long nextTick = fragmentTicksByRegion.get(region.getPlan().regionId());
+    for (Replica replica : selectReplicas(region)) {
+      if (replica.getReplicaState() == ReplicaState.LIVE && replica.getPlan().halt() == null) {
+        nextTick = Math.min(nextTick, replica.getNextTick());
+      } else if (replica.getReplicaState() != ReplicaState.RETIRED) {
+        laggingStreamIds.addInt(replica.getStreamId());
       }
-      if (replica.isSuspect()) {
-        suspectStreamIds.addInt(replica.getStreamId());
-      }
+      addFaults(replica);
       addLoadFailures(replica);
       addHistory(region, replica);
-      State state = replica.getState();
-      ReplicaRevision revision = replica.getCurrentRevision();
-      Instance instance = revision == null ? null : revision.getInstance();
-      if (state != null && instance != null && !instance.canRunOn(state)) {
-        unmigratedFormats.put(replica.getStreamId(), state.getFormat());
-      }
-      if (state != null && (state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES || state.hasGrown())) {
-        stateSizes.add(
-            new WorkerReport.StateSize(
-                replica.getStreamId(), state.getSizeBytes(), state.getRecordCounts()));
-      }
+      addState(replica);
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
     region.getRecoveries().collectProgress(transfers);
@@ -143,6 +122,44 @@ public final class StatusBuilder {
         unpreparedStreamIds.addAll(region.getReplicas().keySet());
       }
       region.getPlan().delayedChecks().forEach(check -> checkingEpochs.add(check.epoch()));
+    }
+  }
+
+  /** Returns some replicas of {@code region}, among them all that have something to report. */
+  private Collection<Replica> selectReplicas(RegionRunner region) {
+    Map<Integer, Replica> replicas = region.getReplicas();
+    if (!region.isPlanApplied()
+        || region.getPlan().comparedTick() != 0
+        || replicas.size() <= watchedReplicas.size()) {
+      return replicas.values();
+    }
+    return watchedReplicas.stream()
+        .filter(replica -> replicas.get(replica.getStreamId()) == replica)
+        .toList();
+  }
+
+  private void addFaults(Replica replica) {
+    ReplicaState state = replica.getReplicaState();
+    if (state == ReplicaState.EMPTY || state == ReplicaState.DIVERGED) {
+      statelessStreamIds.addInt(replica.getStreamId());
+    }
+    if (state == ReplicaState.DIVERGED) {
+      divergedStreamIds.addInt(replica.getStreamId());
+    }
+    if (replica.isSuspect()) {
+      suspectStreamIds.addInt(replica.getStreamId());
+    }
+  }
+
+  private void addState(Replica replica) {
+    State state = replica.getState();
+    if (state != null && replica.hasUnmigratedState()) {
+      unmigratedFormats.put(replica.getStreamId(), state.getFormat());
+    }
+    if (state != null && replica.hasReportedSize()) {
+      stateSizes.add(
+          new WorkerReport.StateSize(
+              replica.getStreamId(), state.getSizeBytes(), state.getRecordCounts()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.bumpless.worker.replica;
 
+import io.bumpless.engine.Instance;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
@@ -28,6 +29,8 @@ public final class Replica {
   /** A suspect replica without any output for this long gets a new instance instead of a check. */
   private static final long MAX_IDLE_SUSPICION_US = 30_000_000;
 
+  private static final long MIN_REPORTED_STATE_BYTES = 1 << 20;
+
   private final ReplicaServices services;
   private final @Nullable ReplicaStatistics statistics;
   private final ImageRequests imageRequests = new ImageRequests(this);
@@ -37,7 +40,17 @@ public final class Replica {
   private List<ReplicaRevision> revisions = List.of();
   private Runnable onChange = () -> {};
   private ReplicaState replicaState = ReplicaState.EMPTY;
-  private long nextTick = UNKNOWN_TICK;
+
+  /** The cursor of the fragment that steps this replica, or has stepped it last. */
+  private @Nullable TickCursor cursor;
+
+  private int cursorSlot;
+
+  /** The next tick while there is no {@link #cursor}. */
+  private long ownNextTick = UNKNOWN_TICK;
+
+  /** False for a temporary replica, and for one that has left this worker. */
+  private boolean isAssigned;
 
   /** The first tick stepped since the state was loaded. */
   private long startTick;
@@ -51,10 +64,7 @@ public final class Replica {
   /** The cut at which no copy from its peers was confirmed, or -1. */
   private long unconfirmedCopyCutTick = -1;
 
-  /** Whether a fragment is in the middle of a tick. Nothing else may use the state meanwhile. */
-  private boolean isStepping;
-
-  /** The state after the tick before {@link #nextTick}. */
+  /** The state after the tick before the next one. */
   private @Nullable State state;
 
   /** The tick for whose step the current state was last migrated, or 0. */
@@ -89,6 +99,8 @@ public final class Replica {
     this.services = services;
     firstUncomputedTick =
         services.epochs().getTiming().getTickAt(services.environment().clock().getUnixUs()) + 1;
+    isAssigned = statistics != null;
+    addToWatchList();
   }
 
   /**
@@ -102,6 +114,9 @@ public final class Replica {
     plan = newPlan;
     history.discardUpTo(newPlan.cutTick());
     onChange = newOnChange;
+    if (newPlan.halt() != null) {
+      addToWatchList();
+    }
     List<ReplicaRevision> planned = new ArrayList<>(newPlan.revisions().size());
     for (WorkerAssignment.Revision revision : newPlan.revisions()) {
       ReplicaRevision known = revisions.isEmpty() ? null : getRevision(revision.epoch());
@@ -121,21 +136,21 @@ public final class Replica {
     }
     return replicaState != ReplicaState.LOADING
         || isFirstRevisionKept
-        || (nextTick != UNKNOWN_TICK && nextTick > getActivationTick(revisions.getFirst()));
+        || (getNextTick() != UNKNOWN_TICK && getNextTick() > getActivationTick(revisions.getFirst()));
   }
 
   /** Starts whatever background work the revisions need next. */
   public void prepareRevisions() {
     startIfActivated();
     endIdleSuspicion();
-    if (state != null && nextTick != UNKNOWN_TICK && nextTick >= getRemovalTick()) {
+    if (state != null && getNextTick() != UNKNOWN_TICK && getNextTick() >= getRemovalTick()) {
       saveRestorePoint(revisions.getLast());
       retire();
     }
     for (int index = 0; index < revisions.size(); index++) {
       long endTick =
           index + 1 < revisions.size() ? getActivationTick(revisions.get(index + 1)) : UNKNOWN_TICK;
-      if (nextTick == UNKNOWN_TICK || nextTick <= endTick) {
+      if (getNextTick() == UNKNOWN_TICK || getNextTick() <= endTick) {
         revisions.get(index).loadCode(services);
         continue;
       }
@@ -145,6 +160,7 @@ public final class Replica {
       if (current == revisions.get(index)) {
         cancelHandoff();
         current = revisions.get(index + 1);
+        addToWatchList();
       }
     }
     int nextIndex = revisions.indexOf(current) + 1;
@@ -154,6 +170,7 @@ public final class Replica {
         && revisions.get(nextIndex).getInstance() != null) {
       handoff =
           new StateHandoff(state, revisions.get(nextIndex), services.pacer(), this::reportChange);
+      observeTicks();
     }
   }
 
@@ -163,7 +180,7 @@ public final class Replica {
    */
   public boolean enterRevision(ReplicaRevision revision, long tick) {
     startIfActivated();
-    if (state == null || isStepping || nextTick != tick || revision.getInstance() == null) {
+    if (state == null || isStepping() || getNextTick() != tick || revision.getInstance() == null) {
       return false;
     }
     if (handoff != null && handoff.getSuccessor() == revision && handoff.isPrepared()) {
@@ -178,30 +195,16 @@ public final class Replica {
     return current == revision;
   }
 
-  public void startTick() {
-    isStepping = true;
-    abandonedState = ReplicaState.DIVERGED;
-  }
-
-  /** Records that the ticks before {@code endTick} are stepped. */
-  public void finishTick(long endTick) {
-    isStepping = false;
-    nextTick = endTick;
-    firstUncomputedTick = Math.max(firstUncomputedTick, endTick);
-    imageRequests.serveDueRequests(endTick - 1);
-    if (handoff != null) {
-      handoff.catchUp();
-    }
-  }
-
   /** Records that this replica's own output or snapshot has differed from its peers'. */
   public void markSuspect() {
     suspicionEndTick = Long.MAX_VALUE;
-    divergenceTick = nextTick;
+    divergenceTick = getNextTick();
+    observeTicks();
+    addToWatchList();
   }
 
   /** Records a live output at {@code tick} that is not absent. */
-  public void recordLiveOutput(long tick) {
+  void recordLiveOutput(long tick) {
     suspicionEndTick = Math.min(suspicionEndTick, tick);
   }
 
@@ -237,7 +240,7 @@ public final class Replica {
   }
 
   public long getFirstUncomputedTick() {
-    return firstUncomputedTick;
+    return Math.max(firstUncomputedTick, cursor == null ? 0 : cursor.getSteppedEndTick());
   }
 
   /**
@@ -260,7 +263,7 @@ public final class Replica {
    */
   public @Nullable ReplicaHistory reportHaltedHistory() {
     WorkerAssignment.Halt halt = requireNonNull(plan.halt());
-    long lastTick = nextTick == UNKNOWN_TICK ? 0 : nextTick - 1;
+    long lastTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick() - 1;
     if (!halt.needsSnapshot() || (state != null && lastTick > halt.tick())) {
       return new ReplicaHistory(getStreamId(), List.of(), 0, null, lastTick);
     }
@@ -279,7 +282,7 @@ public final class Replica {
       discardState(ReplicaState.EMPTY);
     }
     setReplicaState(ReplicaState.LOADING);
-    nextTick = tick;
+    setNextTick(tick);
   }
 
   /**
@@ -287,12 +290,12 @@ public final class Replica {
    * nothing.
    */
   public void installState(State newState) {
-    setReplicaState(nextTick == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
+    setReplicaState(getNextTick() == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
     state = newState;
     migrationTick = 0;
     isAwaitingCut = false;
     current = revisions.getFirst();
-    startTick = nextTick == UNKNOWN_TICK ? 0 : nextTick;
+    startTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick();
     if (startTick != 0) {
       history.addStep(startTick - 1, newState.getHistoryHash(), 0);
       firstUncomputedTick = Math.max(firstUncomputedTick, startTick);
@@ -308,12 +311,13 @@ public final class Replica {
     outputLogs.forEach(OutputLog::close);
     outputLogs.clear();
     imageRequests.refuseAll();
-    abandonedState = next;
     history.clear();
     haltSnapshotTick = 0;
-    if (!isStepping) {
+    if (isStepping()) {
+      abandonedState = next;
+    } else {
       freeState(next);
-      nextTick = UNKNOWN_TICK;
+      setNextTick(UNKNOWN_TICK);
     }
   }
 
@@ -325,6 +329,7 @@ public final class Replica {
 
   /** Frees the state of a replica that has left this worker. It must be between ticks. */
   public void release() {
+    isAssigned = false;
     outputLogs.forEach(log -> log.removeReplica(this));
     outputLogs.clear();
     discardState(ReplicaState.RETIRED);
@@ -340,15 +345,14 @@ public final class Replica {
   }
 
   /** Ends a tick whose outputs must not be published. */
-  public void abandonTick() {
-    isStepping = false;
+  void abandonTick() {
     discardState(abandonedState);
   }
 
   /** Stops at the removal tick. */
   public void retire() {
     freeState(ReplicaState.RETIRED);
-    nextTick = getRemovalTick();
+    setNextTick(getRemovalTick());
     declareEarlierOutputsExpired();
   }
 
@@ -357,41 +361,42 @@ public final class Replica {
    * replica steps again.
    */
   public void declareEarlierOutputsExpired() {
-    services.outputLogs().openLog(List.of(this), nextTick, true).finish();
+    services.outputLogs().openLog(List.of(this), getNextTick(), true).finish();
   }
 
   /**
-   * A shared log also closes because of its other replicas. Without any log up to {@link
-   * #nextTick}, a consumer would wait for ticks that this replica has already stepped.
+   * A shared log also closes because of its other replicas. Without any log up to the next
+   * tick, a consumer would wait for ticks that this replica has already stepped.
    */
-  public void declareLostOutputsExpired() {
+  void declareLostOutputsExpired() {
     if (state != null
-        && nextTick != UNKNOWN_TICK
-        && nextTick > getReplayTick()
-        && outputLogs.stream().noneMatch(log -> log.reachesTick(nextTick))) {
+        && getNextTick() != UNKNOWN_TICK
+        && getNextTick() > getReplayTick()
+        && outputLogs.stream().noneMatch(log -> log.reachesTick(getNextTick()))) {
       declareEarlierOutputsExpired();
     }
   }
 
-  public void setReplicaState(ReplicaState next) {
+  void setReplicaState(ReplicaState next) {
     if (!replicaState.canBecome(next)) {
       throw new IllegalStateException(
           "the replica of streamId=%d cannot go from %s to %s"
               .formatted(getStreamId(), replicaState, next));
     }
     replicaState = next;
+    addToWatchList();
   }
 
   /**
    * Returns true if the state is that after {@code tick}, and not yet migrated for the next one.
    */
   boolean hasStateAfter(long tick) {
-    return tick == nextTick - 1 && migrationTick != nextTick;
+    return tick == getNextTick() - 1 && migrationTick != getNextTick();
   }
 
   /** Returns an image of the current state. */
   public SnapshotImage openImage() {
-    return new LiveImage(getStreamId(), nextTick - 1, requireNonNull(state).openSnapshot());
+    return new LiveImage(getStreamId(), getNextTick() - 1, requireNonNull(state).openSnapshot());
   }
 
   /** Returns the revision in force in {@code epoch}, or else the first. */
@@ -447,12 +452,12 @@ public final class Replica {
   }
 
   public long getNextTick() {
-    return nextTick;
+    return cursor == null ? ownNextTick : cursor.getNextTick();
   }
 
   /** Returns true if the current state follows from this replica's own step of {@code tick}. */
   public boolean hasStepped(long tick) {
-    return state != null && tick >= startTick && tick < nextTick;
+    return state != null && tick >= startTick && tick < getNextTick();
   }
 
   /** Returns true if the state from before the activation of {@code epoch} is gone. */
@@ -464,8 +469,9 @@ public final class Replica {
     return outputLogs.stream().anyMatch(log -> log.contains(tick));
   }
 
+  /** Returns true in the middle of a tick. Nothing else may use the state meanwhile. */
   public boolean isStepping() {
-    return isStepping;
+    return cursor != null && cursor.isStepping();
   }
 
   public @Nullable State getState() {
@@ -488,8 +494,79 @@ public final class Replica {
     return imageRequests;
   }
 
+  /** Returns true if the manager must be told the size of the state. */
+  public boolean hasReportedSize() {
+    return state != null && (state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES || state.hasGrown());
+  }
+
+  /** Returns true if the state lacks the current revision's format, after a failed migration. */
+  public boolean hasUnmigratedState() {
+    Instance instance = current == null ? null : current.getInstance();
+    return state != null && instance != null && !instance.canRunOn(state);
+  }
+
   public void reportChange() {
+    addToWatchList();
     onChange.run();
+  }
+
+  /**
+   * Returns true if a status says nothing about this replica, except through its cursor. Its steps
+   * cannot change that, and whatever else can must call {@link #addToWatchList}.
+   */
+  boolean isSteady() {
+    if (!isAssigned) {
+      return replicaState == ReplicaState.RETIRED;
+    }
+    if (plan.halt() != null
+        || isSuspect()
+        || revisions.stream().anyMatch(revision -> revision.getLoadFailure() != null)) {
+      return false;
+    }
+    return replicaState == ReplicaState.RETIRED
+        || (cursor != null
+            && cursor.isReportingProgress()
+            && !hasUnmigratedState()
+            && !hasReportedSize()
+            && !requireNonNull(state).isGrowable());
+  }
+
+  boolean mayReportProgress() {
+    return isAssigned && plan.halt() == null;
+  }
+
+  void joinCursor(TickCursor newCursor, int slot) {
+    leaveCursor();
+    cursor = newCursor;
+    cursorSlot = slot;
+    if (isTickObserver()) {
+      observeTicks();
+    }
+  }
+
+  boolean hasCursor(TickCursor expected) {
+    return cursor == expected;
+  }
+
+  /** Returns true if this replica has work after each tick. */
+  boolean isTickObserver() {
+    return handoff != null
+        || imageRequests.getFirstTick() != Long.MAX_VALUE
+        || suspicionEndTick == Long.MAX_VALUE;
+  }
+
+  /** Makes the cursor call {@link #handleTickEnd}, for as long as this is a tick observer. */
+  void observeTicks() {
+    if (cursor != null) {
+      cursor.addObserver(cursorSlot);
+    }
+  }
+
+  void handleTickEnd() {
+    imageRequests.serveDueRequests(getNextTick() - 1);
+    if (handoff != null) {
+      handoff.catchUp();
+    }
   }
 
   void addOutputLog(OutputLog log) {
@@ -507,13 +584,31 @@ public final class Replica {
         && plan.cutTick() - divergenceTick
             > services.epochs().getTiming().countTicks(MAX_IDLE_SUSPICION_US)) {
       current.replaceInstance(services);
-      suspicionEndTick = nextTick;
+      suspicionEndTick = getNextTick();
+    }
+  }
+
+  private void addToWatchList() {
+    services.watchList().addReplica(this);
+  }
+
+  private void setNextTick(long tick) {
+    leaveCursor();
+    ownNextTick = tick;
+  }
+
+  private void leaveCursor() {
+    if (cursor != null) {
+      ownNextTick = cursor.getNextTick();
+      firstUncomputedTick = getFirstUncomputedTick();
+      cursor.close();
+      cursor = null;
     }
   }
 
   private void startIfActivated() {
-    if (state != null && nextTick == UNKNOWN_TICK) {
-      nextTick = getActivationTick(revisions.getFirst());
+    if (state != null && getNextTick() == UNKNOWN_TICK) {
+      setNextTick(getActivationTick(revisions.getFirst()));
     }
   }
 
@@ -531,6 +626,8 @@ public final class Replica {
 
   private void freeState(ReplicaState next) {
     setReplicaState(next);
+    leaveCursor();
+    abandonedState = ReplicaState.DIVERGED;
     cancelHandoff();
     imageRequests.refuseAll();
     if (state != null) {

@@ -99,6 +99,14 @@ public final class ReplicaStatistics {
     return wcetNs;
   }
 
+  /** Returns false if there is no problem and no alarm, until {@link #recordStep} finds one. */
+  boolean hasReport(long nowNs) {
+    return firstFailedTick != NO_TICK
+        || isOverrunning
+        || longestEndedOverrun != null
+        || findAlarm(nowNs).isPresent();
+  }
+
   void collectProblems(long nowNs, List<Problem> current, List<Problem> ended) {
     if (isFailing(nowNs)) {
       current.add(describeFailure());
@@ -165,6 +173,7 @@ public final class ReplicaStatistics {
           alarm == null
               ? new RecentAlarm(description, tick, nowNs)
               : alarm.raiseAgain(description, tick, nowNs);
+      worker.addReportingReplica(streamId);
     }
   }
 
@@ -180,7 +189,10 @@ public final class ReplicaStatistics {
     lastOverrunTick = tick;
     lastOverrunDurationNs = durationNs;
     overrunScore = Math.min(MAX_OVERRUN_SCORE, overrunScore + 1);
-    isOverrunning |= overrunScore == MAX_OVERRUN_SCORE;
+    if (!isOverrunning && overrunScore == MAX_OVERRUN_SCORE) {
+      isOverrunning = true;
+      worker.addReportingReplica(streamId);
+    }
   }
 
   /** Only the first failure of a series is formatted and logged. */
@@ -195,6 +207,7 @@ public final class ReplicaStatistics {
       totalFailureStartNs = nowNs;
       failureDetail = trace.substring(0, Math.min(trace.length(), MAX_DETAIL_LENGTH));
       worker.logFailure(failed.getDefinition(), tick, trace);
+      worker.addReportingReplica(streamId);
     }
     failedCount++;
     lastFailedTick = tick;

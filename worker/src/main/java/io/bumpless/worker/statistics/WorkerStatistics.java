@@ -22,6 +22,9 @@ public final class WorkerStatistics {
   static final int MAX_ALARM_COUNT = 256;
   static final long SAMPLE_INTERVAL_NS = 5_000_000_000L;
 
+  /** Beyond 1,000 replicas, the interval grows, so that sampling takes a constant share. */
+  private static final long SAMPLE_INTERVAL_NS_PER_REPLICA = 5_000_000;
+
   /** Prefers the newest revisions, which an automatic revert may be watching. */
   private static final Comparator<Problem> PRIORITY =
       Comparator.comparingLong(Problem::revisionEpoch).reversed().thenComparing(Problem::kind);
@@ -32,16 +35,20 @@ public final class WorkerStatistics {
 
   private final LongSupplier monotonicNs;
   private final NavigableMap<Integer, ReplicaStatistics> replicas = new TreeMap<>();
+
+  /** Includes every replica that has a problem or an alarm to report. */
+  private final NavigableMap<Integer, ReplicaStatistics> reportingReplicas = new TreeMap<>();
+
   private long failedStepCount;
-  private long sampleRoundStartNs;
+  private long nextSampleRoundNs;
   private int lastSampledStreamId = Integer.MAX_VALUE;
   private long logWindowStartNs;
   private int logLineCount;
 
   public WorkerStatistics(LongSupplier monotonicNs) {
     this.monotonicNs = monotonicNs;
-    sampleRoundStartNs = monotonicNs.getAsLong();
-    logWindowStartNs = sampleRoundStartNs;
+    logWindowStartNs = monotonicNs.getAsLong();
+    nextSampleRoundNs = logWindowStartNs + SAMPLE_INTERVAL_NS;
   }
 
   /** Returns the statistics of a new replica, which are reported until {@link #removeReplica}. */
@@ -53,6 +60,7 @@ public final class WorkerStatistics {
 
   public void removeReplica(int streamId) {
     replicas.remove(streamId);
+    reportingReplicas.remove(streamId);
   }
 
   /** Returns the problems, and the samples that are due. */
@@ -60,13 +68,14 @@ public final class WorkerStatistics {
     long nowNs = getMonotonicNs();
     List<Problem> current = new ArrayList<>();
     List<Problem> ended = new ArrayList<>();
-    replicas.values().forEach(replica -> replica.collectProblems(nowNs, current, ended));
+    reportingReplicas.values().removeIf(replica -> !replica.hasReport(nowNs));
+    reportingReplicas.values().forEach(replica -> replica.collectProblems(nowNs, current, ended));
     return new StepStatistics(
         failedStepCount,
         selectCurrent(current),
         takeSamples(nowNs),
         ended.stream().sorted(PRIORITY).limit(MAX_PROBLEM_COUNT).toList(),
-        replicas.values().stream()
+        reportingReplicas.values().stream()
             .flatMap(replica -> replica.findAlarm(nowNs).stream())
             .limit(MAX_ALARM_COUNT)
             .toList());
@@ -91,6 +100,14 @@ public final class WorkerStatistics {
     return monotonicNs.getAsLong();
   }
 
+  /** Must follow each step that starts a problem or raises an alarm. */
+  void addReportingReplica(int streamId) {
+    ReplicaStatistics replica = replicas.get(streamId);
+    if (replica != null) {
+      reportingReplicas.put(streamId, replica);
+    }
+  }
+
   void countFailedStep() {
     failedStepCount++;
   }
@@ -112,9 +129,8 @@ public final class WorkerStatistics {
 
   /** A round visits every replica once, over as many reports as it needs. */
   private List<StepStatistics.Sample> takeSamples(long nowNs) {
-    if (replicas.higherKey(lastSampledStreamId) == null
-        && nowNs - sampleRoundStartNs >= SAMPLE_INTERVAL_NS) {
-      sampleRoundStartNs = nowNs;
+    if (replicas.higherKey(lastSampledStreamId) == null && nowNs >= nextSampleRoundNs) {
+      nextSampleRoundNs = nowNs + Math.max(SAMPLE_INTERVAL_NS, SAMPLE_INTERVAL_NS_PER_REPLICA * replicas.size());
       lastSampledStreamId = Integer.MIN_VALUE;
     }
     List<StepStatistics.Sample> samples = new ArrayList<>();
