@@ -348,7 +348,7 @@ public final class Fragment extends Job {
         return false;
       }
     }
-    program = new Program(services.environment().clock(), revisions, inputs.set, inputs.frames);
+    program = new Program(services.environment().clock(), revisions, inputs, nextTick);
     isLive = areReplicasLive();
     cursor = services.watchList().openCursor(getReplicas(), host.getPlan().regionId(), nextTick, isLive);
     if (outputs == null) {
@@ -398,7 +398,7 @@ public final class Fragment extends Job {
         new SubscriptionSet(
             services.hub(), inputStreamIds, start, getPipeline(), this::scheduleIfReady, previous);
     seekInputs(set);
-    return new FragmentInputs(set);
+    return new FragmentInputs(set, revisions);
   }
 
   private void seekInputs(SubscriptionSet set) {

@@ -1,5 +1,6 @@
 package io.bumpless.worker.fragment;
 
+import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
@@ -9,14 +10,16 @@ import java.util.List;
 /** The frames that a fragment reads from gateways and other fragments. */
 final class FragmentInputs {
   final SubscriptionSet set;
+  final Wiring wiring;
 
   /** The view of each subscription's frame at the tick that was read last. */
   final Frame[] frames;
 
   private final Subscription[] subscriptions;
 
-  FragmentInputs(SubscriptionSet set) {
+  FragmentInputs(SubscriptionSet set, List<ReplicaRevision> revisions) {
     this.set = set;
+    wiring = new Wiring(revisions, set);
     subscriptions = set.getSubscriptions().toArray(Subscription[]::new);
     frames = new Frame[subscriptions.length];
     Arrays.setAll(frames, _ -> new Frame());

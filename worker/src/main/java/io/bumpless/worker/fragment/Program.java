@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
-import io.bumpless.engine.binding.StepContext;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Provenance;
 import io.bumpless.model.Value;
@@ -12,121 +11,80 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.runtime.Clock;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
-import io.bumpless.stream.SubscriptionSet;
+import io.bumpless.worker.replica.HistoryLog;
+import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
-import io.bumpless.worker.replica.StepHistory;
 import io.bumpless.worker.scheduling.JobScheduler;
+import io.bumpless.worker.statistics.FragmentStatistics;
 import io.bumpless.worker.statistics.ReplicaStatistics;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.agrona.collections.Int2IntHashMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A fragment compiled to arrays: its steps in a fixed order, each of which reads its inputs from
  * slots of the input frames or of the output frame, and writes the next slot of the output frame.
+ *
+ * <p>With thousands of replicas, every object has left the cache by the next tick. So a step reads
+ * only these arrays, its instance and its state (journal/worker-cycle-cost.md).
  */
 final class Program implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Program.class);
   private static final int PREFETCH_STEP_COUNT = 32;
 
-  /** Input {@code i} is in slot {@code slots[i]} of {@code frames[i]}. */
-  private record Step(
-      long revisionEpoch,
-      @Nullable ReplicaStatistics statistics,
-      Instance instance,
-      State state,
-      Frame[] frames,
-      int[] slots,
-      long identity,
-      long wcetNs,
-      long forcedFailureTick,
-      StepHistory history) {}
-
-  /**
-   * What a step uses only while it runs. The programs of one thread share it, so that it stays in
-   * the cache.
-   */
-  private static final class Buffers {
-    final StepContext context = new StepContext();
-    final Value output = new Value();
-    final CRC32C crc = new CRC32C();
-    private Value[] inputs = {};
-
-    @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the reads.
-    long prefetchSum;
-
-    Value[] getInputs(int minCount) {
-      if (inputs.length < minCount) {
-        inputs = Stream.generate(Value::new).limit(minCount).toArray(Value[]::new);
-      }
-      return inputs;
-    }
-  }
-
-  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
-
   private final Clock clock;
-  private final Step[] steps;
-  private final long[] durationsNs;
-  private final long[] cpuTimesNs;
-  private final boolean[] needsCpuTime;
+  private final Wiring wiring;
   private final FrameBuilder outputs = new FrameBuilder();
 
-  private int nextStepIndex;
-  private long sliceEndNs;
+  /** The input frames, and then the output frame. */
+  private final Frame[] frames;
 
+  private final HistoryLog history;
+  private final FragmentStatistics statistics;
+
+  // By step.
+  private final Instance[] instances;
+  private final State[] states;
+  private final long[] identities;
+  private final long[] wcetsNs;
+  private final long[] forcedFailureTicks;
+
+  private int nextStep;
+  private long sliceEndNs;
   private boolean isSingleTick;
   private boolean hasComputed;
   private boolean hasOverrun;
   private boolean hasCrashed;
 
   /**
-   * Each revision must own its replica's state. {@code inputFrames} are views of the subscriptions
-   * of {@code inputSet}.
+   * Takes over the histories and statistics of the replicas from {@code firstTick} on. Each of
+   * {@code revisions} must own its replica's state.
    */
-  Program(
-      Clock clock, List<ReplicaRevision> revisions, SubscriptionSet inputSet, Frame[] inputFrames) {
+  Program(Clock clock, List<ReplicaRevision> revisions, FragmentInputs inputs, long firstTick) {
     this.clock = clock;
-    steps = new Step[revisions.size()];
-    durationsNs = new long[steps.length];
-    cpuTimesNs = new long[steps.length];
-    needsCpuTime = new boolean[steps.length];
-    Int2IntHashMap slotsByStream = new Int2IntHashMap(-1);
-    for (int index = 0; index < steps.length; index++) {
-      ReplicaRevision revision = revisions.get(index);
-      List<Integer> inputIds = revision.getInputStreamIds();
-      Frame[] frames = new Frame[inputIds.size()];
-      int[] slots = new int[inputIds.size()];
-      for (int input = 0; input < slots.length; input++) {
-        int streamId = inputIds.get(input);
-        boolean isInternal = slotsByStream.containsKey(streamId);
-        frames[input] =
-            isInternal
-                ? outputs.getFrame()
-                : inputFrames[inputSet.locateStream(streamId).subscriptionIndex()];
-        slots[input] =
-            isInternal ? slotsByStream.get(streamId) : inputSet.locateStream(streamId).slot();
-      }
-      Instance instance = requireNonNull(revision.getInstance());
-
-      steps[index] =
-          new Step(
-              revision.getEpoch(),
-              revision.getReplica().getStatistics(),
-              instance,
-              requireNonNull(revision.getReplica().getState()),
-              frames,
-              slots,
-              revision.getIdentity(),
-              1000 * instance.getDefinition().wcetUs(),
-              revision.getForcedFailureTick(),
-              revision.getReplica().getHistory());
-      slotsByStream.put(revision.getReplica().getStreamId(), index);
+    wiring = inputs.wiring;
+    frames = Arrays.copyOf(inputs.frames, inputs.frames.length + 1);
+    frames[inputs.frames.length] = outputs.getFrame();
+    int stepCount = revisions.size();
+    history = new HistoryLog(stepCount, wiring::getInputCount, firstTick);
+    statistics = new FragmentStatistics(stepCount);
+    instances = new Instance[stepCount];
+    states = new State[stepCount];
+    identities = new long[stepCount];
+    wcetsNs = new long[stepCount];
+    forcedFailureTicks = new long[stepCount];
+    for (int step = 0; step < stepCount; step++) {
+      ReplicaRevision revision = revisions.get(step);
+      Replica replica = revision.getReplica();
+      instances[step] = requireNonNull(revision.getInstance());
+      states[step] = requireNonNull(replica.getState());
+      identities[step] = revision.getIdentity();
+      wcetsNs[step] = 1000 * instances[step].getDefinition().wcetUs();
+      forcedFailureTicks[step] = revision.getForcedFailureTick();
+      replica.getHistory().continueIn(history, step);
+      statistics.addReplica(step, replica.getStatistics(), instances[step], revision.getEpoch());
     }
   }
 
@@ -135,8 +93,8 @@ final class Program implements Runnable {
    * component may step.
    */
   void start(long tick, long endTick, long epoch) {
-    outputs.startFrame(tick, endTick, epoch, steps.length);
-    nextStepIndex = 0;
+    outputs.startFrame(tick, endTick, epoch, instances.length);
+    nextStep = 0;
     isSingleTick = endTick == tick + 1;
     hasComputed = false;
     hasOverrun = false;
@@ -146,10 +104,10 @@ final class Program implements Runnable {
    * Returns false if one of the same {@code revisions} has got another instance or a failure since.
    */
   boolean isCompiledFrom(List<ReplicaRevision> revisions) {
-    for (int index = 0; index < steps.length; index++) {
-      ReplicaRevision revision = revisions.get(index);
-      if (revision.getInstance() != steps[index].instance()
-          || revision.getForcedFailureTick() != steps[index].forcedFailureTick()) {
+    for (int step = 0; step < instances.length; step++) {
+      ReplicaRevision revision = revisions.get(step);
+      if (revision.getInstance() != instances[step]
+          || revision.getForcedFailureTick() != forcedFailureTicks[step]) {
         return false;
       }
     }
@@ -162,36 +120,22 @@ final class Program implements Runnable {
 
   @Override
   public void run() {
-    Buffers buffers = BUFFERS.get();
+    StepBuffers buffers = StepBuffers.getCurrent(wiring.getMaxInputCount());
     long tick = outputs.getFrame().getTick();
     long nowNs = clock.getMonotonicNs();
     try {
       do {
-        if (nextStepIndex % PREFETCH_STEP_COUNT == 0 && isSingleTick) {
-          prefetchSteps(buffers);
+        if (nextStep % PREFETCH_STEP_COUNT == 0 && isSingleTick) {
+          buffers.prefetchSum = prefetchSteps(nextStep);
           nowNs = clock.getMonotonicNs();
         }
-        Step step = steps[nextStepIndex];
-        long startNs = nowNs;
-        boolean isCpuTimed = needsCpuTime[nextStepIndex];
-        long startCpuNs = isCpuTimed ? clock.getThreadCpuNs() : 0;
-        runStep(step, tick, buffers);
-        cpuTimesNs[nextStepIndex] =
-            isCpuTimed ? clock.getThreadCpuNs() - startCpuNs : ReplicaStatistics.NOT_MEASURED;
-        nowNs = clock.getMonotonicNs();
-        durationsNs[nextStepIndex] = nowNs - startNs;
-        // A conversion can take far longer than its step, and must leave the event loop with it.
-        if (step.state().migrateWrites()) {
-          nowNs = clock.getMonotonicNs();
-        }
-        hasOverrun |= nowNs - startNs > JobScheduler.getOverrunNs(step.wcetNs());
-      } while (++nextStepIndex < steps.length
-          && steps[nextStepIndex].wcetNs() <= sliceEndNs - nowNs);
+        nowNs = runTimedStep(nextStep, tick, buffers, nowNs);
+      } while (++nextStep < instances.length && wcetsNs[nextStep] <= sliceEndNs - nowNs);
     } catch (VirtualMachineError e) {
       // Whether this happens depends on the machine, so it is not a failed step.
       LOGGER.error(
           "This machine could not run the step of {} at tick={}: {}",
-          steps[nextStepIndex].instance().getDefinition().name(),
+          instances[nextStep].getDefinition().name(),
           tick,
           e.toString());
       hasCrashed = true;
@@ -204,58 +148,19 @@ final class Program implements Runnable {
   }
 
   int getCompletedStepCount() {
-    return nextStepIndex;
+    return nextStep;
   }
 
   long getNextStepNs() {
-    return steps[nextStepIndex].wcetNs();
+    return wcetsNs[nextStep];
   }
 
   boolean isComplete() {
-    return nextStepIndex == steps.length || hasCrashed;
+    return nextStep == instances.length || hasCrashed;
   }
 
   boolean hasOverrun() {
     return hasOverrun;
-  }
-
-  /** Records the complete tick's steps. Unlike they, it runs on the event loop. */
-  void recordStatistics() {
-    Frame frame = outputs.getFrame();
-    for (int index = 0; index < steps.length; index++) {
-      Step step = steps[index];
-      ValueKind kind = frame.getKind(index);
-      if (step.statistics() != null
-          && kind != ValueKind.ABSENT
-          && frame.getTick() < step.forcedFailureTick()) {
-        step.statistics()
-            .recordStep(
-                step.instance(),
-                step.revisionEpoch(),
-                frame.getTick(),
-                durationsNs[index],
-                cpuTimesNs[index],
-                kind);
-        needsCpuTime[index] = step.statistics().needsCpuTime();
-      }
-    }
-  }
-
-  /**
-   * Adds the complete tick's steps to their replicas' histories. The inputs must not be released
-   * yet.
-   */
-  void recordHistories() {
-    Frame frame = outputs.getFrame();
-    for (int index = 0; index < steps.length; index++) {
-      if (frame.extendsHistory(index)) {
-        Step step = steps[index];
-        step.history().addStep(frame.getTick(), frame.getHistoryHash(index), step.slots().length);
-        for (int input = 0; input < step.slots().length; input++) {
-          step.history().addInputHash(step.frames()[input].getHistoryHash(step.slots()[input]));
-        }
-      }
-    }
   }
 
   boolean hasComputed() {
@@ -266,58 +171,107 @@ final class Program implements Runnable {
     return hasCrashed;
   }
 
-  /** Lets the cache misses of the next steps overlap. */
-  private void prefetchSteps(Buffers buffers) {
-    int endIndex = Math.min(steps.length, nextStepIndex + PREFETCH_STEP_COUNT);
-    long sum = 0;
-    for (int index = nextStepIndex; index < endIndex; index++) {
-      sum += steps[index].instance().prefetch(steps[index].state());
+  /** Records the complete tick's steps. Unlike they, it runs on the event loop. */
+  void recordStatistics() {
+    Frame frame = outputs.getFrame();
+    for (int step = 0; step < instances.length; step++) {
+      ValueKind kind = frame.getKind(step);
+      if (kind != ValueKind.ABSENT && frame.getTick() < forcedFailureTicks[step]) {
+        statistics.recordStep(step, frame.getTick(), kind, wcetsNs[step]);
+      }
     }
-    buffers.prefetchSum = sum;
   }
 
-  private void runStep(Step step, long tick, Buffers buffers) {
-    Value[] inputs = buffers.getInputs(step.slots().length);
+  /**
+   * Adds the complete tick's steps to their replicas' histories. The inputs must not be released
+   * yet.
+   */
+  void recordHistories() {
+    Frame frame = outputs.getFrame();
+    for (int step = 0; step < instances.length; step++) {
+      if (frame.extendsHistory(step)) {
+        history.addStep(step, frame.getTick(), frame.getHistoryHash(step));
+        int endInput = wiring.getFirstInput(step + 1);
+        for (int input = wiring.getFirstInput(step); input < endInput; input++) {
+          history.addInputHash(
+              frames[wiring.getFrameIndex(input)].getHistoryHash(wiring.getSlot(input)));
+        }
+      }
+    }
+  }
+
+  /** Lets the cache misses of the next steps overlap. */
+  private long prefetchSteps(int firstStep) {
+    int endStep = Math.min(instances.length, firstStep + PREFETCH_STEP_COUNT);
+    long sum = 0;
+    for (int step = firstStep; step < endStep; step++) {
+      sum += instances[step].prefetch(states[step]);
+    }
+    return sum;
+  }
+
+  /** Returns the time at the end. */
+  private long runTimedStep(int step, long tick, StepBuffers buffers, long startNs) {
+    boolean isCpuTimed = statistics.needsCpuTime(step);
+    long startCpuNs = isCpuTimed ? clock.getThreadCpuNs() : 0;
+    runStep(step, tick, buffers);
+    long cpuNs = isCpuTimed ? clock.getThreadCpuNs() - startCpuNs : ReplicaStatistics.NOT_MEASURED;
+    long endNs = clock.getMonotonicNs();
+    statistics.setMeasurement(step, endNs - startNs, cpuNs, instances[step].getAlarm() != null);
+    // A conversion can take far longer than its step, and must leave the event loop with it.
+    if (states[step].migrateWrites()) {
+      endNs = clock.getMonotonicNs();
+    }
+    hasOverrun |= endNs - startNs > JobScheduler.getOverrunNs(wcetsNs[step]);
+    return endNs;
+  }
+
+  private void runStep(int step, long tick, StepBuffers buffers) {
+    Value[] inputs = buffers.inputs;
     Value output = buffers.output;
-    CRC32C crc = buffers.crc;
-    Frame[] frames = step.frames();
-    int[] slots = step.slots();
-    long provenance = step.identity();
+    long provenance = identities[step];
     long inputsHash = 0;
     boolean extendsHistory = false;
-    for (int index = 0; index < slots.length; index++) {
-      frames[index].readValue(slots[index], inputs[index]);
-      provenance = Provenance.addInput(provenance, frames[index].getProvenance(slots[index]));
-      inputsHash = chainHash(inputsHash, frames[index].getHistoryHash(slots[index]));
-      extendsHistory |=
-          inputs[index].kind() == ValueKind.PRESENT || frames[index].extendsHistory(slots[index]);
+    int firstInput = wiring.getFirstInput(step);
+    int inputCount = wiring.getInputCount(step);
+    for (int index = 0; index < inputCount; index++) {
+      Frame frame = frames[wiring.getFrameIndex(firstInput + index)];
+      int slot = wiring.getSlot(firstInput + index);
+      frame.readValue(slot, inputs[index]);
+      provenance = Provenance.addInput(provenance, frame.getProvenance(slot));
+      inputsHash = chainHash(inputsHash, frame.getHistoryHash(slot));
+      extendsHistory |= inputs[index].kind() == ValueKind.PRESENT || frame.extendsHistory(slot);
     }
-    if (tick >= step.forcedFailureTick() && isStepDue(step.instance().getDefinition(), inputs)) {
+    Instance instance = instances[step];
+    State state = states[step];
+    if (tick >= forcedFailureTicks[step] && isStepDue(instance.getDefinition(), inputs)) {
       output.setMarker(ValueKind.FAILED);
     } else {
-      step.instance().step(buffers.context, step.state(), tick, inputs, output);
+      instance.step(buffers.context, state, tick, inputs, output);
     }
     if (output.kind() == ValueKind.PRESENT) {
       hasComputed = true;
-      clock.chargeCpu(step.wcetNs());
+      clock.chargeCpu(wcetsNs[step]);
     }
-    long previousHash = step.state().getHistoryHash();
+    long previousHash = state.getHistoryHash();
     // Replicas divide the other ticks into ranges differently, so those must not count.
     if (extendsHistory || output.kind() == ValueKind.PRESENT) {
-      crc.reset();
-      crc.update(output.array(), output.offset(), output.length());
-      long outputHash =
-          crc.getValue() << Integer.SIZE | (long) output.length() << 2 | output.kind().ordinal();
-      step.state()
-          .setHistoryHash(chainHash(chainHash(previousHash + tick, inputsHash), outputHash));
+      state.setHistoryHash(
+          chainHash(chainHash(previousHash + tick, inputsHash), hashValue(output, buffers.crc)));
     }
-    outputs.addValue(output, previousHash, step.state().getHistoryHash(), provenance);
+    outputs.addValue(output, previousHash, state.getHistoryHash(), provenance);
   }
 
   private static boolean isStepDue(ComponentDefinition definition, Value[] inputs) {
     return definition.stepWhenAbsent()
         || Arrays.stream(inputs, 0, definition.inputs().size())
             .anyMatch(input -> input.kind() == ValueKind.PRESENT);
+  }
+
+  private static long hashValue(Value value, CRC32C crc) {
+    crc.reset();
+    crc.update(value.array(), value.offset(), value.length());
+    return crc.getValue() << Integer.SIZE | (long) value.length() << 2 | value.kind().ordinal();
   }
 
   /** It is a bijection of each argument, so equal steps never join two different histories. */

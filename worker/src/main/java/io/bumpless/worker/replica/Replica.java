@@ -297,7 +297,7 @@ public final class Replica {
     current = revisions.getFirst();
     startTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick();
     if (startTick != 0) {
-      history.addStep(startTick - 1, newState.getHistoryHash(), 0);
+      history.startAfter(startTick - 1, newState.getHistoryHash());
       firstUncomputedTick = Math.max(firstUncomputedTick, startTick);
     }
     prepareRevisions();

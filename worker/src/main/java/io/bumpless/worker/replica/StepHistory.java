@@ -2,62 +2,41 @@ package io.bumpless.worker.replica;
 
 import io.bumpless.protocol.ReplicaHistory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The history hash of each step that has led to one replica's state since the cut, and those of its
  * inputs. In a dispute they show which replicas have computed the delivered outputs.
+ *
+ * <p>The steps are in the {@link HistoryLog} of each fragment that has stepped the replica.
  */
 public final class StepHistory {
-  /** While no cut completes, the older half of the rows is dropped at this size. */
-  private static final int MAX_WORD_COUNT = 1 << 14;
+  /** While no cut completes, the oldest log is dropped once the others have this many rows. */
+  private static final int MAX_ROW_COUNT = 1 << 12;
 
   /** Replicas differ soon after the first requested tick, and every status repeats the steps. */
   private static final int MAX_REPORTED_STEP_COUNT = 256;
 
-  // A row has these words, and then the hash of each input.
-  private static final int TICK = 0;
-  private static final int HASH = 1;
-  private static final int INPUT_COUNT = 2;
-  private static final int HEADER_WORD_COUNT = 3;
+  private record Segment(HistoryLog log, int slot) {}
 
-  private int[] words = {};
-  private int wordCount;
+  private final List<Segment> segments = new ArrayList<>(1);
 
-  /** A row holds only the low bits of its tick. */
-  private long newestTick;
+  /** The newest step before the first segment. */
+  private ReplicaHistory.@Nullable Step baseStep;
 
-  /** Starts a row. Call {@link #addInputHash} {@code inputCount} times afterwards. */
-  public void addStep(long tick, long hash, int inputCount) {
-    if (wordCount >= MAX_WORD_COUNT) {
-      discardUpTo((getTick(0) + newestTick) / 2);
+  private long cutTick;
+
+  /** Makes {@code slot} of {@code log} hold the next steps. */
+  public void continueIn(HistoryLog log, int slot) {
+    if (!segments.isEmpty() && segments.getLast().log().getRowCount() == 0) {
+      segments.removeLast();
     }
-    int requiredCount = wordCount + HEADER_WORD_COUNT + inputCount;
-    if (requiredCount > words.length) {
-      words = Arrays.copyOf(words, requiredCount + requiredCount / 2);
+    segments.add(new Segment(log, slot));
+    log.setCutTick(slot, cutTick);
+    while (countLaterRows() >= MAX_ROW_COUNT) {
+      dropFirstSegment();
     }
-    words[wordCount + TICK] = (int) tick;
-    words[wordCount + HASH] = (int) hash;
-    words[wordCount + INPUT_COUNT] = inputCount;
-    wordCount += HEADER_WORD_COUNT;
-    newestTick = tick;
-  }
-
-  public void addInputHash(long hash) {
-    words[wordCount++] = (int) hash;
-  }
-
-  void clear() {
-    wordCount = 0;
-  }
-
-  /** Drops the rows that tell the hash of no tick from {@code tick} on. */
-  void discardUpTo(long tick) {
-    int row = findRow(tick);
-    System.arraycopy(words, row, words, 0, wordCount - row);
-    wordCount -= row;
   }
 
   /**
@@ -65,50 +44,65 @@ public final class StepHistory {
    * stepped.
    */
   public ReplicaHistory createReport(int streamId, long firstTick, long lastTick) {
-    List<ReplicaHistory.Step> steps = new ArrayList<>();
-    int row = findRow(firstTick);
-    while (hasRowUpTo(row, lastTick) && steps.size() < MAX_REPORTED_STEP_COUNT) {
-      steps.add(readStep(row));
-      row = getNextRow(row);
-    }
+    List<ReplicaHistory.Step> steps = listSteps(firstTick, lastTick, MAX_REPORTED_STEP_COUNT + 1);
+    long lastListedTick =
+        steps.size() > MAX_REPORTED_STEP_COUNT ? steps.removeLast().tick() - 1 : lastTick;
+    List<ReplicaHistory.Step> lastSteps = listSteps(lastTick, lastTick, 1);
     return new ReplicaHistory(
         streamId,
         steps,
-        hasRowUpTo(row, lastTick) ? getTick(row) - 1 : lastTick,
-        findStep(lastTick),
+        lastListedTick,
+        lastSteps.isEmpty() ? null : lastSteps.getFirst(),
         lastTick);
   }
 
-  private ReplicaHistory.@Nullable Step findStep(long tick) {
-    int row = findRow(tick);
-    return hasRowUpTo(row, tick) ? readStep(row) : null;
+  /** Records that the state after {@code tick} was loaded. The history must be empty. */
+  void startAfter(long tick, long hash) {
+    baseStep = new ReplicaHistory.Step(tick, (int) hash, List.of());
   }
 
-  /** Returns the offset of the newest row up to {@code tick}, or else of the first. */
-  private int findRow(long tick) {
-    int found = 0;
-    for (int row = 0; hasRowUpTo(row, tick); row = getNextRow(row)) {
-      found = row;
+  void clear() {
+    segments.clear();
+    baseStep = null;
+  }
+
+  /** Drops the steps that tell the hash of no tick from {@code tick} on. */
+  void discardUpTo(long tick) {
+    cutTick = tick;
+    while (segments.size() > 1 && segments.get(1).log().getFirstTick() - 1 <= tick) {
+      dropFirstSegment();
     }
-    return found;
+    if (!segments.isEmpty()) {
+      segments.getLast().log().setCutTick(segments.getLast().slot(), tick);
+    }
   }
 
-  private boolean hasRowUpTo(int row, long tick) {
-    return row < wordCount && getTick(row) <= tick;
+  /** Starts with the newest step up to {@code firstTick}, or else with the oldest. */
+  private List<ReplicaHistory.Step> listSteps(long firstTick, long lastTick, int maxCount) {
+    long fromTick = Math.min(Math.max(firstTick, cutTick), lastTick);
+    List<ReplicaHistory.Step> steps = new ArrayList<>();
+    if (baseStep != null && baseStep.tick() <= lastTick) {
+      steps.add(baseStep);
+    }
+    for (Segment segment : segments) {
+      if (segment.log().getFirstTick() <= lastTick) {
+        segment.log().collectSteps(segment.slot(), fromTick, lastTick, maxCount, steps);
+      }
+    }
+    return steps;
   }
 
-  private ReplicaHistory.Step readStep(int row) {
-    return new ReplicaHistory.Step(
-        getTick(row),
-        words[row + HASH],
-        Arrays.stream(words, row + HEADER_WORD_COUNT, getNextRow(row)).boxed().toList());
+  private int countLaterRows() {
+    int rowCount = 0;
+    for (int index = 1; index < segments.size(); index++) {
+      rowCount += segments.get(index).log().getRowCount();
+    }
+    return rowCount;
   }
 
-  private long getTick(int row) {
-    return newestTick - Integer.toUnsignedLong((int) newestTick - words[row + TICK]);
-  }
-
-  private int getNextRow(int row) {
-    return row + HEADER_WORD_COUNT + words[row + INPUT_COUNT];
+  private void dropFirstSegment() {
+    Segment first = segments.removeFirst();
+    ReplicaHistory.Step lastStep = first.log().findLastStep(first.slot());
+    baseStep = lastStep == null ? baseStep : lastStep;
   }
 }

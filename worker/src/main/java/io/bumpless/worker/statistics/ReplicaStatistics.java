@@ -35,9 +35,8 @@ public final class ReplicaStatistics {
   private @Nullable Instance instance;
   private long revisionEpoch;
   private long wcetNs;
-  private long intervalStepCount;
-  private long intervalTotalNs;
-  private long intervalMaxNs;
+  private StepTimes times = new StepTimes(1);
+  private int timesSlot;
   private long failedCount;
   private long firstFailedTick = NO_TICK;
   private long lastFailedTick;
@@ -74,10 +73,8 @@ public final class ReplicaStatistics {
     if (instance != this.instance) {
       switchInstance(instance, revisionEpoch);
     }
-    intervalStepCount++;
-    intervalTotalNs += durationNs;
-    intervalMaxNs = Math.max(intervalMaxNs, durationNs);
-    if (durationNs > wcetNs + OVERRUN_TOLERANCE_NS) {
+    times.addStep(timesSlot, durationNs);
+    if (isOverrun(durationNs, wcetNs)) {
       recordOverrun(tick, durationNs, cpuNs);
     } else if (overrunScore > 0 && --overrunScore == 0 && isOverrunning) {
       endOverrun();
@@ -93,6 +90,25 @@ public final class ReplicaStatistics {
   /** CPU time tells a slow version from a busy machine, but takes system calls to measure. */
   public boolean needsCpuTime() {
     return overrunScore > 0;
+  }
+
+  static boolean isOverrun(long durationNs, long wcetNs) {
+    return durationNs > wcetNs + OVERRUN_TOLERANCE_NS;
+  }
+
+  /**
+   * Returns false if {@link #recordStep} would only add its duration for a step of {@code next}
+   * that succeeds in time and raises no alarm.
+   */
+  boolean needsStep(Instance next) {
+    return next != instance || overrunScore > 0 || totalFailureStartNs != Long.MAX_VALUE;
+  }
+
+  /** Keeps the step times in {@code slot} of {@code target} from now on. */
+  void moveTimes(StepTimes target, int slot) {
+    times.copySlot(timesSlot, target, slot);
+    times = target;
+    timesSlot = slot;
   }
 
   long getWcetNs() {
@@ -143,12 +159,10 @@ public final class ReplicaStatistics {
             streamId,
             failedCount,
             overrunCount,
-            intervalTotalNs / Math.max(1, intervalStepCount),
-            intervalMaxNs,
+            times.getMeanNs(timesSlot),
+            times.getMaxNs(timesSlot),
             metrics);
-    intervalStepCount = 0;
-    intervalTotalNs = 0;
-    intervalMaxNs = 0;
+    times.clearSlot(timesSlot);
     return sample;
   }
 

@@ -1,5 +1,9 @@
 package io.bumpless.worker.replica;
 
+import java.util.ArrayList;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.ReplicaHistory;
@@ -57,19 +61,70 @@ class StepHistoryTest {
         .isEqualTo(createStep(98_999, 1));
   }
 
-  private void addSteps(int stepCount, int intervalTicks) {
-    for (int index = 0; index < stepCount; index++) {
-      Step step = createStep(index, intervalTicks);
-      history.addStep(step.tick(), step.hash(), step.inputHashes().size());
-      step.inputHashes().forEach(history::addInputHash);
+  /** Two replicas step at random, through many logs that they share, and have different cuts. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void reportsEveryStepSinceTheCutAcrossSharedLogs(int seed) {
+    Random random = new Random(seed);
+    List<StepHistory> histories = List.of(history, new StepHistory());
+    List<List<Step>> expectedSteps = List.of(new ArrayList<>(), new ArrayList<>());
+    long[] cutTicks = {FIRST_TICK - 1, FIRST_TICK - 1};
+    for (int slot = 0; slot < 2; slot++) {
+      histories.get(slot).startAfter(FIRST_TICK - 1, slot);
+      expectedSteps.get(slot).add(new Step(FIRST_TICK - 1, slot, List.of()));
+    }
+    HistoryLog log = openLog(histories, FIRST_TICK);
+    for (long tick = FIRST_TICK; tick < FIRST_TICK + 250; tick++) {
+      log = random.nextInt(30) == 0 ? openLog(histories, tick) : log;
+      for (int slot = 0; slot < 2; slot++) {
+        if (random.nextInt(slot == 0 ? 2 : 40) == 0) {
+          Step step = new Step(tick, random.nextInt(), List.of(random.nextInt(), slot));
+          addStep(log, slot, step);
+          expectedSteps.get(slot).add(step);
+        }
+        if (random.nextInt(20) == 0) {
+          cutTicks[slot] = random.nextLong(cutTicks[slot], tick + 1);
+          histories.get(slot).discardUpTo(cutTicks[slot]);
+        }
+        long firstTick = random.nextLong(cutTicks[slot], tick + 1);
+        long lastTick = random.nextLong(firstTick, tick + 1);
+        List<Step> expected = selectSteps(expectedSteps.get(slot), firstTick, lastTick);
+        assertThat(histories.get(slot).createReport(1, firstTick, lastTick))
+            .isEqualTo(new ReplicaHistory(1, expected, lastTick, expected.getLast(), lastTick));
+      }
     }
   }
 
-  /** The rows differ in length. */
+  private static List<Step> selectSteps(List<Step> steps, long firstTick, long lastTick) {
+    return steps.subList(
+        (int) steps.stream().filter(step -> step.tick() <= firstTick).count() - 1,
+        (int) steps.stream().filter(step -> step.tick() <= lastTick).count());
+  }
+
+  private void addSteps(int stepCount, int intervalTicks) {
+    HistoryLog log = openLog(List.of(history), FIRST_TICK);
+    for (int index = 0; index < stepCount; index++) {
+      addStep(log, 0, createStep(index, intervalTicks));
+    }
+  }
+
+  private static HistoryLog openLog(List<StepHistory> histories, long firstTick) {
+    HistoryLog log = new HistoryLog(histories.size(), _ -> 2, firstTick);
+    for (int slot = 0; slot < histories.size(); slot++) {
+      histories.get(slot).continueIn(log, slot);
+    }
+    return log;
+  }
+
+  private static void addStep(HistoryLog log, int slot, Step step) {
+    log.addStep(slot, step.tick(), step.hash());
+    step.inputHashes().forEach(log::addInputHash);
+  }
+
   private static Step createStep(int index, int intervalTicks) {
     return new Step(
         FIRST_TICK + (long) index * intervalTicks,
         31 * index + 7,
-        List.of(-index, index + 1).subList(0, index % 3));
+        List.of(-index, index + 1));
   }
 }

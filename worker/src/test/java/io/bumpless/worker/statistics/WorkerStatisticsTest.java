@@ -140,6 +140,34 @@ class WorkerStatisticsTest {
     }
   }
 
+  @Test
+  void fragmentPassesOnEveryStepThatChangesAProblem() {
+    FragmentStatistics fragment = new FragmentStatistics(2);
+    fragment.addReplica(1, replica, instance, 1);
+
+    recordSteps(fragment, 10, WCET_NS);
+    recordSteps(fragment, 10, 2 * WCET_NS);
+    assertThat(statistics.createReport().problems()).hasSize(1);
+    assertThat(fragment.needsCpuTime(1)).isTrue();
+
+    recordSteps(fragment, 20, WCET_NS);
+    new FragmentStatistics(1).addReplica(0, replica, instance, 1);
+    nowNs += WorkerStatistics.SAMPLE_INTERVAL_NS;
+    StepStatistics report = statistics.createReport();
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.endedProblems()).hasSize(1);
+    assertThat(report.samples())
+        .containsExactly(
+            new StepStatistics.Sample(1, 0, 10, 50 * WCET_NS / 40, 2 * WCET_NS, List.of()));
+  }
+
+  private void recordSteps(FragmentStatistics fragment, int stepCount, long durationNs) {
+    for (int index = 0; index < stepCount; index++) {
+      fragment.setMeasurement(1, durationNs, durationNs, false);
+      fragment.recordStep(1, tick++, ValueKind.PRESENT, WCET_NS);
+    }
+  }
+
   private void recordSteps(int stepCount, long durationNs) {
     for (int index = 0; index < stepCount; index++) {
       replica.recordStep(instance, 1, tick++, durationNs, durationNs, ValueKind.PRESENT);

@@ -1,0 +1,162 @@
+package io.bumpless.worker.replica;
+
+import io.bumpless.protocol.ReplicaHistory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of some replicas' {@link StepHistory histories} that one fragment has computed. It has a
+ * row for each tick in which any of them steps. A row holds the newest step of every slot, so a
+ * tick writes one array, and dropping a row loses nothing about later ticks.
+ */
+public final class HistoryLog {
+  /** While no cut completes, rows are dropped beyond this average size of a slot. */
+  private static final int MAX_WORDS_PER_SLOT = 3 << 12;
+
+  // In a row, each slot has these words, and then the hash of each input.
+  private static final int TICK = 0;
+  private static final int HASH = 1;
+  private static final int HEADER_WORD_COUNT = 2;
+
+  /** Its words hold only the low bits of ticks and hashes. */
+  private static final class Row {
+    static final Comparator<Row> TICK_ORDER = Comparator.comparingLong(row -> row.tick);
+
+    final int[] words;
+    long tick;
+
+    Row(long tick, int wordCount) {
+      this.tick = tick;
+      words = new int[wordCount];
+    }
+  }
+
+  /** By slot, and one more entry for the length of a row. */
+  private final int[] offsets;
+
+  private final long[] cutTicks;
+  private final long firstTick;
+  private final int maxRowCount;
+  private final List<Row> rows = new ArrayList<>();
+  private long minCutTick;
+  private boolean isMinCutTickKnown;
+  private boolean isTruncated;
+
+  /** The newest row. The initial one is not among {@link #rows}, and has no step. */
+  private Row newest;
+
+  private int nextOffset;
+
+  public HistoryLog(int slotCount, IntUnaryOperator getInputCount, long firstTick) {
+    this.firstTick = firstTick;
+    offsets = new int[slotCount + 1];
+    for (int slot = 0; slot < slotCount; slot++) {
+      offsets[slot + 1] = offsets[slot] + HEADER_WORD_COUNT + getInputCount.applyAsInt(slot);
+    }
+    cutTicks = new long[slotCount];
+    maxRowCount = (int) Math.max(2, (long) MAX_WORDS_PER_SLOT * slotCount / offsets[slotCount]);
+    newest = new Row(firstTick - 1, offsets[slotCount]);
+    Arrays.fill(newest.words, (int) newest.tick);
+  }
+
+  /** Records a step. Call {@link #addInputHash} for each of its inputs afterwards. */
+  public void addStep(int slot, long tick, long hash) {
+    if (tick != newest.tick) {
+      addRow(tick);
+    }
+    newest.words[offsets[slot] + TICK] = (int) tick;
+    newest.words[offsets[slot] + HASH] = (int) hash;
+    nextOffset = offsets[slot] + HEADER_WORD_COUNT;
+  }
+
+  public void addInputHash(long hash) {
+    newest.words[nextOffset++] = (int) hash;
+  }
+
+  long getFirstTick() {
+    return firstTick;
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  /** Declares that nobody asks for the hash of {@code slot} before {@code tick}. */
+  void setCutTick(int slot, long tick) {
+    isMinCutTickKnown &= cutTicks[slot] == tick;
+    cutTicks[slot] = tick;
+  }
+
+  ReplicaHistory.@Nullable Step findLastStep(int slot) {
+    return getStepTick(newest, slot) < firstTick ? null : readStep(newest, slot);
+  }
+
+  /**
+   * Continues {@code steps} with those of {@code slot} up to {@code toTick}, until there are {@code
+   * maxCount}. The list then starts with the newest step up to {@code fromTick}, or else with the
+   * oldest one from which all are known.
+   */
+  void collectSteps(
+      int slot, long fromTick, long toTick, int maxCount, List<ReplicaHistory.Step> steps) {
+    int firstIndex = findRowIndex(fromTick);
+    for (int index = firstIndex; index < rows.size(); index++) {
+      Row row = rows.get(index);
+      long tick = getStepTick(row, slot);
+      if (row.tick > toTick && index > firstIndex) {
+        return;
+      }
+      if (tick < firstTick || (tick != row.tick && index > firstIndex)) {
+        continue;
+      }
+      if (tick <= fromTick || (index == 0 && isTruncated)) {
+        steps.clear();
+      }
+      if (tick > toTick || steps.size() == maxCount) {
+        return;
+      }
+      steps.add(readStep(row, slot));
+    }
+  }
+
+  private void addRow(long tick) {
+    boolean isReusing = isOldestRowObsolete();
+    Row row = isReusing ? rows.removeFirst() : new Row(tick, newest.words.length);
+    isTruncated |= isReusing;
+    row.tick = tick;
+    System.arraycopy(newest.words, 0, row.words, 0, row.words.length);
+    rows.add(row);
+    newest = row;
+  }
+
+  private boolean isOldestRowObsolete() {
+    if (!isMinCutTickKnown) {
+      minCutTick = Arrays.stream(cutTicks).min().orElseThrow();
+      isMinCutTickKnown = true;
+    }
+    return rows.size() == maxRowCount || (rows.size() > 1 && rows.get(1).tick <= minCutTick);
+  }
+
+  /** Returns the index of the newest row up to {@code tick}, or else 0. */
+  private int findRowIndex(long tick) {
+    int index = Collections.binarySearch(rows, new Row(tick, 0), Row.TICK_ORDER);
+    return index >= 0 ? index : Math.max(0, -index - 2);
+  }
+
+  /** Returns a tick before {@link #firstTick} if the slot has not stepped yet. */
+  private long getStepTick(Row row, int slot) {
+    return row.tick - Integer.toUnsignedLong((int) row.tick - row.words[offsets[slot] + TICK]);
+  }
+
+  private ReplicaHistory.Step readStep(Row row, int slot) {
+    int offset = offsets[slot];
+    return new ReplicaHistory.Step(
+        getStepTick(row, slot),
+        row.words[offset + HASH],
+        Arrays.stream(row.words, offset + HEADER_WORD_COUNT, offsets[slot + 1]).boxed().toList());
+  }
+}
