@@ -1,10 +1,10 @@
 package io.bumpless.simulator;
 
-import io.bumpless.protocol.StatusDecoder;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StatusDecoder;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;

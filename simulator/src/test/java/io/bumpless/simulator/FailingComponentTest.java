@@ -266,6 +266,11 @@ class FailingComponentTest {
   @CsvSource({"false, true", "true, true", "false, false", "true, false"})
   void reportsUnloadableCodeAndResumesAfterAChange(boolean isRemoval, boolean hasCut)
       throws IOException {
+    Runnable allowCuts =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(new StatusFilter((_, status) -> hasCut || status.checkpoints().isEmpty()));
     fixture.applyNetwork(createNetwork(1, 0));
     if (hasCut) {
       fixture.waitForNextCut();
@@ -277,6 +282,7 @@ class FailingComponentTest {
         worker.getStorage().list("checkpoint-").forEach(worker.getStorage()::delete);
       }
     }
+    allowCuts.run();
     restartWorkersWithoutJar();
     denyJarPermanently();
     fixture.waitUntil(

@@ -160,6 +160,7 @@ final class FaultFixture {
         .addFilter(
             (_, receiver, message) -> {
               if (receiver.equals(worker)
+                  && !testbed.feed.getSentPayloads().isEmpty()
                   && message instanceof StreamMessage.Entries(byte[] batch, int sizeBytes)) {
                 flipPayloadBit(batch, sizeBytes, getSentPayload(testbed.feed.getLastTick()));
               }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,22 +111,26 @@ class JarDistributionTest {
   @Test
   void aWorkerContinuesAtAnotherManagerWhenItsSourceDies() {
     uploadAndApply();
-    sentBytesByReceiver.clear();
     List<String> sources = new ArrayList<>();
+    // Those of the first lost chunk, and of each chunk from another manager.
+    List<Integer> firstBlocks = new ArrayList<>();
     network.addFilter(
         (sender, _, message) -> {
-          if (message instanceof ArtifactMessage.Chunk chunk
-              && chunk.firstBlock() >= 12
-              && sources.isEmpty()) {
-            sources.add(sender);
+          if (message instanceof ArtifactMessage.Chunk(_, int firstBlock, byte[] bytes)) {
+            if (sources.isEmpty() && firstBlock + bytes.length / ArtifactMessage.BLOCK_BYTES > 12) {
+              sources.add(sender);
+              firstBlocks.add(firstBlock);
+            } else if (!sources.isEmpty() && !sources.contains(sender)) {
+              firstBlocks.add(firstBlock);
+            }
           }
           return !sources.contains(sender);
         });
 
     assertWorkerRecovers();
 
-    assertThat(sources).hasSize(1);
-    assertThat(sentBytesByReceiver.get("worker-0")).isLessThan(2 * JAR.length - (256 << 10));
+    assertThat(firstBlocks).hasSizeGreaterThan(1);
+    assertThat(Collections.min(firstBlocks)).isPositive().isEqualTo(firstBlocks.getFirst());
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
-import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.replica.RecoveryPath;
@@ -252,7 +251,13 @@ class WrongReplicaTest {
     StatusFilter workerFilter =
         new StatusFilter((_, status) -> status.replicas().streams().disputes().isEmpty());
     Runnable restoreReports =
-        fixture.simulation.getNetwork().addFilter((sender, receiver, message) -> workerFilter.acceptMessage(sender, receiver, message) && !isGatewayDispute(message));
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, message) ->
+                    workerFilter.acceptMessage(sender, receiver, message)
+                        && !isGatewayDispute(message));
     receivers.clear();
     isCorrupted.set(true);
     assertThat(

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.protocol.SavedStateId;
-import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.StateExport;
@@ -165,16 +164,17 @@ class WrongSavedStateTest {
         .simulation
         .getNetwork()
         .addFilter(
-            new StatusFilter((sender, status) -> {
-                status.checkpoints().stream()
-                    .filter(checkpoint -> SavedStateId.isReserved(checkpoint.streamIds()[0]))
-                    .forEach(
-                        checkpoint ->
-                            digestsByWorker
-                                .computeIfAbsent(sender, _ -> new ArrayList<>())
-                                .add(checkpoint.digests()[0]));
-              return true;
-            }));
+            new StatusFilter(
+                (sender, status) -> {
+                  status.checkpoints().stream()
+                      .filter(checkpoint -> SavedStateId.isReserved(checkpoint.streamIds()[0]))
+                      .forEach(
+                          checkpoint ->
+                              digestsByWorker
+                                  .computeIfAbsent(sender, _ -> new ArrayList<>())
+                                  .add(checkpoint.digests()[0]));
+                  return true;
+                }));
     return digestsByWorker;
   }
 }

@@ -1,7 +1,5 @@
 package io.bumpless.simulator;
 
-import java.util.stream.Stream;
-import io.bumpless.protocol.StatusDecoder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,7 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StatusDecoder;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
@@ -27,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,8 +182,9 @@ class WrongStateTest {
       }
       case TransferMessage.Chunk chunk -> lastImageByte = chunk.bytes()[chunk.bytes().length - 1];
       case WorkerReport _ ->
-          Stream.ofNullable(decoder.decodeStatus(sender, message)).flatMap(status -> status.checkpoints().stream())
-          .forEach(checkpoint -> recordCheckpoint(sender, checkpoint));
+          Stream.ofNullable(decoder.decodeStatus(sender, message))
+              .flatMap(status -> status.checkpoints().stream())
+              .forEach(checkpoint -> recordCheckpoint(sender, checkpoint));
       case WorkerCommand.Assign assign ->
           Codec.of(WorkerAssignment.class)
               .decode(assign.assignment())

@@ -1,7 +1,5 @@
 package io.bumpless.manager.cluster;
 
-import io.bumpless.protocol.StatusDecoder;
-import io.bumpless.protocol.Message;
 import io.bumpless.manager.ManagerSettings;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.DesiredState;
@@ -9,6 +7,8 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StatusDecoder;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
@@ -88,7 +88,12 @@ public final class NodeMonitor {
     failures.recordOutages();
     boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
     for (String worker : topology.getNames(NodeRole.WORKER)) {
-      environment.transport().send(worker, new WorkerCommand.Poll(getMonotonicNs(), isPauseMasked, statusDecoder.getStatusId(worker)));
+      environment
+          .transport()
+          .send(
+              worker,
+              new WorkerCommand.Poll(
+                  getMonotonicNs(), isPauseMasked, statusDecoder.getStatusId(worker)));
     }
   }
 

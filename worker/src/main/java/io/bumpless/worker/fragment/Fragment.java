@@ -1,10 +1,8 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.worker.replica.TickCursor;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
-import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
@@ -17,6 +15,7 @@ import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
+import io.bumpless.worker.replica.TickCursor;
 import io.bumpless.worker.scheduling.Job;
 import java.util.Arrays;
 import java.util.List;
@@ -350,7 +349,8 @@ public final class Fragment extends Job {
     }
     program = new Program(services.environment().clock(), revisions, inputs, nextTick);
     isLive = areReplicasLive();
-    cursor = services.watchList().openCursor(getReplicas(), host.getPlan().regionId(), nextTick, isLive);
+    cursor =
+        services.watchList().openCursor(getReplicas(), host.getPlan().regionId(), nextTick, isLive);
     if (outputs == null) {
       outputs =
           new FragmentOutputs(services.outputLogs(), getReplicas(), findExportedSlots(), nextTick);

@@ -1,9 +1,9 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import io.bumpless.stream.SubscriptionSet;
+import io.bumpless.worker.replica.ReplicaRevision;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,8 +1,5 @@
 package io.bumpless.worker.region;
 
-import java.util.Collection;
-import org.agrona.collections.Long2LongHashMap;
-import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.PreparationReport;
@@ -15,6 +12,7 @@ import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Collects what managers need to know of a worker's replicas. It states facts; the manager judges
@@ -58,7 +57,11 @@ public final class StatusBuilder {
   }
 
   public WorkerReport.Status build(
-      long id, long sequence, long incarnation, long assignmentVersion, List<String> pendingArchiveSources) {
+      long id,
+      long sequence,
+      long incarnation,
+      long assignmentVersion,
+      List<String> pendingArchiveSources) {
     rehearsals.sort(WorkerReport.Rehearsal.STREAM_ORDER);
     stateSizes.sort(WorkerReport.StateSize.STREAM_ORDER);
     return new WorkerReport.Status(

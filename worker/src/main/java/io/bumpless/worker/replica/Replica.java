@@ -1,8 +1,8 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.engine.Instance;
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.ReplicaHistory;
@@ -136,7 +136,8 @@ public final class Replica {
     }
     return replicaState != ReplicaState.LOADING
         || isFirstRevisionKept
-        || (getNextTick() != UNKNOWN_TICK && getNextTick() > getActivationTick(revisions.getFirst()));
+        || (getNextTick() != UNKNOWN_TICK
+            && getNextTick() > getActivationTick(revisions.getFirst()));
   }
 
   /** Starts whatever background work the revisions need next. */
@@ -365,8 +366,8 @@ public final class Replica {
   }
 
   /**
-   * A shared log also closes because of its other replicas. Without any log up to the next
-   * tick, a consumer would wait for ticks that this replica has already stepped.
+   * A shared log also closes because of its other replicas. Without any log up to the next tick, a
+   * consumer would wait for ticks that this replica has already stepped.
    */
   void declareLostOutputsExpired() {
     if (state != null

@@ -130,7 +130,8 @@ public final class WorkerStatistics {
   /** A round visits every replica once, over as many reports as it needs. */
   private List<StepStatistics.Sample> takeSamples(long nowNs) {
     if (replicas.higherKey(lastSampledStreamId) == null && nowNs >= nextSampleRoundNs) {
-      nextSampleRoundNs = nowNs + Math.max(SAMPLE_INTERVAL_NS, SAMPLE_INTERVAL_NS_PER_REPLICA * replicas.size());
+      nextSampleRoundNs =
+          nowNs + Math.max(SAMPLE_INTERVAL_NS, SAMPLE_INTERVAL_NS_PER_REPLICA * replicas.size());
       lastSampledStreamId = Integer.MIN_VALUE;
     }
     List<StepStatistics.Sample> samples = new ArrayList<>();

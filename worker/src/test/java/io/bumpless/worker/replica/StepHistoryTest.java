@@ -1,15 +1,15 @@
 package io.bumpless.worker.replica;
 
-import java.util.ArrayList;
-import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.ReplicaHistory.Step;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StepHistoryTest {
   /** The low 32 bits of the ticks overflow within each test. */
@@ -123,8 +123,6 @@ class StepHistoryTest {
 
   private static Step createStep(int index, int intervalTicks) {
     return new Step(
-        FIRST_TICK + (long) index * intervalTicks,
-        31 * index + 7,
-        List.of(-index, index + 1));
+        FIRST_TICK + (long) index * intervalTicks, 31 * index + 7, List.of(-index, index + 1));
   }
 }
