@@ -8,6 +8,7 @@ import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
 import io.bumpless.sdk.simulation.InjectedErrors;
+import io.bumpless.sdk.simulation.InjectedNoise;
 
 /**
  * Hashes its version, inputs and state. Its defect starts at a given tick, so it passes rehearsal.
@@ -18,7 +19,6 @@ public final class DefectiveType implements ComponentType {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int HASH_INDEX = 0;
   private static final int UNREAD_INDEX = 1;
-  private static final int CLOCK_READING_COUNT = 64;
 
   /** What every step does from {@code defect_tick} on. */
   public enum Defect {
@@ -28,7 +28,7 @@ public final class DefectiveType implements ComponentType {
     DIVERGE_IN_STATE,
     /** Throws an error of the machine, which is no failed step. */
     CRASH,
-    /** Keeps a clock reading in a field, which also changes earlier ticks if they are replayed. */
+    /** Keeps a random value in a field, which also changes earlier ticks if they are replayed. */
     DIVERGE_IN_FIELD
   }
 
@@ -77,15 +77,15 @@ public final class DefectiveType implements ComponentType {
       }
       crashIf(active == Defect.CRASH);
       if (active == Defect.DIVERGE_IN_STATE) {
-        words.setLong(UNREAD_INDEX, 0, hashClockReadings());
+        words.setLong(UNREAD_INDEX, 0, InjectedNoise.drawLong());
       }
       if (active == Defect.DIVERGE_IN_FIELD) {
-        outputOffset[0] = hashClockReadings();
+        outputOffset[0] = InjectedNoise.drawLong();
       }
       step.getOutput()
           .allocate(outputBytes)
           .setLong(
-              0, active == Defect.DIVERGE_IN_OUTPUT ? hashClockReadings() : hash + outputOffset[0]);
+              0, active == Defect.DIVERGE_IN_OUTPUT ? InjectedNoise.drawLong() : hash + outputOffset[0]);
     };
   }
 
@@ -106,13 +106,5 @@ public final class DefectiveType implements ComponentType {
     if (isDue) {
       throw InjectedErrors.createOutOfMemoryError();
     }
-  }
-
-  private static long hashClockReadings() {
-    long hash = 0;
-    for (int index = 0; index < CLOCK_READING_COUNT; index++) {
-      hash = hash * MULTIPLIER + System.nanoTime();
-    }
-    return hash;
   }
 }

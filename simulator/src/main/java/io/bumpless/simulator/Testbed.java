@@ -9,6 +9,7 @@ import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.sdk.simulation.InjectedNoise;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,7 @@ final class Testbed {
   private Testbed(
       Simulation simulation, Topology topology, ManagerSettings managerSettings, Timing timing) {
     this.simulation = simulation;
+    InjectedNoise.setSeed(simulation.getSeed());
     log = new RunLog(simulation);
     simulation.getNetwork().addFilter(new SealingMonitor(simulation));
     selections = new SelectionMonitor(simulation);

@@ -4,10 +4,11 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
+import io.bumpless.sdk.simulation.InjectedNoise;
 
 /**
  * Outputs its step count, and with {@code reads_noise} a second word of its state. From {@code
- * noise_tick} on, each step writes clock readings to that word.
+ * noise_tick} on, each step writes a random value to that word.
  */
 public final class NoisyStateType implements ComponentType {
   static final String NAME = "noisy-state";
@@ -26,8 +27,8 @@ public final class NoisyStateType implements ComponentType {
     Table words = setup.declareTable("words", Long.BYTES, 2);
     return step -> {
       words.setLong(COUNT_INDEX, 0, words.getLong(COUNT_INDEX, 0) + 1);
-      for (int index = 0; index < 64 && step.getTick() >= noiseTick; index++) {
-        words.setLong(NOISE_INDEX, 0, 31 * words.getLong(NOISE_INDEX, 0) + System.nanoTime());
+      if (step.getTick() >= noiseTick) {
+        words.setLong(NOISE_INDEX, 0, 31 * words.getLong(NOISE_INDEX, 0) + InjectedNoise.drawLong());
       }
       var output = step.getOutput().allocate(2 * Long.BYTES);
       output.setLong(0, words.getLong(COUNT_INDEX, 0));

@@ -4,9 +4,10 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
+import io.bumpless.sdk.simulation.InjectedNoise;
 
 /**
- * Outputs the count of its steps, but clock readings in the two ticks from {@code defect_tick} on.
+ * Outputs the count of its steps, but random values in the two ticks from {@code defect_tick} on.
  * With a delayed input, it outputs the last value of that instead.
  */
 public final class SporadicType implements ComponentType {
@@ -27,9 +28,7 @@ public final class SporadicType implements ComponentType {
       }
       long value = count.getLong(0, 0);
       if (step.getTick() == defectTick || step.getTick() == defectTick + 1) {
-        for (int index = 0; index < 64; index++) {
-          value = 31 * value + System.nanoTime();
-        }
+        value = InjectedNoise.drawLong();
       }
       step.getOutput().allocate(Long.BYTES).setLong(0, value);
     };

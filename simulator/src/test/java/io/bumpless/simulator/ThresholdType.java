@@ -3,9 +3,10 @@ package io.bumpless.simulator;
 import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
+import io.bumpless.sdk.simulation.InjectedNoise;
 
 /**
- * Outputs 1 if its input is not 0. With {@code fault_tick}, it outputs 0, but clock readings in its
+ * Outputs 1 if its input is not 0. With {@code fault_tick}, it outputs 0, but a random value in its
  * first step of that tick.
  */
 public final class ThresholdType implements ComponentType {
@@ -22,9 +23,7 @@ public final class ThresholdType implements ComponentType {
       long value = faultTick < 0 && step.getInput(0).getLong(0) != 0 ? 1 : 0;
       if (step.getTick() == faultTick && !hasFaulted[0]) {
         hasFaulted[0] = true;
-        for (int index = 0; index < 64; index++) {
-          value = 31 * value + System.nanoTime();
-        }
+        value = InjectedNoise.drawLong();
       }
       step.getOutput().allocate(Long.BYTES).setLong(0, value);
     };

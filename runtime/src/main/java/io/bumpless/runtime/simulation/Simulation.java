@@ -68,6 +68,10 @@ public final class Simulation {
     return nodes.keySet().stream().filter(name -> name.startsWith(prefix)).sorted().toList();
   }
 
+  public long getSeed() {
+    return seed;
+  }
+
   public SimulatedNetwork getNetwork() {
     return network;
   }
