@@ -416,6 +416,6 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 310: two inputs of one session stop or split its group](bug-310.md)
 - [Bug 311: the first activation of a starting cluster can end in a no-go](bug-311-first-attempt-at-startup.md)
 - [Bug 320: a delivered command is logged as absent](bug-320-delivered-command-logged-as-absent.md)
-- [Bug 321: three cycles got no result after a change during a dispute](bug-321.md)
+- [Bug 321: snapshots with different histories had equal digests](bug-321-snapshot-digests-collide.md)
 - [Bug 330: one timely vote hid a slow disk](bug-330-one-timely-vote-hides-slow-disk.md)
 - [Bug 370: two bridges compete while the cluster is overloaded](bug-370-bridges-compete-under-overload.md)

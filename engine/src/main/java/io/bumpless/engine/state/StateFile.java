@@ -27,7 +27,7 @@ public record StateFile(long tick, long imageBytes, long imageCrc32c) {
         .putLong(tick)
         .putLong(imageBytes)
         .putInt((int) imageCrc32c);
-    buffer.putInt(ImageHeader.computeChecksum(header));
+    buffer.putInt(computeChecksum(header));
     return header;
   }
 
@@ -69,9 +69,16 @@ public record StateFile(long tick, long imageBytes, long imageCrc32c) {
     }
     StateFile decoded =
         new StateFile(buffer.getLong(), buffer.getLong(), Integer.toUnsignedLong(buffer.getInt()));
-    if (buffer.getInt() != ImageHeader.computeChecksum(header)) {
+    if (buffer.getInt() != computeChecksum(header)) {
       throw new IllegalArgumentException("the header checksum is wrong");
     }
     return decoded;
+  }
+
+  /** Returns the CRC-32C of {@code header} without its last field, which holds that checksum. */
+  private static int computeChecksum(byte[] header) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header, 0, header.length - Integer.BYTES);
+    return (int) checksum.getValue();
   }
 }
