@@ -21,6 +21,7 @@ import io.bumpless.stream.StreamHub;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,7 @@ public final class Gateway implements Role {
   private List<GatewayAssignment.GroupPlan> groups = List.of();
   private @Nullable String manager;
   private long pollSequence;
-  private boolean hasFencedStreams;
+  private Set<Integer> stoppedStreamIds = Set.of();
   private volatile boolean isPauseMasked = true;
 
   public Gateway(Environment environment, GatewaySettings settings) {
@@ -138,7 +139,7 @@ public final class Gateway implements Role {
     hub.setRoutes(new RouteIndex(assignment.routes()));
     sealer.applyAssignment(assignment);
     delivery.applyAssignment(assignment, assignments.getAppliedVersion());
-    hasFencedStreams = assignment.routes().stream().anyMatch(route -> route.publishers().isEmpty());
+    stoppedStreamIds = Set.copyOf(assignment.stoppedStreamIds());
     sendStatus();
   }
 
@@ -178,12 +179,12 @@ public final class Gateway implements Role {
     List<StreamReport.Delivery> deliveries = new ArrayList<>();
     for (GatewayAssignment.GroupPlan group : groups) {
       disputes.addAll(delivery.listForks(group.groupId()));
-      if (hasFencedStreams) {
+      if (!stoppedStreamIds.isEmpty()) {
         deliveries.addAll(delivery.listDeliveries(group.groupId()));
         deliveries.addAll(sealer.listDeliveries(group.groupId()));
       }
     }
-    deliveries.removeIf(last -> !hub.getRoute(last.streamId()).publishers().isEmpty());
+    deliveries.removeIf(last -> !stoppedStreamIds.contains(last.streamId()));
     return new StreamReport(disputes, deliveries, report.suspects(), report.silentPublishers());
   }
 }

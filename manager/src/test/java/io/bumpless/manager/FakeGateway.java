@@ -28,7 +28,7 @@ final class FakeGateway implements Role {
   long clusterRevision;
   long maxResultTick = Long.MAX_VALUE;
   GatewayAssignment assignment =
-      new GatewayAssignment(0, List.of(), List.of(), List.of(), List.of(), List.of());
+      new GatewayAssignment(0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
   private final Map<Long, Epoch> decisions;
   private Environment environment;

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param directory every input group of the cluster
  * @param routes the publishers of every command and delayed input of the hosted groups
  * @param gaps those of the hosted groups
+ * @param stoppedStreamIds those that a dispute has stopped, whose deliveries the gateway reports
  */
 public record GatewayAssignment(
     long latestEpoch,
@@ -21,7 +22,8 @@ public record GatewayAssignment(
     List<EndedGroup> endedGroups,
     List<GroupLocation> directory,
     List<StreamRoute> routes,
-    List<CommandGap> gaps) {
+    List<CommandGap> gaps,
+    List<Integer> stoppedStreamIds) {
 
   /**
    * A resolution has selected a state after {@code lastTick}, so no worker computes the stream up

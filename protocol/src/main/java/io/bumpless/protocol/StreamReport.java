@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param disputes the ticks for which enough publishers have sent frames, but no quorum agrees, or
  *     whose frame does not continue the delivered history
- * @param deliveries the last values of fenced streams that this gateway has passed on
+ * @param deliveries the last values of stopped streams that this gateway has passed on
  * @param suspects the publishers whose latest compared frame differed from a quorum's
  * @param silentPublishers the publishers that do not answer this node
  */

@@ -110,8 +110,8 @@ public record WorkerAssignment(
    * What a dispute asks of the replicas of one component. They step no tick after {@code tick}, and
    * copy no running peer.
    *
-   * @param firstReportedTick they report their history from this tick on, once they have a snapshot
-   *     after {@code tick}; with 0, they write none and report only their position
+   * @param firstReportedTick they report their history from this tick on; with 0, only their
+   *     position. With a {@code candidateTick}, they first write a snapshot after {@code tick}
    * @param candidateTick the snapshot after this tick may be selected, so neither a restart nor a
    *     recomputation replaces it
    * @param selectedImage every holder stores it
@@ -127,7 +127,7 @@ public record WorkerAssignment(
     }
 
     public boolean needsSnapshot() {
-      return firstReportedTick != 0;
+      return firstReportedTick != 0 && candidateTick != 0;
     }
   }
 

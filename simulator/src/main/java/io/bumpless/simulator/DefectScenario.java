@@ -119,11 +119,7 @@ final class DefectScenario {
   }
 
   private void injectFault() {
-    String node = faults.chooseNode().name();
-    if (testbed.getNames(NodeRole.GATEWAY).contains(node)) {
-      checker.allowGapBeforeDefect();
-    }
-    faults.injectFault(node, faults.chooseFault(Fault.ALL));
+    faults.injectFault(faults.chooseNode().name(), faults.chooseFault(Fault.ALL));
   }
 
   private Activation applyRemedy(Network initial, ChangeStatus upgrade) {

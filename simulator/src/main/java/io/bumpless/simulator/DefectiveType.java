@@ -85,7 +85,10 @@ public final class DefectiveType implements ComponentType {
       step.getOutput()
           .allocate(outputBytes)
           .setLong(
-              0, active == Defect.DIVERGE_IN_OUTPUT ? InjectedNoise.drawLong() : hash + outputOffset[0]);
+              0,
+              active == Defect.DIVERGE_IN_OUTPUT
+                  ? InjectedNoise.drawLong()
+                  : hash + outputOffset[0]);
     };
   }
 

@@ -29,7 +29,6 @@ final class HistoryChecker {
   private final @Nullable SelectionMonitor selections;
   private final Map<Long, String> resetComponentsByTick = new HashMap<>();
   private final Map<String, Long> expectedEpochs = new HashMap<>();
-  private boolean allowsGapBeforeDefect;
 
   /** Accepts no selected state and no absent command. */
   HistoryChecker(SubstationFeed feed) {
@@ -48,17 +47,12 @@ final class HistoryChecker {
     resetComponentsByTick.put(tick, component);
   }
 
-  /** For a run in which a gateway fails during the dispute (bug 320). */
-  void allowGapBeforeDefect() {
-    allowsGapBeforeDefect = true;
-  }
-
   /** Ends the load, waits for the outstanding results, and checks every cycle. */
   void checkHistory(List<Activation> activations) {
     feed.drainCycles();
     Set<AbsentLink> absentLinks =
         feed.readAbsentLinks(activations.getFirst().status().activationTick());
-    long minGapTick = allowsGapBeforeDefect ? 0 : findFirstDefectTick(activations);
+    long minGapTick = findFirstDefectTick(activations);
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();
     Set<CycleId> uncheckedCycles = new LinkedHashSet<>(feed.getSentPayloads().keySet());

@@ -22,6 +22,7 @@ class DisputePowerLossTest {
   static Stream<Arguments> listCases() {
     return Stream.of(
             Resolution.Kind.DISPUTE_STARTED,
+            Resolution.Kind.COMPONENTS_STOPPED,
             Resolution.Kind.COMPONENTS_FENCED,
             Resolution.Kind.CANDIDATES_REQUESTED,
             Resolution.Kind.RECOMPUTATION_STARTED,

@@ -25,7 +25,6 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway restarts during a dispute, and forgets what it has delivered. */
 class GatewayRestartInDisputeTest {
@@ -73,9 +72,6 @@ class GatewayRestartInDisputeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 320: the fence hides the last agreed commands from the surviving gateways",
-      withExceptions = AssertionError.class)
   void logsTheCommandsThatOnlyACrashedGatewayHasDelivered() {
     SimulatedNode gateway = fixture.simulation.getNode("gateway-0");
     long tick = deliverThroughOneGateway(gateway::crash);
@@ -86,8 +82,8 @@ class GatewayRestartInDisputeTest {
   }
 
   /**
-   * The other gateways get no command from three ticks before the defect until the fence. Returns
-   * the last tick before the defect.
+   * The other gateways get no command from three ticks before the defect until 2 s after the
+   * replicas have stopped. Returns the last tick before the defect.
    */
   private long deliverThroughOneGateway(Runnable afterDelivery) {
     DefectiveArtifact.uploadJar(testbed);
@@ -117,7 +113,8 @@ class GatewayRestartInDisputeTest {
                         && List.of("gateway-1", "gateway-2").contains(receiver)));
     fixture.runUntilJustBefore(defectTick + 1);
     afterDelivery.run();
-    fixture.waitForResolution(Resolution.Kind.CANDIDATES_REQUESTED);
+    fixture.waitForResolution(Resolution.Kind.COMPONENTS_STOPPED);
+    fixture.runSeconds(2);
     removeFilter.run();
     fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
     fixture.applyNetwork(createVersion.apply(2));

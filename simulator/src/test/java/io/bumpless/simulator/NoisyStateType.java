@@ -28,7 +28,8 @@ public final class NoisyStateType implements ComponentType {
     return step -> {
       words.setLong(COUNT_INDEX, 0, words.getLong(COUNT_INDEX, 0) + 1);
       if (step.getTick() >= noiseTick) {
-        words.setLong(NOISE_INDEX, 0, 31 * words.getLong(NOISE_INDEX, 0) + InjectedNoise.drawLong());
+        words.setLong(
+            NOISE_INDEX, 0, 31 * words.getLong(NOISE_INDEX, 0) + InjectedNoise.drawLong());
       }
       var output = step.getOutput().allocate(2 * Long.BYTES);
       output.setLong(0, words.getLong(COUNT_INDEX, 0));

@@ -1,18 +1,18 @@
 package io.bumpless.engine.state;
 
-import java.util.zip.Checksum;
-import java.util.zip.CRC32;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
 /**
  * The start of a state image. The records of each table follow it, in order and without padding. It
- * holds a magic number, a version, its own size, the fields below and a CRC-32, big-endian.
- * Version 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0.
+ * holds a magic number, a version, its own size, the fields below and a CRC-32, big-endian. Version
+ * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0.
  */
 public record ImageHeader(
     StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
@@ -101,7 +101,8 @@ public record ImageHeader(
    * CRC-32C, in which an embedded CRC-32C would leave only 16 bits of the header's differences.
    */
   private static int computeChecksum(byte[] header) {
-    Checksum checksum = ByteBuffer.wrap(header).getInt(Integer.BYTES) == 1 ? new CRC32C() : new CRC32();
+    Checksum checksum =
+        ByteBuffer.wrap(header).getInt(Integer.BYTES) == 1 ? new CRC32C() : new CRC32();
     checksum.update(header, 0, header.length - Integer.BYTES);
     return (int) checksum.getValue();
   }

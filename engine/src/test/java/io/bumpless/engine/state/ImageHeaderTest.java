@@ -25,7 +25,8 @@ class ImageHeaderTest {
   private static long computeBlockChecksum(long historyHash) {
     StateLayout layout = new StateLayout("", List.of());
     CRC32C checksum = new CRC32C();
-    checksum.update(new ImageHeader(layout, new long[0], new Backoff(0, 0, 0), historyHash).encode());
+    checksum.update(
+        new ImageHeader(layout, new long[0], new Backoff(0, 0, 0), historyHash).encode());
     return checksum.getValue();
   }
 }

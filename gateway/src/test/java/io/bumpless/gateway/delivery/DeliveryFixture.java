@@ -210,7 +210,8 @@ final class DeliveryFixture implements SubstationListener {
 
   private GatewayAssignment createAssignment() {
     if (!endedGroups.isEmpty()) {
-      return new GatewayAssignment(0, List.of(), endedGroups, List.of(), List.of(), List.of());
+      return new GatewayAssignment(
+          0, List.of(), endedGroups, List.of(), List.of(), List.of(), List.of());
     }
     List<String> names =
         sealer.revisions.stream()
@@ -226,6 +227,7 @@ final class DeliveryFixture implements SubstationListener {
         List.of(),
         List.of(new GroupLocation(GROUP_ID, GATEWAYS, names)),
         ScriptedWorker.createRoutes("worker"),
+        List.of(),
         List.of());
   }
 

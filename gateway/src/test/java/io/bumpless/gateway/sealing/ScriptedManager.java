@@ -234,6 +234,7 @@ final class ScriptedManager implements Role {
             .map(group -> new GroupLocation(group.id(), group.gateways(), List.of()))
             .toList(),
         List.of(),
+        List.of(),
         List.of());
   }
 

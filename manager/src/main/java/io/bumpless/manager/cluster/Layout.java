@@ -269,7 +269,11 @@ public final class Layout {
     for (RegionLayout layout : regionLayouts.values()) {
       layout.routesByStream.forEach(
           (streamId, route) ->
-              routes.addStream(streamId, isFenced(streamId) ? route.withoutPublishers() : route));
+              routes.addStream(
+                  streamId,
+                  findDispute(streamId) instanceof Dispute.Fenced
+                      ? route.withoutPublishers()
+                      : route));
     }
     List<GroupLocation> directory =
         overlap.groups().values().stream().map(Layout::locateGroup).toList();
@@ -299,13 +303,17 @@ public final class Layout {
                   endedGroups,
                   directory,
                   routes.createRoutes(listGatewayInputs(groups)),
-                  gaps)));
+                  gaps,
+                  listGatewayInputs(groups)
+                      .filter(id -> findDispute(id) instanceof Dispute.Stopped)
+                      .distinct()
+                      .toList())));
     }
   }
 
-  private boolean isFenced(int streamId) {
+  private @Nullable Dispute findDispute(int streamId) {
     DeployedComponent component = overlap.components().get(streamId);
-    return component != null && component.trust().dispute() instanceof Dispute.Fenced;
+    return component == null ? null : component.trust().dispute();
   }
 
   /** Returns the commands and the producers of the delayed inputs of {@code groups}. */

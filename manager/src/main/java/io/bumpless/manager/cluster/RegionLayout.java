@@ -122,7 +122,7 @@ final class RegionLayout {
     return region.components().stream()
         .filter(
             component ->
-                component.trust().dispute() instanceof Dispute.Fenced
+                component.trust().dispute() instanceof Dispute.Stopped
                     || component.trust().disputes().firstCutTick() > cutTick)
         .flatMap(component -> component.revisions().stream())
         .flatMap(revision -> revision.inputStreamIds().stream())

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * transitions:
  *
  * <pre>
- * Comparing -> Stopping -> Halting -> Recomputing -> Selected -> a cut
- *                                          \-> the recomputed states continue
+ * Comparing -> Draining -> Stopping -> Halting -> Recomputing -> Selected -> a cut
+ *                                                      \-> the recomputed states continue
  * </pre>
  *
  * <p>Two invariants hold, which specs/trust.pml checks. A quorum for a frame confirms the whole
@@ -48,11 +48,24 @@ public sealed interface Dispute {
     }
   }
 
+  /** A state that the differing components share with all their consumers. */
+  sealed interface Stopped extends Dispute {}
+
   /**
-   * A state that the differing components share with all their consumers. No gateway gets their
-   * outputs.
+   * The replicas stop where they are, and the gateways take the commands on which a quorum agrees.
+   *
+   * @param firstTick the gateways have delivered every command up to this tick
+   * @param timeoutTick once this tick is sealed, the dispute continues without those commands
    */
-  sealed interface Fenced extends Dispute {
+  record Draining(long tick, long firstTick, long timeoutTick) implements Stopped {
+    @Override
+    public Halt createHalt(int streamId) {
+      return new Halt(0, firstTick, 0, null);
+    }
+  }
+
+  /** A state in which no gateway gets the outputs. */
+  sealed interface Fenced extends Stopped {
     /** Returns the tick after which the candidate states are taken, or 0 until that is known. */
     long candidateTick();
 
@@ -73,7 +86,7 @@ public sealed interface Dispute {
   }
 
   /**
-   * The replicas stop where they are, and report their positions.
+   * The replicas stay where they are, and report their positions.
    *
    * @param isReproducible false if a failure from before delivered ticks makes any recomputation
    *     differ from them

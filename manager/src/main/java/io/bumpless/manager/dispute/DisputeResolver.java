@@ -32,6 +32,9 @@ public final class DisputeResolver {
   /** After this time, a quorum of candidates suffices although a further replica is up. */
   private static final long CANDIDATE_TIMEOUT_US = 10_000_000;
 
+  /** After this time, the agreed commands that too few gateways could get may become absent. */
+  private static final long DRAIN_TIMEOUT_US = 10_000_000;
+
   /** A position that is further ahead of the gateways' reports is the result of a corrupt frame. */
   private static final long MAX_REPORT_SKEW_US = 2_000_000;
 
@@ -73,15 +76,24 @@ public final class DisputeResolver {
   public void advanceDispute() {
     List<DeployedComponent> failed =
         new UnrunnableSteps(evidence, region, resolution).failSteps(graph.components);
+    List<DeployedComponent> stopped =
+        graph.components.stream()
+            .filter(component -> component.trust().dispute() instanceof Dispute.Stopped)
+            .toList();
     if (!failed.isEmpty()) {
       // The running consumers may be the only place that still has the effect of the failed steps.
       stopComponents(
-          Stream.concat(scope.stream(), failed.stream()).toList(),
+          Stream.concat(stopped.stream(), failed.stream()).toList(),
           new Dispute.Stopping(failed.getFirst().cutTick() + 1, false));
-    } else if (scope.isEmpty()) {
+    } else if (stopped.isEmpty()) {
       locateDispute();
+    } else if (scope.isEmpty()) {
+      fenceIfDrained(stopped);
+    } else if (scope.size() < stopped.size()) {
+      // A change has merged two disputed regions.
+      restartDispute(stopped, getFenced(scope.getFirst()));
     } else {
-      advanceFencedDispute((Dispute.Fenced) requireNonNull(scope.getFirst().trust().dispute()));
+      advanceFencedDispute(getFenced(scope.getFirst()));
     }
   }
 
@@ -107,11 +119,32 @@ public final class DisputeResolver {
               .toList();
       // Equal hashes do not exclude a corrupt copy, or a replay that differs from the delivered
       // outputs.
-      stopComponents(
+      List<DeployedComponent> origins =
           differing.isEmpty()
               ? graph.addProducers(reported)
-              : Stream.concat(differing.stream(), reported.stream()).toList(),
-          new Dispute.Stopping(tick, true));
+              : Stream.concat(differing.stream(), reported.stream()).toList();
+      var draining =
+          new Dispute.Draining(
+              tick, findDeliveredTick(), findSealedTick() + countTicks(DRAIN_TIMEOUT_US));
+      for (DeployedComponent component : graph.addConsumers(origins)) {
+        setState(component, draining);
+        resolution.describe(
+            Resolution.Kind.COMPONENTS_STOPPED,
+            "stopping the steps of %s",
+            component.spec().name());
+      }
+    }
+  }
+
+  private void fenceIfDrained(List<DeployedComponent> stopped) {
+    var draining = (Dispute.Draining) requireNonNull(stopped.getFirst().trust().dispute());
+    if (findSealedTick() > draining.timeoutTick()
+        || stopped.stream()
+            .allMatch(
+                component ->
+                    hasPositions(component)
+                        && new CommandDrain(evidence, region, component).isComplete())) {
+      stopComponents(stopped, new Dispute.Stopping(draining.tick(), true));
     }
   }
 
@@ -129,7 +162,7 @@ public final class DisputeResolver {
     // A change can merge two disputed regions.
     boolean isOneDispute =
         scope.stream()
-            .map(component -> (Dispute.Fenced) requireNonNull(component.trust().dispute()))
+            .map(DisputeResolver::getFenced)
             .allMatch(
                 other ->
                     other.getClass() == dispute.getClass()
@@ -159,34 +192,20 @@ public final class DisputeResolver {
       stopComponents(scope, stopping);
       return;
     }
-    if (!evidence.hasGatewayReports(region)
-        || !scope.stream()
-            .allMatch(
-                component ->
-                    areRunningHostsCurrent(component)
-                        && component
-                            .hosting()
-                            .hasQuorum(evidence.getHistories(component.streamId())::containsKey))) {
+    if (!evidence.hasGatewayReports(region) || !scope.stream().allMatch(this::hasPositions)) {
       return;
     }
     long sealedTick = findSealedTick();
-    long maxTick =
-        sealedTick + evidence.layout.getDesired().getTiming().countTicks(MAX_REPORT_SKEW_US);
+    long maxTick = sealedTick + countTicks(MAX_REPORT_SKEW_US);
     long computedTick =
         scope.stream()
             .flatMap(component -> evidence.getHistories(component.streamId()).values().stream())
             .mapToLong(ReplicaHistory::lastTick)
             .filter(tick -> tick <= maxTick)
             .reduce(sealedTick, Math::max);
-    long deliveredTick =
-        region.groups().stream()
-            .mapToLong(evidence::getMajorityResultTick)
-            .filter(tick -> tick > 0)
-            .min()
-            .orElse(1);
     var halting =
         new Dispute.Halting(
-            stopping.tick(), stopping.isReproducible(), deliveredTick, computedTick + 1);
+            stopping.tick(), stopping.isReproducible(), findDeliveredTick(), computedTick + 1);
     scope.forEach(component -> setState(component, halting));
     describeScope(
         Resolution.Kind.CANDIDATES_REQUESTED,
@@ -228,9 +247,7 @@ public final class DisputeResolver {
                 || evidence.isLost(host, component)
                 || (histories.containsKey(host) && histories.get(host).lastTick() > candidateTick);
     Hosting hosting = component.hosting();
-    boolean isOverdue =
-        findSealedTick() - candidateTick
-            > evidence.layout.getDesired().getTiming().countTicks(CANDIDATE_TIMEOUT_US);
+    boolean isOverdue = findSealedTick() - candidateTick > countTicks(CANDIDATE_TIMEOUT_US);
     return (isOverdue && hosting.hasQuorum(writers::contains))
         || (!Collections.disjoint(hosting.hosts(), writers)
             && hosting.hosts().stream().allMatch(isExcused.or(writers::contains)));
@@ -390,6 +407,23 @@ public final class DisputeResolver {
         .allMatch(observation.currentNodes()::contains);
   }
 
+  private boolean hasPositions(DeployedComponent component) {
+    return areRunningHostsCurrent(component)
+        && component.hosting().hasQuorum(evidence.getHistories(component.streamId())::containsKey);
+  }
+
+  private long countTicks(long durationUs) {
+    return evidence.layout.getDesired().getTiming().countTicks(durationUs);
+  }
+
+  private long findDeliveredTick() {
+    return region.groups().stream()
+        .mapToLong(evidence::getMajorityResultTick)
+        .filter(tick -> tick > 0)
+        .min()
+        .orElse(1);
+  }
+
   private long findSealedTick() {
     return region.groups().stream()
         .flatMap(group -> observation.getMembers(group).values().stream())
@@ -429,6 +463,10 @@ public final class DisputeResolver {
 
   private static Dispute.Recomputing getRecomputing(DeployedComponent component) {
     return (Dispute.Recomputing) requireNonNull(component.trust().dispute());
+  }
+
+  private static Dispute.Fenced getFenced(DeployedComponent component) {
+    return (Dispute.Fenced) requireNonNull(component.trust().dispute());
   }
 
   private static boolean isFenced(DeployedComponent component) {

@@ -30,7 +30,7 @@ public final class Evidence {
   public final SnapshotVote snapshots;
 
   private final Map<Integer, Map<String, Long>> disputedTicks = new HashMap<>();
-  private final Map<Integer, List<StreamReport.Delivery>> deliveries = new HashMap<>();
+  private final Map<Integer, Map<String, List<StreamReport.Delivery>>> deliveries = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaReport.Crash>> crashes = new HashMap<>();
   private final Map<Integer, Map<String, ReplicaHistory>> histories = new HashMap<>();
   private final Map<String, Integer> silenceCounts = new HashMap<>();
@@ -60,9 +60,15 @@ public final class Evidence {
     return disputedTicks.getOrDefault(component.streamId(), Map.of());
   }
 
-  /** Returns the last value of a fenced component that each gateway has passed on. */
+  /** Returns the last value of a stopped component that each gateway has passed on. */
   public List<StreamReport.Delivery> getDeliveries(DeployedComponent component) {
-    return deliveries.getOrDefault(component.streamId(), List.of());
+    return deliveries.getOrDefault(component.streamId(), Map.of()).values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  public List<StreamReport.Delivery> getDeliveries(DeployedComponent component, String gateway) {
+    return deliveries.getOrDefault(component.streamId(), Map.of()).getOrDefault(gateway, List.of());
   }
 
   public Deployment getDeployment() {
@@ -253,7 +259,8 @@ public final class Evidence {
           .forEach(
               delivery ->
                   deliveries
-                      .computeIfAbsent(delivery.streamId(), _ -> new ArrayList<>())
+                      .computeIfAbsent(delivery.streamId(), _ -> new TreeMap<>())
+                      .computeIfAbsent(node, _ -> new ArrayList<>())
                       .add(delivery));
     }
   }

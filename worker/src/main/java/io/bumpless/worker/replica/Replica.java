@@ -265,6 +265,9 @@ public final class Replica {
   public @Nullable ReplicaHistory reportHaltedHistory() {
     WorkerAssignment.Halt halt = requireNonNull(plan.halt());
     long lastTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick() - 1;
+    if (!halt.needsSnapshot() && halt.firstReportedTick() != 0) {
+      return history.createReport(getStreamId(), halt.firstReportedTick(), lastTick);
+    }
     if (!halt.needsSnapshot() || (state != null && lastTick > halt.tick())) {
       return new ReplicaHistory(getStreamId(), List.of(), 0, null, lastTick);
     }

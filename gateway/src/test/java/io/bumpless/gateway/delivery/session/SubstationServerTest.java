@@ -165,7 +165,9 @@ class SubstationServerTest {
     var plan =
         new GatewayAssignment.GroupPlan(1, "group", List.of("gateway"), 1, 0, List.of(revision));
     server.applyAssignment(
-        new GatewayAssignment(1, List.of(plan), List.of(), List.of(), List.of(), List.of()), 1);
+        new GatewayAssignment(
+            1, List.of(plan), List.of(), List.of(), List.of(), List.of(), List.of()),
+        1);
 
     for (int tick = 0; tick < 1000; tick++) {
       server.handleRequest("a", createInputs(0, 1));
