@@ -21,13 +21,30 @@ final class ConsumerCheck {
     boolean hasSucceeded;
   }
 
-  private ConsumerCheck() {}
+  /** A step on the changed inputs, and whether its counterpart on the control inputs passed. */
+  private record Step(
+      int index, Rehearsal.TickInputs given, @Nullable Throwable failure, boolean acceptsControl) {}
+
+  /** A check judges no step time, and reading the CPU clock is a system call. */
+  private static final LongSupplier NO_CLOCK = () -> 0;
+
+  private final Instance consumer;
+  private final @Nullable FrozenTables base;
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Value> outputs = new ArrayList<>();
+  private final List<Value> controlOutputs = new ArrayList<>();
+
+  private ConsumerCheck(Instance consumer, @Nullable FrozenTables base) {
+    this.consumer = consumer;
+    this.base = base;
+  }
 
   /**
    * Returns the output of {@code consumer} for each of {@code ticks} and {@code controlTicks}.
    * Rehearsed inputs are of later ticks than live ones, and a consumer may reject that mixture. The
    * control has the same mixture, so only the change can make a difference.
    *
+   * @param liveTicks null to get no verdict on a consumer that rejects a changed input
    * @throws ComponentException if it fails at every tick whose control inputs it accepts. Ticks
    *     without live inputs count only if no other does
    */
@@ -35,47 +52,63 @@ final class ConsumerCheck {
       Instance consumer,
       @Nullable FrozenTables base,
       List<Rehearsal.TickInputs> ticks,
-      List<Rehearsal.TickInputs> liveTicks,
-      List<Rehearsal.TickInputs> controlTicks,
-      LongSupplier threadCpuNs) {
-    List<Value> outputs = new ArrayList<>();
-    List<Value> controlOutputs = new ArrayList<>();
-    Verdict liveVerdict = new Verdict();
-    Verdict sampleVerdict = new Verdict();
+      @Nullable List<Rehearsal.TickInputs> liveTicks,
+      List<Rehearsal.TickInputs> controlTicks) {
+    ConsumerCheck check = new ConsumerCheck(consumer, base);
+    check.runSteps(ticks, controlTicks);
+    boolean hasRejected =
+        check.steps.stream().anyMatch(step -> step.acceptsControl() && step.failure() != null);
+    if (hasRejected && liveTicks != null) {
+      check.judgeRejections(liveTicks);
+    }
+    return new Rehearsal.Result(
+        check.outputs, check.controlOutputs, 0, 0, 0, 0, hasRejected && liveTicks == null, null);
+  }
+
+  private void runSteps(List<Rehearsal.TickInputs> ticks, List<Rehearsal.TickInputs> controlTicks) {
+    boolean hasDifference =
+        IntStream.range(0, ticks.size())
+            .anyMatch(index -> !hasSameContent(ticks.get(index), controlTicks.get(index), 0));
     try (Fork changed = new Fork(consumer::createComponent, base);
-        Fork live = new Fork(consumer::createComponent, base);
-        Fork control = new Fork(consumer::createComponent, base)) {
+        Fork control = hasDifference ? new Fork(consumer::createComponent, base) : null) {
       for (int index = 0; index < ticks.size(); index++) {
-        Rehearsal.TickInputs given = ticks.get(index);
-        Rehearsal.TickInputs controlTick = controlTicks.get(index);
-        Value[] samples = findSamples(changed.getComponent(), given, controlTick);
-        given = replaceInputs(given, samples);
-        controlTick = replaceInputs(controlTick, samples);
+        Value[] samples =
+            findSamples(changed.getComponent(), ticks.get(index), controlTicks.get(index));
+        Rehearsal.TickInputs given = replaceInputs(ticks.get(index), samples);
         if (changed.getComponent().classifyInputs(given.inputs()) != ValueKind.PRESENT) {
           outputs.add(new Value());
           continue;
         }
-        Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs(), threadCpuNs);
+        Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs(), NO_CLOCK);
+        Value controlOutput =
+            control == null
+                ? findOutput(outcome)
+                : stepCounterpart(control, given, replaceInputs(controlTicks.get(index), samples));
         outputs.add(outcome.output());
-        Value controlOutput = stepCounterpart(control, given, controlTick, threadCpuNs);
         controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
+        steps.add(new Step(index, given, outcome.failure(), controlOutput != null));
+      }
+    }
+  }
+
+  private void judgeRejections(List<Rehearsal.TickInputs> liveTicks) {
+    Verdict liveVerdict = new Verdict();
+    Verdict sampleVerdict = new Verdict();
+    try (Fork live = new Fork(consumer::createComponent, base)) {
+      for (Step step : steps) {
+        Rehearsal.TickInputs given = step.given();
+        Rehearsal.TickInputs liveTick = liveTicks.get(step.index());
         // An output without a live counterpart was computed from samples.
-        Verdict verdict = hasSameKinds(given, liveTicks.get(index)) ? liveVerdict : sampleVerdict;
-        boolean acceptsLive =
-            stepCounterpart(live, given, liveTicks.get(index), threadCpuNs) != null;
-        if (controlOutput != null) {
-          verdict.failure = outcome.failure();
+        Verdict verdict = hasSameKinds(given, liveTick) ? liveVerdict : sampleVerdict;
+        boolean acceptsLive = stepCounterpart(live, given, liveTick) != null;
+        if (step.acceptsControl()) {
+          verdict.failure = step.failure();
           // A consumer that rejects live inputs may compare their tick with its own. The new
           // outputs may carry that earlier tick too.
           verdict.hasSucceeded |=
               verdict.failure == null
                   || (!acceptsLive
-                      && acceptsInputs(
-                          consumer,
-                          base,
-                          given.tick() - ticks.size(),
-                          given.inputs(),
-                          threadCpuNs));
+                      && acceptsInputs(given.tick() - liveTicks.size(), given.inputs()));
         }
       }
     }
@@ -88,7 +121,6 @@ final class ConsumerCheck {
                   hasLiveVerdict ? "" : ", computed from writeSampleInput",
                   Failures.describe(verdict.failure)));
     }
-    return new Rehearsal.Result(outputs, controlOutputs, 0, 0, 0, 0, null);
   }
 
   /**
@@ -99,8 +131,7 @@ final class ConsumerCheck {
       BoundComponent consumer, Rehearsal.TickInputs given, Rehearsal.TickInputs control) {
     int sameTickCount = consumer.getDefinition().inputs().size();
     if (consumer.classifyInputs(given.inputs()) == ValueKind.PRESENT
-        || IntStream.range(sameTickCount, given.inputs().length)
-            .allMatch(input -> given.inputs()[input].hasSameContent(control.inputs()[input]))) {
+        || hasSameContent(given, control, sameTickCount)) {
       return new Value[0];
     }
     try {
@@ -119,15 +150,20 @@ final class ConsumerCheck {
 
   /** Returns null if {@code counterpart} lacks an input of {@code given}, or its step fails. */
   private static @Nullable Value stepCounterpart(
-      Fork fork,
-      Rehearsal.TickInputs given,
-      Rehearsal.TickInputs counterpart,
-      LongSupplier threadCpuNs) {
-    if (!hasSameKinds(given, counterpart)) {
-      return null;
-    }
-    Fork.Outcome outcome = fork.stepRunningCode(given.tick(), counterpart.inputs(), threadCpuNs);
+      Fork fork, Rehearsal.TickInputs given, Rehearsal.TickInputs counterpart) {
+    return hasSameKinds(given, counterpart)
+        ? findOutput(fork.stepRunningCode(given.tick(), counterpart.inputs(), NO_CLOCK))
+        : null;
+  }
+
+  private static @Nullable Value findOutput(Fork.Outcome outcome) {
     return outcome.failure() == null ? outcome.output() : null;
+  }
+
+  private static boolean hasSameContent(
+      Rehearsal.TickInputs first, Rehearsal.TickInputs second, int firstInputIndex) {
+    return IntStream.range(firstInputIndex, first.inputs().length)
+        .allMatch(input -> first.inputs()[input].hasSameContent(second.inputs()[input]));
   }
 
   private static boolean hasSameKinds(Rehearsal.TickInputs first, Rehearsal.TickInputs second) {
@@ -135,14 +171,9 @@ final class ConsumerCheck {
         .allMatch(input -> first.inputs()[input].kind() == second.inputs()[input].kind());
   }
 
-  private static boolean acceptsInputs(
-      Instance consumer,
-      @Nullable FrozenTables base,
-      long tick,
-      Value[] inputs,
-      LongSupplier threadCpuNs) {
+  private boolean acceptsInputs(long tick, Value[] inputs) {
     try (Fork fork = new Fork(consumer::createComponent, base)) {
-      return fork.stepRunningCode(tick, inputs, threadCpuNs).failure() == null;
+      return fork.stepRunningCode(tick, inputs, NO_CLOCK).failure() == null;
     }
   }
 }

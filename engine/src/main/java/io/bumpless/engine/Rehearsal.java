@@ -30,6 +30,7 @@ public final class Rehearsal extends ReferenceCounted {
    * @param differingStepCount steps whose output differs from the running version's
    * @param stepTimeNs CPU time of the slowest step
    * @param digest equal on all workers, unless the code depends on its process or machine
+   * @param needsLiveInputs true if there is no verdict yet: see {@link #runConsumer}
    * @param failure why the definition must not be committed, or null
    */
   public record Result(
@@ -39,16 +40,25 @@ public final class Rehearsal extends ReferenceCounted {
       int differingStepCount,
       long stepTimeNs,
       long digest,
+      boolean needsLiveInputs,
       @Nullable String failure) {
 
     /** Returns the result of a rehearsal that has stepped nothing. */
     public static Result createEmpty(@Nullable String failure) {
-      return new Result(List.of(), List.of(), 0, 0, 0, 0, failure);
+      return new Result(List.of(), List.of(), 0, 0, 0, 0, false, failure);
     }
 
-    Result withControlOutputs(List<Value> values) {
+    /** Returns this result with the control outputs and the open verdict of {@code check}. */
+    Result withCheck(Result check) {
       return new Result(
-          outputs, values, stepCount, differingStepCount, stepTimeNs, digest, failure);
+          outputs,
+          check.controlOutputs,
+          stepCount,
+          differingStepCount,
+          stepTimeNs,
+          digest,
+          check.needsLiveInputs,
+          failure);
     }
   }
 
@@ -102,13 +112,15 @@ public final class Rehearsal extends ReferenceCounted {
    * Like {@link #run}, for an unchanged component whose producers change. It fails if the component
    * accepts {@code controlTicks}, but none of {@code ticks}.
    *
-   * @param liveTicks the same ticks with the recent outputs of the running producers
+   * @param liveTicks the same ticks with the recent outputs of the running producers. They matter
+   *     only if the component rejects an input, so they may be null at first; the result then says
+   *     whether to repeat the rehearsal with them
    * @param controlTicks {@code ticks}, with what the running producers compute in those steps
    * @param isDownstream true to omit the checks of {@link #run}; the result then counts no steps
    */
   public Result runConsumer(
       List<TickInputs> ticks,
-      List<TickInputs> liveTicks,
+      @Nullable List<TickInputs> liveTicks,
       List<TickInputs> controlTicks,
       boolean isDownstream,
       LongSupplier threadCpuNs) {
@@ -116,12 +128,11 @@ public final class Rehearsal extends ReferenceCounted {
         () -> {
           Instance consumer = candidate.get();
           Result checked =
-              ConsumerCheck.checkInputs(
-                  consumer, base, ticks, liveTicks, controlTicks, threadCpuNs);
+              ConsumerCheck.checkInputs(consumer, base, ticks, liveTicks, controlTicks);
           return isDownstream
               ? checked
-              : RehearsalRun.rehearse(consumer, running, base, ticks, threadCpuNs)
-                  .withControlOutputs(checked.controlOutputs());
+              : RehearsalRun.rehearseUnchanged(consumer, base, ticks, threadCpuNs)
+                  .withCheck(checked);
         });
   }
 

@@ -22,12 +22,22 @@ final class RehearsalRun {
   private final BoundComponent sampler;
   private final StepChecker checker;
   private final @Nullable Fork running;
+
+  /** True if the candidate is the running version, whose outputs then need no fork of their own. */
+  private final boolean isUnchanged;
+
   private final LongSupplier threadCpuNs;
   private final List<Value> runningOutputs = new ArrayList<>();
   private int stepCount;
   private int differingStepCount;
 
-  private RehearsalRun(Fork first, Fork second, @Nullable Fork running, LongSupplier threadCpuNs) {
+  private RehearsalRun(
+      Fork first,
+      Fork second,
+      @Nullable Fork running,
+      boolean isUnchanged,
+      LongSupplier threadCpuNs) {
+    this.isUnchanged = isUnchanged;
     this.running = running;
     this.threadCpuNs = threadCpuNs;
     sampler = first.getComponent();
@@ -49,11 +59,24 @@ final class RehearsalRun {
     try (Fork first = new Fork(candidate::createComponent, base);
         Fork second = new Fork(candidate::createComponent, base);
         Fork old = running == null ? null : new Fork(running::createComponent, base)) {
-      return new RehearsalRun(first, second, old, threadCpuNs).runTicks(ticks, candidate);
+      return new RehearsalRun(first, second, old, false, threadCpuNs)
+          .runTicks(ticks, () -> ReferenceRun.computeDigest(candidate::createComponent));
     }
   }
 
-  private Rehearsal.Result runTicks(List<Rehearsal.TickInputs> ticks, Instance candidate) {
+  /** Like {@link #rehearse}, for the running version on new inputs. Its digest is 0. */
+  static Rehearsal.Result rehearseUnchanged(
+      Instance running,
+      @Nullable FrozenTables base,
+      List<Rehearsal.TickInputs> ticks,
+      LongSupplier threadCpuNs) {
+    try (Fork first = new Fork(running::createComponent, base);
+        Fork second = new Fork(running::createComponent, base)) {
+      return new RehearsalRun(first, second, null, true, threadCpuNs).runTicks(ticks, () -> 0);
+    }
+  }
+
+  private Rehearsal.Result runTicks(List<Rehearsal.TickInputs> ticks, LongSupplier digest) {
     List<Value> outputs = new ArrayList<>();
     for (Rehearsal.TickInputs given : ticks) {
       boolean isStepping = sampler.classifyInputs(given.inputs()) == ValueKind.PRESENT;
@@ -70,7 +93,8 @@ final class RehearsalRun {
         stepCount,
         differingStepCount,
         checker.getSlowestStepNs(),
-        ReferenceRun.computeDigest(candidate::createComponent),
+        digest.getAsLong(),
+        false,
         null);
   }
 
@@ -80,7 +104,10 @@ final class RehearsalRun {
 
   private Value runStep(long tick, Value[] inputs, boolean isSample) {
     Fork.Outcome outcome = checker.checkStep(tick, inputs);
-    Value runningOutput = running == null ? null : stepRunningVersion(running, tick, inputs);
+    Value runningOutput =
+        isUnchanged
+            ? outcome.output()
+            : running == null ? null : stepRunningVersion(running, tick, inputs);
     if (runningOutput != null) {
       runningOutputs.add(runningOutput);
     }

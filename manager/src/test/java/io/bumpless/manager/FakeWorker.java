@@ -169,10 +169,10 @@ final class FakeWorker implements Role {
             isRevised.and(
                 plan ->
                     unprepared.contains(getName(plan)) || transferring.contains(getName(plan)))),
+        new int[0],
         IntStream.of(findStreamIds(isRevised))
             .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000, rehearsalDigest))
-            .toList(),
-        false);
+            .toList());
   }
 
   private boolean isPending(ComponentPlan plan) {

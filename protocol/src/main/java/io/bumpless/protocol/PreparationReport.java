@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pendingStreamIds in ascending order, the replicas that still load, initialize, migrate or
  *     rehearse for {@code epoch}
+ * @param checkingStreamIds in ascending order, the running replicas with an unfinished {@link
+ *     WorkerAssignment.DelayedCheck}
  * @param rehearsals the passed rehearsals of new versions, in ascending order of their streams
- * @param isCheckingDelayedInputs true while a {@link WorkerAssignment.DelayedCheck} is unfinished
  */
 public record PreparationReport(
     long epoch,
     int[] pendingStreamIds,
-    List<WorkerReport.Rehearsal> rehearsals,
-    boolean isCheckingDelayedInputs) {
+    int[] checkingStreamIds,
+    List<WorkerReport.Rehearsal> rehearsals) {
 
   public boolean isPending(int streamId) {
     return Arrays.binarySearch(pendingStreamIds, streamId) >= 0;

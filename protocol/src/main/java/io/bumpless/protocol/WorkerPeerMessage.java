@@ -1,20 +1,28 @@
 package io.bumpless.protocol;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Between workers: snapshots of component state, and the outputs of rehearsals. */
 public sealed interface WorkerPeerMessage extends Message
-    permits TransferMessage, WorkerPeerMessage.FetchRehearsal, WorkerPeerMessage.RehearsalOutputs {
+    permits TransferMessage, WorkerPeerMessage.FetchRehearsal, WorkerPeerMessage.RehearsalReply {
 
-  /** Asks for {@link RehearsalOutputs}, now or when the rehearsal has finished. */
-  record FetchRehearsal(long epoch, int streamId) implements WorkerPeerMessage {}
+  /** Asks for the outputs of components, now or when their rehearsals have finished. */
+  record FetchRehearsal(long epoch, List<Integer> streamIds) implements WorkerPeerMessage {}
+
+  /** Answers a part of one or more {@link FetchRehearsal}s. */
+  record RehearsalReply(long epoch, List<RehearsedOutputs> outputs) implements WorkerPeerMessage {}
 
   /**
-   * A component's outputs in the rehearsal of {@code epoch}, on which its consumers rehearse.
+   * A component's outputs in a rehearsal, on which its consumers rehearse.
    *
    * @param controlPayloads its outputs in those steps without the change
    */
-  record RehearsalOutputs(
-      long epoch, int streamId, List<byte[]> payloads, List<byte[]> controlPayloads)
-      implements WorkerPeerMessage {}
+  record RehearsedOutputs(int streamId, List<byte[]> payloads, List<byte[]> controlPayloads) {
+    public long countBytes() {
+      return Stream.concat(payloads.stream(), controlPayloads.stream())
+          .mapToLong(payload -> payload.length)
+          .sum();
+    }
+  }
 }

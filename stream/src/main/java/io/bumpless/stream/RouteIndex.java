@@ -2,6 +2,7 @@ package io.bumpless.stream;
 
 import io.bumpless.protocol.StreamRoute;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ public final class RouteIndex {
       StreamRoute shared = route.withStreamIds(List.of());
       route.streamIds().forEach(streamId -> routesByStream.put(streamId, shared));
     }
+  }
+
+  /** Returns true if {@code streamId} has equal routes, or none, in both indexes. */
+  public boolean hasSameRoute(RouteIndex other, int streamId) {
+    return equals(other) || Objects.equals(findRoute(streamId), other.findRoute(streamId));
   }
 
   @Nullable StreamRoute findRoute(int streamId) {

@@ -19,6 +19,7 @@ import io.bumpless.worker.code.ArtifactStore;
 import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.code.Inspector;
 import io.bumpless.worker.migration.DataUpgrade;
+import io.bumpless.worker.region.AssignmentUpdate;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.shadow.ShadowRuns;
@@ -57,7 +58,8 @@ public final class Worker implements Role {
   private final DiskReconciler disk;
   private final ArchiveRepair archiveRepair;
   private final ShadowRuns shadows;
-  private final AssignmentStore<DecodedAssignment> assignments;
+  private final AssignmentUpdate.Factory updates;
+  private final AssignmentStore<AssignmentUpdate> assignments;
   private final StatusReporter reporter;
   private volatile boolean isPauseMasked = true;
 
@@ -90,6 +92,7 @@ public final class Worker implements Role {
             services.imageClient());
     upgrade = new DataUpgrade(environment, services.store());
     disk = new DiskReconciler(replicas, archiveRepair);
+    updates = new AssignmentUpdate.Factory(environment.nodeName());
     assignments = new AssignmentStore<>(environment, this::decodeAssignment, this::applyAssignment);
     reporter =
         new StatusReporter(environment, replicas, assignments::getAppliedVersion, archiveRepair);
@@ -123,8 +126,8 @@ public final class Worker implements Role {
       case TransferMessage.Request request -> imageServer.handleRequest(sender, request);
       case TransferMessage.Reply reply -> services.imageClient().handleReply(sender, reply);
       case WorkerPeerMessage.FetchRehearsal request ->
-          replicas.getExchange().handleFetch(sender, request);
-      case WorkerPeerMessage.RehearsalOutputs outputs -> replicas.getExchange().addOutputs(outputs);
+          replicas.getPreparations().handleFetch(sender, request);
+      case WorkerPeerMessage.RehearsalReply reply -> replicas.getPreparations().handleReply(reply);
       default ->
           LOGGER.warn(
               "Ignoring {} from {}: it is not for a worker", message.getClass().getName(), sender);
@@ -171,16 +174,16 @@ public final class Worker implements Role {
   }
 
   /** Runs off the event loop, and deletes the JARs that the assignment no longer names. */
-  private DecodedAssignment decodeAssignment(byte[] bytes) throws IOException {
+  private AssignmentUpdate decodeAssignment(byte[] bytes) throws IOException {
     DecodedAssignment decoded = DecodedAssignment.decode(bytes);
     artifacts.retain(decoded.collectArtifactSha256s());
-    return decoded;
+    return updates.createUpdate(decoded.assignment(), decoded.routes());
   }
 
-  private void applyAssignment(DecodedAssignment decoded) {
-    replicas.applyAssignment(decoded.assignment(), decoded.routes());
-    upgrade.convertFiles(decoded.assignment());
-    disk.applyAssignment(decoded.assignment());
+  private void applyAssignment(AssignmentUpdate update) {
+    replicas.applyUpdate(update);
+    upgrade.convertFiles(update.getAssignment());
+    disk.applyAssignment(update.getAssignment());
     scheduleReport();
   }
 

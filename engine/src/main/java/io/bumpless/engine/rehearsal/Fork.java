@@ -55,8 +55,10 @@ public final class Fork implements AutoCloseable {
    */
   public Fork(Function<ClassScope, BoundComponent> componentFactory, @Nullable FrozenTables base) {
     component = componentFactory.apply(ClassScope.REHEARSAL);
-    // An overlay converts records during a step, which must not disturb the step's scratch space.
-    BoundComponent planner = componentFactory.apply(ClassScope.THREAD);
+    // An overlay computes records during a step, which must not disturb the step's scratch space.
+    boolean computesRecords = base == null || !base.getLayout().equals(component.getLayout());
+    BoundComponent planner =
+        computesRecords ? componentFactory.apply(ClassScope.THREAD) : component;
     List<TableOrigin> origins =
         base == null ? planner.planInitialState() : planner.planMigration(base.getLayout());
     List<StoredTable> forked = new ArrayList<>();

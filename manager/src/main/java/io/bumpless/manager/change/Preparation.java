@@ -218,7 +218,7 @@ public final class Preparation {
   /** A delayed input couples no regions, so its consumer delays a change only as a straggler. */
   private Optional<String> findDelayedCheck() {
     return reportsByWorker.entrySet().stream()
-        .filter(worker -> worker.getValue().isCheckingDelayedInputs())
+        .filter(worker -> worker.getValue().checkingStreamIds().length > 0)
         .findFirst()
         .map(worker -> worker.getKey() + " is checking the consumer of a delayed input");
   }
@@ -361,8 +361,8 @@ public final class Preparation {
     Set<Integer> streamIds = transition.collectStreamIds();
     for (PreparationReport report : reportsByWorker.values()) {
       for (WorkerReport.Rehearsal passed : report.rehearsals()) {
-        // The check of a downstream consumer counts no steps.
-        if (!streamIds.contains(passed.streamId()) || passed.stepCount() == 0) {
+
+        if (!streamIds.contains(passed.streamId())) {
           continue;
         }
         rehearsals.computeIfAbsent(

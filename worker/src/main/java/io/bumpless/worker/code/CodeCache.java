@@ -9,24 +9,35 @@ import io.bumpless.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Runs tasks with a component's code, which it loads once per JAR and off the event loop. It holds
  * code weakly, so a JAR is unloaded with the last instance that uses it.
  */
 public final class CodeCache {
+  /** Calls complete in batches, so that a change of many components causes few reconciliations. */
+  private static final int MAX_BATCH_SIZE = 64;
+
   private final Scheduler scheduler;
   private final ArtifactStore artifacts;
   private final Map<String, WeakReference<ComponentCode>> codeBySha256 = new HashMap<>();
   private final Map<String, List<Consumer<Outcome<ComponentCode>>>> waitersBySha256 =
       new HashMap<>();
+
+  /** Each runs on the compute lane, and returns its completion. */
+  private final Queue<Supplier<Runnable>> queuedCalls = new ArrayDeque<>();
+
+  private boolean isBatchRunning;
 
   public CodeCache(Scheduler scheduler, ArtifactStore artifacts) {
     this.scheduler = scheduler;
@@ -91,6 +102,30 @@ public final class CodeCache {
   }
 
   private <T> void submitCall(Supplier<T> call, Consumer<Outcome<T>> onCompletion) {
-    scheduler.submit(Scheduler.Lane.COMPUTE, () -> Outcome.capture(call), onCompletion);
+    queuedCalls.add(
+        () -> {
+          Outcome<T> outcome = Outcome.capture(call);
+          return () -> onCompletion.accept(outcome);
+        });
+    submitBatch();
+  }
+
+  private void submitBatch() {
+    if (isBatchRunning || queuedCalls.isEmpty()) {
+      return;
+    }
+    isBatchRunning = true;
+    List<Supplier<Runnable>> calls =
+        Stream.generate(queuedCalls::remove)
+            .limit(Math.min(MAX_BATCH_SIZE, queuedCalls.size()))
+            .toList();
+    scheduler.submit(
+        Scheduler.Lane.COMPUTE,
+        () -> calls.stream().map(Supplier::get).toList(),
+        completions -> {
+          isBatchRunning = false;
+          submitBatch();
+          completions.forEach(Runnable::run);
+        });
   }
 }

@@ -1,118 +1,150 @@
 package io.bumpless.worker.fragment;
 
-import static java.util.Objects.requireNonNull;
-
-import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.replica.Replica;
-import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
-import io.bumpless.worker.replica.ReplicaState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The fragments of one region on this worker. A planned fragment whose replicas are at different
- * ticks, as during a recovery or a dispute, runs in pieces until they meet. Consecutive steps of an
- * order without loops form no loop, so any such split is valid.
- */
+/** The fragments of one region on this worker. It rebuilds them one {@link Scope} at a time. */
 public final class FragmentSet {
-  /** {@code startEpoch} tells apart the pieces that wait for different activations. */
-  private record Piece(List<ReplicaRevision> revisions, long tick, long startEpoch) {
-    static Piece create(List<ReplicaRevision> revisions, long tick, long firstEpoch) {
-      return new Piece(revisions, tick, tick == Replica.UNKNOWN_TICK ? firstEpoch : 0);
-    }
+  /** The fragments that were built for the components of one {@link FragmentGroup}. */
+  private static final class BuiltGroup {
+    final List<Integer> streamIds;
+    final List<Fragment> fragments = new ArrayList<>();
 
-    long getHaltTick() {
-      return revisions.getFirst().getReplica().getPlan().getHaltTick();
-    }
-
-    Piece keepFirstStep() {
-      return new Piece(revisions.subList(0, 1), tick, startEpoch);
+    BuiltGroup(List<Integer> streamIds) {
+      this.streamIds = streamIds;
     }
   }
 
-  /** A replica that is further behind is recovering, and an activation must not wait for it. */
-  private static final int MAX_LAG_TICKS = 16;
+  /**
+   * What must be rebuilt at once, so that no two fragments step one replica. It has several groups
+   * only after a plan has regrouped components.
+   */
+  public static final class Scope {
+    private final List<Integer> streamIds = new ArrayList<>();
+    private final List<FragmentGroup> planned = new ArrayList<>();
+    private final Set<BuiltGroup> built = new LinkedHashSet<>();
+
+    /** Returns the components of the planned groups, and those that only built ones have. */
+    public List<Integer> getStreamIds() {
+      return streamIds;
+    }
+
+    public List<Fragment> listFragments() {
+      return built.stream().flatMap(group -> group.fragments.stream()).toList();
+    }
+  }
 
   private final ReplicaServices services;
   private final FragmentHost host;
-  private List<Fragment> fragments = List.of();
-  private boolean isComplete;
+  private final Set<Fragment> fragments = new LinkedHashSet<>();
+  private final Int2ObjectHashMap<BuiltGroup> builtGroupsByStream = new Int2ObjectHashMap<>();
+  private final Set<BuiltGroup> incompleteGroups = new LinkedHashSet<>();
 
   public FragmentSet(ReplicaServices services, FragmentHost host) {
     this.services = services;
     this.host = host;
   }
 
-  public List<Fragment> getFragments() {
+  public Collection<Fragment> getFragments() {
     return fragments;
   }
 
-  /** Returns true if every planned fragment that has ticks left runs in one piece. */
-  public boolean isComplete() {
-    return isComplete;
+  /** Returns the fragments of the group of {@code streamId}, oldest first. */
+  public List<Fragment> getFragments(int streamId) {
+    BuiltGroup group = builtGroupsByStream.get(streamId);
+    return group == null ? List.of() : group.fragments;
   }
 
-  /**
-   * Makes the fragments match the plan and the ticks of the replicas. None may be in the middle of
-   * a tick.
-   */
-  public void rebuild(IntFunction<@Nullable Replica> replicas) {
-    isComplete = true;
-    Map<Piece, WorkerAssignment.FragmentPlan> planned = new LinkedHashMap<>();
-    for (WorkerAssignment.FragmentPlan plan : host.getPlan().fragments()) {
-      splitPlan(plan, replicas).forEach(piece -> planned.put(piece, plan));
-    }
-    List<Fragment> rebuilt = new ArrayList<>(planned.size());
-    Map<Piece, Fragment> predecessors = new HashMap<>();
-    List<Fragment> unplanned = new ArrayList<>();
-    for (Fragment fragment : fragments) {
-      Piece piece =
-          Piece.create(fragment.getRevisions(), fragment.getNextTick(), fragment.getFirstEpoch());
-      WorkerAssignment.FragmentPlan plan = planned.remove(piece);
-      if (plan == null) {
-        unplanned.add(fragment);
-        predecessors.put(piece.keepFirstStep(), fragment);
-      } else {
-        fragment.applyPlan(plan);
-        rebuilt.add(fragment);
+  /** Returns one component of each group that lacks a state, or runs a plan in several pieces. */
+  public List<Integer> listIncompleteStreamIds() {
+    return incompleteGroups.stream().map(group -> group.streamIds.getFirst()).toList();
+  }
+
+  /** Returns the scope of {@code streamId}, given the planned group of each component. */
+  public Scope findScope(int streamId, IntFunction<@Nullable FragmentGroup> plannedGroups) {
+    Scope scope = new Scope();
+    IntHashSet visitedIds = new IntHashSet();
+    Queue<Integer> frontier = new ArrayDeque<>(List.of(streamId));
+    while (!frontier.isEmpty()) {
+      int nextId = frontier.remove();
+      if (visitedIds.contains(nextId)) {
+        continue;
+      }
+      FragmentGroup planned = plannedGroups.apply(nextId);
+      if (planned != null) {
+        scope.planned.add(planned);
+      }
+      for (Integer memberId : planned == null ? List.of(nextId) : planned.streamIds()) {
+        visitedIds.add(memberId);
+        scope.streamIds.add(memberId);
+        BuiltGroup built = builtGroupsByStream.get(memberId);
+        if (built != null && scope.built.add(built)) {
+          frontier.addAll(built.streamIds);
+        }
       }
     }
-    planned.forEach(
-        (piece, plan) ->
-            rebuilt.add(
-                new Fragment(
-                    services,
-                    host,
-                    plan,
-                    piece.revisions(),
-                    piece.tick(),
-                    predecessors.get(piece.keepFirstStep()))));
-    unplanned.forEach(Fragment::close);
-    fragments = rebuilt;
-    updateTicks();
+    return scope;
   }
 
   /**
-   * Closes the fragments of {@code replicas}, so that no successor takes over their input frames.
+   * Makes the fragments of {@code scope} match its plans and the ticks of its replicas. None may be
+   * in the middle of a tick.
+   *
+   * @param discarded no fragment takes over the input frames of these replicas
+   * @return true if a fragment was added or closed
    */
-  public void closeFragments(Set<Replica> replicas) {
-    Map<Boolean, List<Fragment>> parts =
-        fragments.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    fragment -> Collections.disjoint(replicas, fragment.getReplicas())));
-    requireNonNull(parts.get(false)).forEach(Fragment::close);
-    fragments = requireNonNull(parts.get(true));
+  public boolean rebuild(
+      Scope scope, IntFunction<@Nullable Replica> replicas, Set<Replica> discarded) {
+    Set<Fragment> unplanned = new LinkedHashSet<>(scope.listFragments());
+    Map<PlanSplitter.Piece, Fragment> reusable = new HashMap<>();
+    for (Fragment fragment : unplanned) {
+      if (discarded.isEmpty() || Collections.disjoint(discarded, fragment.getReplicas())) {
+        reusable.put(PlanSplitter.Piece.of(fragment), fragment);
+      }
+    }
+    scope.built.forEach(incompleteGroups::remove);
+    scope.streamIds.forEach(builtGroupsByStream::remove);
+
+    // A fragment must be known to stay before another can take over its subscriptions.
+    Map<BuiltGroup, Map<PlanSplitter.Piece, WorkerAssignment.FragmentPlan>> missing =
+        new LinkedHashMap<>();
+    for (FragmentGroup planned : scope.planned) {
+      PlanSplitter splitter = new PlanSplitter(planned, services.epochs(), replicas);
+      BuiltGroup group = addGroup(planned, splitter.isComplete());
+      missing.put(group, keepFragments(group, splitter.getPlansByPiece(), reusable));
+      group.fragments.forEach(unplanned::remove);
+    }
+    Map<PlanSplitter.Piece, Fragment> predecessors = new HashMap<>();
+    for (Fragment fragment : unplanned) {
+      PlanSplitter.Piece piece = PlanSplitter.Piece.of(fragment);
+      if (reusable.containsKey(piece)) {
+        predecessors.put(piece.keepFirstStep(), fragment);
+      }
+    }
+    missing.forEach((group, plansByPiece) -> addFragments(group, plansByPiece, predecessors));
+    for (Fragment fragment : unplanned) {
+      fragment.close();
+      fragments.remove(fragment);
+    }
+    missing.keySet().forEach(group -> group.fragments.forEach(Fragment::updateTicks));
+    return !unplanned.isEmpty() || !missing.values().stream().allMatch(Map::isEmpty);
   }
 
   /** Passes on new activation ticks, and queues the fragments that are ready. */
@@ -120,63 +152,51 @@ public final class FragmentSet {
     fragments.forEach(Fragment::updateTicks);
   }
 
-  private List<Piece> splitPlan(
-      WorkerAssignment.FragmentPlan plan, IntFunction<@Nullable Replica> replicas) {
-    long firstTick = services.epochs().getActivationTick(plan.firstEpoch());
-    long endTick = services.epochs().getActivationTick(plan.endEpoch());
-    List<Piece> pieces = new ArrayList<>(1);
-    Piece piece = null;
-    boolean wasRunning = false;
-    boolean wasLagging = false;
-    long lagEndTick =
-        firstTick == Epoch.NOT_ACTIVATED
-            ? 0
-            : Math.min(firstTick, findNewestTick(plan, replicas)) - MAX_LAG_TICKS;
-    for (int streamId : plan.streamIds()) {
-      Replica replica = replicas.apply(streamId);
-      if (replica == null) {
-        // The omitted step may run in a piece that reads an earlier step and feeds a later one.
-        piece = null;
-        continue;
-      }
-      ReplicaState state = replica.getReplicaState();
-      long tick = Math.max(firstTick, replica.getNextTick());
-      if (!state.isRunning() && (state != ReplicaState.LOADING || tick == Replica.UNKNOWN_TICK)) {
-        isComplete &= state == ReplicaState.RETIRED;
-        if (firstTick == Epoch.NOT_ACTIVATED) {
-          return List.of();
-        }
-        piece = null;
-      } else if (tick >= endTick && endTick != Epoch.NOT_ACTIVATED) {
-        piece = null;
-      } else {
-        boolean isLagging = replica.getNextTick() < lagEndTick;
-        if (piece == null
-            || tick != piece.tick()
-            || state.isRunning() != wasRunning
-            || isLagging != wasLagging
-            || replica.getPlan().getHaltTick() != piece.getHaltTick()) {
-          piece = Piece.create(new ArrayList<>(), tick, plan.firstEpoch());
-          pieces.add(piece);
-        }
-        piece.revisions().add(replica.getRevision(plan.firstEpoch()));
-        wasRunning = state.isRunning();
-        wasLagging = isLagging;
-      }
-    }
-    isComplete &= pieces.size() <= 1;
-    return pieces;
+  /** Like the other overload, for the group of {@code streamId}. */
+  public void updateTicks(int streamId) {
+    getFragments(streamId).forEach(Fragment::updateTicks);
   }
 
-  private static long findNewestTick(
-      WorkerAssignment.FragmentPlan plan, IntFunction<@Nullable Replica> replicas) {
-    long newestTick = 0;
-    for (int streamId : plan.streamIds()) {
-      Replica replica = replicas.apply(streamId);
-      if (replica != null && replica.getNextTick() != Replica.UNKNOWN_TICK) {
-        newestTick = Math.max(newestTick, replica.getNextTick());
-      }
+  private BuiltGroup addGroup(FragmentGroup planned, boolean isComplete) {
+    BuiltGroup group = new BuiltGroup(planned.streamIds());
+    planned.streamIds().forEach(streamId -> builtGroupsByStream.put(streamId, group));
+    if (!isComplete) {
+      incompleteGroups.add(group);
     }
-    return newestTick;
+    return group;
+  }
+
+  /** Moves matching fragments from {@code reusable} to {@code group}. Returns the other pieces. */
+  private static Map<PlanSplitter.Piece, WorkerAssignment.FragmentPlan> keepFragments(
+      BuiltGroup group,
+      Map<PlanSplitter.Piece, WorkerAssignment.FragmentPlan> plansByPiece,
+      Map<PlanSplitter.Piece, Fragment> reusable) {
+    Map<PlanSplitter.Piece, WorkerAssignment.FragmentPlan> missing = new LinkedHashMap<>();
+    plansByPiece.forEach(
+        (piece, plan) -> {
+          Fragment fragment = reusable.remove(piece);
+          if (fragment == null) {
+            missing.put(piece, plan);
+          } else {
+            fragment.applyPlan(plan);
+            group.fragments.add(fragment);
+          }
+        });
+    return missing;
+  }
+
+  private void addFragments(
+      BuiltGroup group,
+      Map<PlanSplitter.Piece, WorkerAssignment.FragmentPlan> plansByPiece,
+      Map<PlanSplitter.Piece, Fragment> predecessors) {
+    plansByPiece.forEach(
+        (piece, plan) -> {
+          Fragment predecessor = predecessors.get(piece.keepFirstStep());
+          Fragment fragment =
+              new Fragment(services, host, plan, piece.revisions(), piece.tick(), predecessor);
+          group.fragments.add(fragment);
+          fragments.add(fragment);
+        });
+    group.fragments.sort(Comparator.comparingLong(Fragment::getNextTick));
   }
 }

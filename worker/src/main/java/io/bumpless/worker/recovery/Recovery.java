@@ -165,7 +165,7 @@ final class Recovery {
   private void end(boolean isInstalled) {
     isEnded = true;
     if (isInstalled) {
-      replicas.getFirst().reportChange();
+      replicas.forEach(Replica::reportChange);
     }
   }
 

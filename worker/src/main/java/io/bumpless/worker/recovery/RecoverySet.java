@@ -9,7 +9,6 @@ import io.bumpless.worker.fragment.Fragment;
 import io.bumpless.worker.fragment.FragmentHost;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
-import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,15 +36,18 @@ public final class RecoverySet {
 
   private final ReplicaServices services;
   private final FragmentHost host;
-  private final Consumer<Runnable> betweenTicks;
+  private final BiConsumer<Collection<Replica>, Runnable> betweenTicks;
   private final List<Recovery> recoveries = new ArrayList<>();
   private Map<Fragment, Long> ticksAtStallCheck = Map.of();
   private long nextStallCheckNs;
 
   /**
-   * {@code betweenTicks} runs an action once no replica of the region is in the middle of a tick.
+   * {@code betweenTicks} runs an action once none of the given replicas is in the middle of a tick.
    */
-  public RecoverySet(ReplicaServices services, FragmentHost host, Consumer<Runnable> betweenTicks) {
+  public RecoverySet(
+      ReplicaServices services,
+      FragmentHost host,
+      BiConsumer<Collection<Replica>, Runnable> betweenTicks) {
     this.services = services;
     this.host = host;
     this.betweenTicks = betweenTicks;
@@ -58,9 +60,7 @@ public final class RecoverySet {
     List<Replica> fromPeers = new ArrayList<>();
     Set<Replica> recovering = collectReplicas(_ -> true);
     for (Replica replica : replicas) {
-      ReplicaState state = replica.getReplicaState();
-      if ((state != ReplicaState.EMPTY && state != ReplicaState.DIVERGED)
-          || recovering.contains(replica)) {
+      if (!replica.getReplicaState().needsState() || recovering.contains(replica)) {
         continue;
       }
       if (replica.getReplayTick() == Replica.UNKNOWN_TICK) {
@@ -84,7 +84,7 @@ public final class RecoverySet {
   }
 
   /** Lets failed recoveries start again, and helps the fragments that are stalled or far behind. */
-  public void checkFragments(List<Fragment> fragments) {
+  public void checkFragments(Collection<Fragment> fragments) {
     recoveries.removeIf(Recovery::isEnded);
     Set<Replica> recovering = collectReplicas(_ -> true);
     List<Replica> stalled = new ArrayList<>();
@@ -103,7 +103,8 @@ public final class RecoverySet {
       }
       fragment.refetchInvalidInputs();
       if (first.getPlan().halt() != null && first.getNextTick() <= first.getPlan().cutTick()) {
-        betweenTicks.accept(addRecovery(fragment.getReplicas(), 1, () -> {})::loadCut);
+        betweenTicks.accept(
+            fragment.getReplicas(), addRecovery(fragment.getReplicas(), 1, () -> {})::loadCut);
       } else if (mustRecompute(first)) {
         fragment.findExpiredInputs().forEach(Subscription::requestReplay);
       } else if (expiredInputs.addAll(fragment.findExpiredInputs())) {
@@ -142,7 +143,7 @@ public final class RecoverySet {
   }
 
   /** Whatever stops a fragment, it takes its peers' state if a quorum of them has gone on. */
-  private Set<Fragment> findUnmovedFragments(List<Fragment> fragments) {
+  private Set<Fragment> findUnmovedFragments(Collection<Fragment> fragments) {
     long nowNs = services.environment().clock().getMonotonicNs();
     if (nowNs < nextStallCheckNs) {
       return Set.of();
@@ -202,7 +203,13 @@ public final class RecoverySet {
   }
 
   private Recovery addRecovery(List<Replica> replicas, long minGainTicks, Runnable onNoNewerState) {
-    recoveries.add(new Recovery(services, replicas, betweenTicks, minGainTicks, onNoNewerState));
+    recoveries.add(
+        new Recovery(
+            services,
+            replicas,
+            action -> betweenTicks.accept(replicas, action),
+            minGainTicks,
+            onNoNewerState));
     return recoveries.getLast();
   }
 }

@@ -49,7 +49,8 @@ final class Replay {
         replicas.put(streamId, new Replica(original.getPlan(), services, null));
       }
     }
-    runner = new RegionRunner(services, live.getPlan(), null, () -> {});
+    runner = new RegionRunner(services, live.getIndex(), null, () -> {});
+    replicas.values().forEach(runner::addReplica);
     followPlan();
   }
 
@@ -123,7 +124,7 @@ final class Replay {
   }
 
   void followPlan() {
-    runner.setPlan(live.getPlan(), replicas);
+    runner.applyUpdate(RegionUpdate.createComplete(live.getIndex(), replicas.keySet()));
   }
 
   /** Returns true if the replay is no longer needed. */

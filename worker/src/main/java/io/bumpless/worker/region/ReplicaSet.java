@@ -8,10 +8,10 @@ import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
-import io.bumpless.stream.RouteIndex;
 import io.bumpless.stream.StreamListener;
 import io.bumpless.worker.code.CodeCache;
-import io.bumpless.worker.rehearsal.RehearsalExchange;
+import io.bumpless.worker.rehearsal.PreparationSet;
+import io.bumpless.worker.rehearsal.ReplicaDirectory;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
@@ -19,13 +19,10 @@ import io.bumpless.worker.snapshot.SnapshotImage;
 import io.bumpless.worker.transfer.LiveStates;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -42,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * The replicas of one worker, by region. It makes them follow the assignment, and routes others'
  * requests to them.
  */
-public final class ReplicaSet implements StreamListener, LiveStates {
+public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
   private static final int MAX_REPLAY_COUNT = 256;
 
@@ -65,10 +62,10 @@ public final class ReplicaSet implements StreamListener, LiveStates {
   }
 
   private final ReplicaServices services;
-  private final RehearsalExchange exchange;
+  private final PreparationSet preparations;
   private final Runnable onProgress;
   private final List<Replay> replays = new ArrayList<>();
-  private Map<Integer, RegionRunner> regions = new TreeMap<>();
+  private final Map<Integer, RegionRunner> regions = new TreeMap<>();
   private final Int2ObjectHashMap<Member> members = new Int2ObjectHashMap<>();
 
   /** {@code onProgress} runs when the status may have changed. */
@@ -80,60 +77,63 @@ public final class ReplicaSet implements StreamListener, LiveStates {
             codeCache,
             this,
             () -> regions.values().forEach(RegionRunner::handleActivation));
-    exchange = new RehearsalExchange(environment.transport(), services.hub());
+    preparations = new PreparationSet(services, this, onProgress);
   }
 
   public ReplicaServices getServices() {
     return services;
   }
 
-  public RehearsalExchange getExchange() {
-    return exchange;
+  public PreparationSet getPreparations() {
+    return preparations;
   }
 
   public int getReplicaCount() {
     return members.size();
   }
 
-  public void applyAssignment(WorkerAssignment assignment, RouteIndex routes) {
-    services.hub().setRoutes(routes);
+  public void applyUpdate(AssignmentUpdate update) {
+    WorkerAssignment assignment = update.assignment;
+    services.hub().setRoutes(update.routes);
     services.hub().setTiming(assignment.timing());
     services.jobs().setTiming(assignment.timing());
     services.savedStates().setAssignedStates(assignment.savedStates());
     boolean isConsistent = services.epochs().applyAssignment(assignment);
-    Map<Integer, RegionRunner> unplanned = regions;
-    regions = new TreeMap<>();
-    Set<Long> preparedEpochs = new HashSet<>();
-    for (WorkerAssignment.RegionPlan plan : assignment.regions()) {
+    Map<Integer, RegionRunner> unplanned = new TreeMap<>(regions);
+    List<Integer> removedIds = new ArrayList<>();
+    for (RegionUpdate regionUpdate : update.regions) {
+      int regionId = regionUpdate.index().getPlan().regionId();
+      unplanned.remove(regionId);
       RegionRunner region =
-          Objects.requireNonNullElseGet(
-              unplanned.remove(plan.regionId()),
-              () -> new RegionRunner(services, plan, exchange, onProgress));
-      regions.put(plan.regionId(), region);
-      applyPlan(region, plan, isConsistent);
-      plan.preparations().forEach(preparation -> preparedEpochs.add(preparation.epoch()));
-      plan.delayedChecks().forEach(check -> preparedEpochs.add(check.epoch()));
+          regions.computeIfAbsent(
+              regionId,
+              _ -> new RegionRunner(services, regionUpdate.index(), preparations, onProgress));
+      updateRegion(region, regionUpdate, isConsistent);
+      removedIds.addAll(regionUpdate.removedIds());
     }
+    regions.keySet().removeAll(unplanned.keySet());
     for (RegionRunner region : unplanned.values()) {
+      removedIds.addAll(region.getReplicas().keySet());
       closeReplays(replay -> replay.isIn(region));
       region.close();
     }
-    removeUnassignedReplicas();
+    removedIds.forEach(this::removeIfUnassigned);
     replays.forEach(Replay::followPlan);
-    exchange.retainEpochs(preparedEpochs, assignment.latestEpoch());
+    preparations.applyPlans(update.preparations);
   }
 
   public void checkTimeouts() {
     regions.values().forEach(RegionRunner::checkTimeouts);
     closeReplays(Replay::checkTimeouts);
     replayMissingRestorePoints();
-    exchange.checkTimeouts();
+    preparations.checkTimeouts();
     services.outputLogs().trimLogs();
   }
 
   /** Describes every replica to {@code status}. */
   public void collectStatus(StatusBuilder status) {
     regions.values().forEach(status::addRegion);
+    status.addPreparations(preparations);
   }
 
   /**
@@ -148,14 +148,23 @@ public final class ReplicaSet implements StreamListener, LiveStates {
         .collect(Collectors.toSet());
   }
 
-  /**
-   * Runs {@code action} when the replica of {@code streamId}, if there is one, is between two
-   * ticks.
-   */
+  @Override
+  public @Nullable Replica findReplica(int streamId) {
+    Member member = members.get(streamId);
+    return member != null && member.region.isPlanApplied(streamId) ? member.replica : null;
+  }
+
+  @Override
+  public long findCurrentTick(int regionId) {
+    RegionRunner region = regions.get(regionId);
+    return region == null ? Replica.UNKNOWN_TICK : region.findCurrentTick();
+  }
+
+  @Override
   public void runBetweenTicks(int streamId, Runnable action) {
     Member member = members.get(streamId);
     if (member != null && member.replica.isStepping()) {
-      member.region.runBetweenTicks(action);
+      member.region.runBetweenTicks(List.of(member.replica), action);
     } else {
       action.run();
     }
@@ -283,32 +292,30 @@ public final class ReplicaSet implements StreamListener, LiveStates {
    * Discards the states that a resolution has invalidated, or all of them unless the epochs are
    * consistent.
    */
-  private void applyPlan(
-      RegionRunner region, WorkerAssignment.RegionPlan plan, boolean isConsistent) {
-    Map<Integer, Replica> replicas = new LinkedHashMap<>();
+  private void updateRegion(RegionRunner region, RegionUpdate update, boolean isConsistent) {
     Set<Replica> invalidated = new LinkedHashSet<>();
-    for (WorkerAssignment.ComponentPlan component : plan.components()) {
-      if (component.hosts().contains(services.environment().nodeName())) {
-        Member member =
-            members.computeIfAbsent(
-                component.streamId(),
-                _ ->
-                    new Member(
-                        new Replica(
-                            component,
-                            services,
-                            services.statistics().addReplica(component.streamId())),
-                        region,
-                        component.restartGeneration()));
-        if (member.restartGeneration != component.restartGeneration() || !isConsistent) {
-          invalidated.add(member.replica);
-        }
-        member.restartGeneration = component.restartGeneration();
-        member.region = region;
-        replicas.put(component.streamId(), member.replica);
+    for (int streamId : update.interruptedIds()) {
+      WorkerAssignment.ComponentPlan component =
+          requireNonNull(update.index().findComponent(streamId));
+      Member member =
+          members.computeIfAbsent(
+              streamId,
+              _ ->
+                  new Member(
+                      new Replica(component, services, services.statistics().addReplica(streamId)),
+                      region,
+                      component.restartGeneration()));
+      if (member.restartGeneration != component.restartGeneration()) {
+        invalidated.add(member.replica);
       }
+      member.restartGeneration = component.restartGeneration();
+      member.region = region;
+      region.addReplica(member.replica);
     }
-    region.setPlan(plan, replicas.equals(region.getReplicas()) ? region.getReplicas() : replicas);
+    region.applyUpdate(update);
+    if (!isConsistent) {
+      invalidated.addAll(region.getReplicas().values());
+    }
     if (!invalidated.isEmpty()) {
       closeReplays(
           replay ->
@@ -318,15 +325,14 @@ public final class ReplicaSet implements StreamListener, LiveStates {
     }
   }
 
-  private void removeUnassignedReplicas() {
-    for (Iterator<Member> iterator = members.values().iterator(); iterator.hasNext(); ) {
-      Member member = iterator.next();
-      if (!member.region.getReplicas().containsKey(member.replica.getStreamId())) {
-        closeReplays(replay -> replay.covers(member.replica.getStreamId(), Long.MAX_VALUE));
-        runBetweenTicks(member.replica.getStreamId(), member.replica::release);
-        services.statistics().removeReplica(member.replica.getStreamId());
-        iterator.remove();
-      }
+  /** A replica that has only moved to another region stays. */
+  private void removeIfUnassigned(int streamId) {
+    Member member = requireNonNull(members.get(streamId));
+    if (!member.region.getReplicas().containsKey(streamId)) {
+      closeReplays(replay -> replay.covers(streamId, Long.MAX_VALUE));
+      runBetweenTicks(streamId, member.replica::release);
+      services.statistics().removeReplica(streamId);
+      members.remove(streamId);
     }
   }
 

@@ -6,6 +6,7 @@ import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.worker.rehearsal.PreparationSet;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
@@ -16,9 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -37,18 +36,16 @@ public final class StatusBuilder {
   private final IntArrayList statelessStreamIds = new IntArrayList();
   private final IntArrayList divergedStreamIds = new IntArrayList();
   private final IntArrayList suspectStreamIds = new IntArrayList();
-  private final IntArrayList unpreparedStreamIds = new IntArrayList();
+
   private final List<ReplicaReport.Progress> regions = new ArrayList<>();
   private final List<ReplicaHistory> histories = new ArrayList<>();
 
   private final List<ReplicaReport.Crash> crashes = new ArrayList<>();
   private final List<WorkerReport.Failure> failures = new ArrayList<>();
-  private final List<WorkerReport.Rehearsal> rehearsals = new ArrayList<>();
+  private final List<PreparationReport> preparations = new ArrayList<>();
   private final List<WorkerReport.Transfer> transfers = new ArrayList<>();
   private final List<WorkerReport.StateSize> stateSizes = new ArrayList<>();
   private final Map<Integer, String> unmigratedFormats = new TreeMap<>();
-  private final Set<Long> checkingEpochs = new TreeSet<>();
-  private final Set<Long> preparedEpochs = new TreeSet<>();
 
   public StatusBuilder(ReplicaServices services) {
     this.services = services;
@@ -62,7 +59,6 @@ public final class StatusBuilder {
       long incarnation,
       long assignmentVersion,
       List<String> pendingArchiveSources) {
-    rehearsals.sort(WorkerReport.Rehearsal.STREAM_ORDER);
     stateSizes.sort(WorkerReport.StateSize.STREAM_ORDER);
     return new WorkerReport.Status(
         id,
@@ -81,15 +77,7 @@ public final class StatusBuilder {
             services.hub().getReport(),
             unmigratedFormats,
             services.store().isVerified()),
-        preparedEpochs.stream()
-            .map(
-                epoch ->
-                    new PreparationReport(
-                        epoch,
-                        sortIds(unpreparedStreamIds),
-                        rehearsals,
-                        checkingEpochs.contains(epoch)))
-            .toList(),
+        preparations,
         failures,
         transfers,
         services.store().getReport(),
@@ -115,16 +103,8 @@ public final class StatusBuilder {
     }
     regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
     region.getRecoveries().collectProgress(transfers);
-    region.getPlan().preparations().forEach(preparation -> preparedEpochs.add(preparation.epoch()));
-    region.getPlan().delayedChecks().forEach(check -> preparedEpochs.add(check.epoch()));
     if (region.isPlanApplied()) {
       crashes.addAll(region.listCrashes());
-      addPreparation(region.getPreparationStatus());
-    } else {
-      if (!region.getPlan().preparations().isEmpty()) {
-        unpreparedStreamIds.addAll(region.getReplicas().keySet());
-      }
-      region.getPlan().delayedChecks().forEach(check -> checkingEpochs.add(check.epoch()));
     }
   }
 
@@ -194,12 +174,10 @@ public final class StatusBuilder {
     }
   }
 
-  private void addPreparation(PreparationStatus status) {
-    unpreparedStreamIds.addAll(status.unpreparedStreamIds);
-    rehearsals.addAll(status.rehearsals);
-    status.failures.stream().limit(MAX_FAILURE_COUNT).forEach(failures::add);
-    transfers.addAll(status.migrations);
-    checkingEpochs.addAll(status.checkingEpochs);
+  void addPreparations(PreparationSet set) {
+    preparations.addAll(set.createReports());
+    failures.addAll(set.listFailures(MAX_FAILURE_COUNT));
+    transfers.addAll(set.listMigrations());
   }
 
   private static int[] sortIds(IntArrayList streamIds) {

@@ -50,7 +50,9 @@ final class RecentInputs {
     return isComplete;
   }
 
-  /** Returns the present payloads of a stream, oldest first. */
+  /**
+   * Returns the present payloads of a stream, oldest first. Once complete, only one lane calls it.
+   */
   List<byte[]> getPayloads(int streamId) {
     SubscriptionSet.Location location = subscriptions.locateStream(streamId);
     Subscription subscription = subscriptions.getSubscriptions().get(location.subscriptionIndex());

@@ -1,89 +1,134 @@
 package io.bumpless.worker.rehearsal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.Transport;
-import io.bumpless.stream.StreamHub;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import io.bumpless.worker.replica.ReplicaServices;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outputs of rehearsals, shared between workers. A new version is rehearsed on what its new
- * producers compute, because their payloads may differ from the running versions'.
+ * The rehearsed outputs of one epoch, shared between workers. A component is rehearsed on what its
+ * new producers compute, because their payloads may differ from the running versions'.
  */
-public final class RehearsalExchange {
-  private record Key(long epoch, int streamId) {}
+final class RehearsalExchange {
+  /** The outputs of one component. The compute lane reads them, and writes those it computes. */
+  static final class Slot {
+    volatile WorkerPeerMessage.@Nullable RehearsedOutputs outputs;
 
-  private final Transport transport;
-  private final StreamHub hub;
-  private final Map<Key, WorkerPeerMessage.RehearsalOutputs> outputs = new HashMap<>();
-  private final Map<Key, Set<Runnable>> waitingRegions = new LinkedHashMap<>();
-  private final Map<Key, Set<String>> waitingWorkers = new HashMap<>();
+    /** True once a task that is submitted to the lane from now on will find the outputs. */
+    private boolean isAvailable;
 
-  public RehearsalExchange(Transport transport, StreamHub hub) {
-    this.transport = transport;
-    this.hub = hub;
+    private boolean isPublished;
+    private final Set<String> waitingWorkers = new TreeSet<>();
   }
 
-  /** Forgets all other epochs, except for requests that are ahead of {@code latestEpoch}. */
-  public void retainEpochs(Set<Long> preparedEpochs, long latestEpoch) {
-    for (Map<Key, ?> map : List.of(outputs, waitingRegions)) {
-      map.keySet().removeIf(key -> !preparedEpochs.contains(key.epoch()));
-    }
-    waitingWorkers
-        .keySet()
-        .removeIf(key -> key.epoch() <= latestEpoch && !preparedEpochs.contains(key.epoch()));
+  /** Up to this size, outputs use the connection of the frames, which is already open. */
+  private static final int MAX_CYCLE_CLASS_BYTES = 32 << 10;
+
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  private final ReplicaServices services;
+  private final long epoch;
+  private final Int2ObjectHashMap<Slot> slotsByStream = new Int2ObjectHashMap<>();
+
+  RehearsalExchange(ReplicaServices services, long epoch) {
+    this.services = services;
+    this.epoch = epoch;
   }
 
-  public void handleFetch(String worker, WorkerPeerMessage.FetchRehearsal request) {
-    Key key = new Key(request.epoch(), request.streamId());
-    WorkerPeerMessage.RehearsalOutputs known = outputs.get(key);
-    if (known == null) {
-      waitingWorkers.computeIfAbsent(key, _ -> new TreeSet<>()).add(worker);
-    } else {
-      transport.send(worker, Transport.TrafficClass.BULK, known);
-    }
+  Slot getSlot(int streamId) {
+    return slotsByStream.computeIfAbsent(streamId, _ -> new Slot());
   }
 
-  public void addOutputs(WorkerPeerMessage.RehearsalOutputs added) {
-    Key key = new Key(added.epoch(), added.streamId());
-    outputs.put(key, added);
-    Optional.ofNullable(waitingRegions.remove(key))
-        .ifPresent(waiting -> waiting.forEach(Runnable::run));
-    for (String worker : Objects.requireNonNullElse(waitingWorkers.remove(key), Set.<String>of())) {
-      transport.send(worker, Transport.TrafficClass.BULK, added);
-    }
+  boolean isAvailable(int streamId) {
+    Slot slot = slotsByStream.get(streamId);
+    return slot != null && slot.isAvailable;
   }
 
-  /** Repeats the requests that have no answer yet. */
-  public void checkTimeouts() {
-    waitingRegions.keySet().forEach(this::sendFetch);
+  /** Declares that the outputs of {@code streamId} will be there. Returns false if repeated. */
+  boolean markAvailable(int streamId) {
+    Slot slot = getSlot(streamId);
+    boolean isNew = !slot.isAvailable;
+    slot.isAvailable = true;
+    return isNew;
   }
 
-  /** Returns a producer's outputs, or null; {@code onOutputs} then runs when they arrive. */
-  WorkerPeerMessage.@Nullable RehearsalOutputs findOutputs(
-      long epoch, int streamId, Runnable onOutputs) {
-    Key key = new Key(epoch, streamId);
-    WorkerPeerMessage.RehearsalOutputs known = outputs.get(key);
-    if (known == null) {
-      Set<Runnable> waiting = waitingRegions.computeIfAbsent(key, _ -> new LinkedHashSet<>());
-      if (waiting.add(onOutputs) && waiting.size() == 1) {
-        sendFetch(key);
+  /** Asks the hosts of the unavailable ones of {@code streamIds} for their outputs. */
+  void fetchOutputs(Collection<Integer> streamIds) {
+    Map<String, List<Integer>> streamIdsByHost = new TreeMap<>();
+    for (Integer streamId : streamIds) {
+      if (!isAvailable(streamId)) {
+        for (String host : services.hub().getRoute(streamId).publishers()) {
+          streamIdsByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(streamId);
+        }
       }
     }
-    return known;
+    streamIdsByHost.remove(services.environment().nodeName());
+    streamIdsByHost.forEach(
+        (host, ids) ->
+            services
+                .environment()
+                .transport()
+                .send(host, new WorkerPeerMessage.FetchRehearsal(epoch, ids)));
   }
 
-  private void sendFetch(Key key) {
-    for (String host : hub.getRoute(key.streamId()).publishers()) {
-      transport.send(host, new WorkerPeerMessage.FetchRehearsal(key.epoch(), key.streamId()));
+  void handleFetch(String worker, List<Integer> streamIds) {
+    List<WorkerPeerMessage.RehearsedOutputs> known = new ArrayList<>();
+    for (int streamId : streamIds) {
+      Slot slot = getSlot(streamId);
+      if (slot.isPublished) {
+        known.add(requireNonNull(slot.outputs));
+      } else {
+        slot.waitingWorkers.add(worker);
+      }
+    }
+    sendOutputs(worker, known);
+  }
+
+  /** Sends the outputs in the slots of {@code streamIds} to the workers that wait for them. */
+  void publishOutputs(List<Integer> streamIds) {
+    Map<String, List<WorkerPeerMessage.RehearsedOutputs>> outputsByWorker = new TreeMap<>();
+    for (int streamId : streamIds) {
+      Slot slot = getSlot(streamId);
+      WorkerPeerMessage.RehearsedOutputs outputs = slot.outputs;
+      if (outputs != null) {
+        slot.isPublished = true;
+        slot.waitingWorkers.forEach(
+            worker -> outputsByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(outputs));
+        slot.waitingWorkers.clear();
+      }
+    }
+    outputsByWorker.forEach(this::sendOutputs);
+  }
+
+  private void sendOutputs(String worker, List<WorkerPeerMessage.RehearsedOutputs> outputs) {
+    long totalBytes =
+        outputs.stream().mapToLong(WorkerPeerMessage.RehearsedOutputs::countBytes).sum();
+    Transport.TrafficClass trafficClass =
+        totalBytes <= MAX_CYCLE_CLASS_BYTES
+            ? Transport.TrafficClass.CYCLE
+            : Transport.TrafficClass.BULK;
+    for (int start = 0, end = 0; start < outputs.size(); start = end) {
+      for (long sizeBytes = 0; end < outputs.size() && sizeBytes < MAX_MESSAGE_BYTES; end++) {
+        sizeBytes += outputs.get(end).countBytes();
+      }
+      services
+          .environment()
+          .transport()
+          .send(
+              worker,
+              trafficClass,
+              new WorkerPeerMessage.RehearsalReply(
+                  epoch, List.copyOf(outputs.subList(start, end))));
     }
   }
 }

@@ -1,169 +1,271 @@
 package io.bumpless.worker.rehearsal;
 
-import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerPeerMessage;
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.protocol.Epoch;
+import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.replica.Replica;
-import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.IntArrayList;
 
 /**
- * The rehearsals of one epoch in one region. Each starts once its revision and its inputs are
- * there.
+ * Runs the tasks of one {@link PreparationPlan}, in batches. A task starts once its producers'
+ * outputs are available, its live inputs have arrived and its replica is ready. Each event visits
+ * only the tasks that waited for it.
  */
-public final class RehearsalRound {
+final class RehearsalRound {
+  /** The second batch keeps the lane busy while the event loop runs a tick. */
+  private static final int MAX_RUNNING_BATCH_COUNT = 2;
+
+  /** Bounds a slice in which few tasks can start. */
+  private static final int MAX_VISITS_PER_SLICE = 256;
+
+  /** Each timeout check asks peers for the outputs of at most this many unready replicas. */
+  private static final int MAX_SUBSTITUTED_COUNT = 256;
+
   private final ReplicaServices services;
+  private final ReplicaDirectory replicas;
+  private final PreparationPlan plan;
   private final RehearsalExchange exchange;
-  private final long epoch;
-  private final Set<Integer> rehearsedStreamIds = new HashSet<>();
-  private final Set<Integer> downstreamIds = new HashSet<>();
+  private final RehearsalResults results;
   private final Runnable onProgress;
-  private final Map<Integer, ReplicaRehearsal> rehearsals = new TreeMap<>();
-  private final Set<Integer> liveInputIds = new TreeSet<>();
-  private @Nullable RecentInputs liveInputs;
+  private final Runnable sliceAction = this::runSlice;
 
-  /** {@code onProgress} must cause another call of {@link #advance}. */
-  public RehearsalRound(
-      ReplicaServices services, RehearsalExchange exchange, long epoch, Runnable onProgress) {
+  /** By task index, the count of inputs whose rehearsed values are not available. */
+  private final int[] missingInputCounts;
+
+  private final Queue<RehearsalTask> readyTasks = new ArrayDeque<>();
+  private final List<RehearsalTask> tasksAwaitingLiveInputs = new ArrayList<>();
+  private final Map<Integer, List<RehearsalTask>> blockedTasksByStream = new LinkedHashMap<>();
+  private final Map<Integer, RecentInputs> liveInputsByRegion = new HashMap<>();
+
+  /** The inputs of the tasks whose first run has shown that they need their running inputs. */
+  private final Map<RehearsalTask, RecentInputs> runningInputsByTask = new HashMap<>();
+
+  private int runningBatchCount;
+  private boolean isClosed;
+
+  /** {@code onProgress} runs after each batch. */
+  RehearsalRound(
+      ReplicaServices services,
+      ReplicaDirectory replicas,
+      PreparationPlan plan,
+      RehearsalExchange exchange,
+      RehearsalResults results,
+      Runnable onProgress) {
     this.services = services;
+    this.replicas = replicas;
+    this.plan = plan;
     this.exchange = exchange;
+    this.results = results;
     this.onProgress = onProgress;
-    this.epoch = epoch;
+    missingInputCounts = new int[plan.tasks.size()];
+    for (int index = 0; index < missingInputCounts.length; index++) {
+      RehearsalTask task = plan.tasks.get(index);
+      for (int producerId : task.producerIdsByInput().values()) {
+        missingInputCounts[index] += exchange.isAvailable(producerId) ? 0 : 1;
+      }
+      enqueueIfComplete(index);
+    }
+    exchange.fetchOutputs(plan.remoteProducerIds);
+    plan.liveInputIdsByRegion.keySet().stream()
+        .filter(regionId -> replicas.findCurrentTick(regionId) != Replica.UNKNOWN_TICK)
+        .forEach(this::getLiveInputs);
   }
 
-  /** A repair can add components to this worker while their change prepares. */
-  public void addComponents(WorkerAssignment.Preparation preparation) {
-    rehearsedStreamIds.addAll(preparation.rehearsedStreamIds());
-    downstreamIds.addAll(preparation.downstreamIds());
+  /** Starts no further batch. Those that run still add their results. */
+  void close() {
+    isClosed = true;
   }
 
-  public long getEpoch() {
-    return epoch;
+  /** Returns true if nothing runs, and some task waits for its own replica. */
+  boolean isBlocked() {
+    return runningBatchCount == 0 && readyTasks.isEmpty() && !blockedTasksByStream.isEmpty();
   }
 
-  public boolean isRehearsed(int streamId) {
-    return rehearsedStreamIds.contains(streamId);
+  /** The outputs of {@code producerId} have become available. */
+  void releaseConsumers(int producerId) {
+    IntArrayList taskIndexes = plan.consumersByProducer.get(producerId);
+    for (int position = 0; taskIndexes != null && position < taskIndexes.size(); position++) {
+      missingInputCounts[taskIndexes.getInt(position)]--;
+      enqueueIfComplete(taskIndexes.getInt(position));
+    }
   }
 
-  /** Returns null until the rehearsal of that component has started. */
-  public @Nullable ReplicaRehearsal findRehearsal(int streamId) {
-    return rehearsals.get(streamId);
+  void handleReplicaChange(int streamId) {
+    List<RehearsalTask> tasks =
+        blockedTasksByStream.isEmpty() ? null : blockedTasksByStream.remove(streamId);
+    if (tasks != null) {
+      tasks.forEach(this::enqueueTask);
+    }
   }
 
-  /** Starts the rehearsals that can start. The region's {@code replicas} must be between ticks. */
-  public void advance(Collection<Replica> replicas) {
-    List<Replica> waiting =
-        replicas.stream()
-            .filter(
-                replica ->
-                    isRehearsed(replica.getStreamId())
-                        && !rehearsals.containsKey(replica.getStreamId()))
-            .toList();
-    if (waiting.stream().allMatch(replica -> replica.getState() == null)) {
+  /** Repeats the requests for outputs. Consumers do not wait long for an unready local producer. */
+  void checkTimeouts() {
+    if (results.hasFailed()) {
       return;
     }
-    long regionTick =
-        replicas.stream()
-            .filter(replica -> replica.getState() != null)
-            .mapToLong(Replica::getNextTick)
-            .min()
-            .orElseThrow();
-    List<Integer> inputIds = waiting.stream().flatMap(this::listLiveInputIds).toList();
-    if (liveInputIds.addAll(inputIds) || liveInputs == null) {
-      liveInputs = new RecentInputs(services, liveInputIds, regionTick, onProgress);
-    }
-    for (Replica replica : waiting) {
-      if (liveInputs.isComplete() && (replica.isNewestRevisionPrepared() || isSkipped(replica))) {
-        startIfInputsExist(replica, liveInputs, regionTick);
-      }
-    }
+    exchange.fetchOutputs(plan.remoteProducerIds);
+    List<Integer> blockedIds = List.copyOf(blockedTasksByStream.keySet());
+    exchange.fetchOutputs(
+        blockedIds.stream()
+            .filter(id -> plan.consumersByProducer.containsKey(id) && !exchange.isAvailable(id))
+            .limit(MAX_SUBSTITUTED_COUNT)
+            .toList());
+    blockedIds.forEach(this::handleReplicaChange);
   }
 
-  public void cancel() {
-    rehearsals.values().forEach(ReplicaRehearsal::cancel);
-  }
-
-  /**
-   * Returns true for a downstream replica that cannot load, or has yet to reach an earlier change.
-   */
-  private boolean isSkipped(Replica replica) {
-    ReplicaRevision current = replica.getCurrentRevision();
-    return downstreamIds.contains(replica.getStreamId())
-        && (replica.getNewestRevision().getFailure() != null
-            || (current != null && current.getEpoch() < replica.getRevision(epoch - 1).getEpoch()));
-  }
-
-  /** Returns the running revision if this epoch keeps its definition, and otherwise null. */
-  private @Nullable ReplicaRevision findUnchangedRevision(Replica replica) {
-    ReplicaRevision running = replica.getRevision(epoch - 1);
-    return running.getEpoch() < epoch
-            && Objects.equals(running.getDefinition(), replica.getNewestRevision().getDefinition())
-        ? running
-        : null;
-  }
-
-  private Stream<Integer> listLiveInputIds(Replica replica) {
-    ReplicaRevision unchanged = findUnchangedRevision(replica);
-    return Stream.concat(
-        replica.getNewestRevision().getInputStreamIds().stream()
-            .filter(streamId -> !isRehearsed(streamId)),
-        unchanged == null ? Stream.empty() : unchanged.getInputStreamIds().stream());
-  }
-
-  private void startIfInputsExist(Replica replica, RecentInputs recent, long regionTick) {
-    List<Integer> inputIds = replica.getNewestRevision().getInputStreamIds();
-    List<List<byte[]>> payloadsByInput = new ArrayList<>();
-    List<List<byte[]>> controlPayloadsByInput = new ArrayList<>();
-    for (int streamId : inputIds) {
-      if (!isRehearsed(streamId)) {
-        payloadsByInput.add(recent.getPayloads(streamId));
-        controlPayloadsByInput.add(payloadsByInput.getLast());
-        continue;
-      }
-      WorkerPeerMessage.RehearsalOutputs outputs =
-          exchange.findOutputs(epoch, streamId, onProgress);
-      if (outputs != null) {
-        payloadsByInput.add(outputs.payloads());
-        controlPayloadsByInput.add(outputs.controlPayloads());
-      }
-    }
-    if (payloadsByInput.size() == inputIds.size()) {
-      int streamId = replica.getStreamId();
-      ReplicaRevision unchanged = findUnchangedRevision(replica);
-      ReplicaRehearsal.Baseline baseline =
-          unchanged == null
-              ? null
-              : new ReplicaRehearsal.Baseline(
-                  unchanged.getInputStreamIds().stream().map(recent::getPayloads).toList(),
-                  controlPayloadsByInput,
-                  downstreamIds.contains(streamId));
-      rehearsals.put(
-          streamId,
-          new ReplicaRehearsal(
-              services.environment(),
-              replica,
-              chooseFirstTick(replica, regionTick),
-              payloadsByInput,
-              baseline,
-              (payloads, controlPayloads) ->
-                  exchange.addOutputs(
-                      new WorkerPeerMessage.RehearsalOutputs(
-                          epoch, streamId, payloads, controlPayloads))));
+  private void enqueueIfComplete(int taskIndex) {
+    if (missingInputCounts[taskIndex] == 0 && !results.hasPassed(plan.tasks.get(taskIndex))) {
+      enqueueTask(plan.tasks.get(taskIndex));
     }
   }
 
-  private long chooseFirstTick(Replica replica, long regionTick) {
-    long tick = replica.getNextTick() == Replica.UNKNOWN_TICK ? regionTick : replica.getNextTick();
+  private void enqueueTask(RehearsalTask task) {
+    if (readyTasks.isEmpty()) {
+      scheduleSlice();
+    }
+    readyTasks.add(task);
+  }
+
+  private void scheduleSlice() {
+    services.jobs().scheduleBookkeeping(sliceAction);
+  }
+
+  /** After the activation, no verdict matters any more. */
+  private boolean isEnded() {
+    return isClosed
+        || results.hasFailed()
+        || services.epochs().getActivationTick(plan.epoch) != Epoch.NOT_ACTIVATED;
+  }
+
+  private void runSlice() {
+    if (isEnded() || runningBatchCount >= MAX_RUNNING_BATCH_COUNT) {
+      return;
+    }
+    RehearsalBatch batch = new RehearsalBatch();
+    for (int count = 0;
+        count < MAX_VISITS_PER_SLICE && !batch.isFull() && !readyTasks.isEmpty();
+        count++) {
+      addIfReady(readyTasks.remove(), batch);
+    }
+    submitBatch(batch);
+    if (!readyTasks.isEmpty()) {
+      scheduleSlice();
+    } else if (isBlocked()) {
+      onProgress.run();
+    }
+  }
+
+  private void addIfReady(RehearsalTask task, RehearsalBatch batch) {
+    Replica replica = replicas.findReplica(task.streamId());
+    if (replica != null && replica.isStepping()) {
+      replicas.runBetweenTicks(task.streamId(), () -> runAlone(task));
+      return;
+    }
+    if (replica == null || !ReplicaRehearsal.isReady(task, replica)) {
+      blockedTasksByStream.computeIfAbsent(task.streamId(), _ -> new ArrayList<>()).add(task);
+      return;
+    }
+    RecentInputs running = runningInputsByTask.isEmpty() ? null : runningInputsByTask.get(task);
+    RecentInputs live =
+        running == null && task.readsLiveInputs() ? getLiveInputs(task.regionId()) : running;
+    if (live != null && !live.isComplete()) {
+      tasksAwaitingLiveInputs.add(task);
+      return;
+    }
+    Map<Integer, RehearsalExchange.Slot> slotsByInput = new HashMap<>();
+    task.producerIdsByInput()
+        .forEach((inputId, producerId) -> slotsByInput.put(inputId, exchange.getSlot(producerId)));
+    // The lane runs its tasks in order, so the consumers can follow at once.
+    boolean fillsSlot = task.sharesOutputs() && exchange.markAvailable(task.streamId());
+    batch.addRehearsal(
+        new ReplicaRehearsal(
+            task,
+            replica,
+            chooseFirstTick(task, replica),
+            new ReplicaRehearsal.Sources(slotsByInput, live, running != null)),
+        fillsSlot ? exchange.getSlot(task.streamId()) : null);
+    if (fillsSlot) {
+      releaseConsumers(task.streamId());
+    }
+  }
+
+  /** A replica that is always stepping is between ticks only for this moment. */
+  private void runAlone(RehearsalTask task) {
+    if (!isEnded()) {
+      RehearsalBatch batch = new RehearsalBatch();
+      addIfReady(task, batch);
+      submitBatch(batch);
+    }
+  }
+
+  private void submitBatch(RehearsalBatch batch) {
+    if (!batch.isEmpty()) {
+      runningBatchCount++;
+      Environment environment = services.environment();
+      environment
+          .scheduler()
+          .execute(
+              Scheduler.Lane.COMPUTE,
+              () -> batch.run(results.isAborted, environment.clock()::getThreadCpuNs),
+              () -> finishBatch(batch));
+    }
+  }
+
+  private void finishBatch(RehearsalBatch batch) {
+    runningBatchCount--;
+    batch.forEachResult(
+        (task, result) -> {
+          if (result.needsLiveInputs()) {
+            repeatWithRunningInputs(task);
+          } else {
+            results.addResult(task, result);
+          }
+        });
+    exchange.publishOutputs(batch.listSharedStreamIds());
+    scheduleSlice();
+    onProgress.run();
+  }
+
+  /** Few consumers ever reject an input, so only those fetch what they read in operation. */
+  private void repeatWithRunningInputs(RehearsalTask task) {
+    Set<Integer> streamIds = new TreeSet<>(task.runningInputIds());
+    task.listLiveInputIds().forEach(streamIds::add);
+    runningInputsByTask.put(task, fetchRecentInputs(streamIds, task.regionId()));
+    enqueueTask(task);
+  }
+
+  private RecentInputs getLiveInputs(int regionId) {
+    return liveInputsByRegion.computeIfAbsent(
+        regionId,
+        _ -> fetchRecentInputs(requireNonNull(plan.liveInputIdsByRegion.get(regionId)), regionId));
+  }
+
+  private RecentInputs fetchRecentInputs(Set<Integer> streamIds, int regionId) {
+    return new RecentInputs(
+        services,
+        streamIds,
+        replicas.findCurrentTick(regionId),
+        () -> {
+          tasksAwaitingLiveInputs.forEach(this::enqueueTask);
+          tasksAwaitingLiveInputs.clear();
+        });
+  }
+
+  private long chooseFirstTick(RehearsalTask task, Replica replica) {
+    long tick = replica.getNextTick();
+    tick = tick == Replica.UNKNOWN_TICK ? replicas.findCurrentTick(task.regionId()) : tick;
     return tick == Replica.UNKNOWN_TICK
         ? services.epochs().getTiming().getTickAt(services.environment().clock().getUnixUs())
         : tick;

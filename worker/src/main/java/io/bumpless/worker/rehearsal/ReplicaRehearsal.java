@@ -7,147 +7,151 @@ import io.bumpless.engine.Rehearsal;
 import io.bumpless.engine.loader.support.HeapGuard;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.WorkerReport;
-import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Scheduler;
+import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
+import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Rehearses a replica's newest revision on forks of its state, off the event loop. */
-public final class ReplicaRehearsal {
+/**
+ * One run of a {@link RehearsalTask}. The event loop only captures the state; the compute lane
+ * gathers the inputs, and steps forks of that state.
+ */
+final class ReplicaRehearsal {
   /**
-   * The inputs of an unchanged component from its running producers, live and rehearsed, and its
-   * position in the change.
+   * Where the inputs come from.
+   *
+   * @param live null if the task reads no live input
+   * @param hasRunningInputs true if {@code live} also has the task's running inputs
    */
-  record Baseline(
-      List<List<byte[]>> payloadsByInput,
-      List<List<byte[]>> controlPayloadsByInput,
-      boolean isDownstream) {}
+  record Sources(
+      Map<Integer, RehearsalExchange.Slot> slotsByInput,
+      @Nullable RecentInputs live,
+      boolean hasRunningInputs) {}
 
+  private final RehearsalTask task;
+  private final Sources sources;
+  private final long firstTick;
+  private final long wcetUs;
   private final @Nullable Rehearsal rehearsal;
-  private WorkerReport.@Nullable Rehearsal report;
-  private @Nullable String failure;
-  private boolean isCancelled;
 
-  /**
-   * Starts at once, so the replica must be between ticks. {@code onOutputs} gets the present
-   * outputs and control outputs if it passes.
-   */
-  ReplicaRehearsal(
-      Environment environment,
-      Replica replica,
-      long firstTick,
-      List<List<byte[]>> payloadsByInput,
-      @Nullable Baseline baseline,
-      BiConsumer<List<byte[]>, List<byte[]>> onOutputs) {
-    if (baseline != null && baseline.isDownstream() && !canStep(replica)) {
+  /** {@code replica} must be between ticks, and {@link #isReady}. */
+  ReplicaRehearsal(RehearsalTask task, Replica replica, long firstTick, Sources sources) {
+    this.task = task;
+    this.sources = sources;
+    this.firstTick = firstTick;
+    ReplicaRevision revision = replica.getRevision(task.revisionEpoch());
+    wcetUs = requireNonNull(revision.getDefinition()).wcetUs();
+    boolean isCheck =
+        task.kind() == RehearsalTask.Kind.DOWNSTREAM || task.kind() == RehearsalTask.Kind.DELAYED;
+    if (isCheck && !canStep(replica, revision)) {
       // A consumer's own defect must not block a change of its producer.
       rehearsal = null;
-      environment
-          .scheduler()
-          .schedule(0, () -> handleResult(replica, Rehearsal.Result.createEmpty(null), onOutputs));
       return;
     }
     ReplicaRevision current = requireNonNull(replica.getCurrentRevision());
     // The code of a revision that a resolution has failed is never run again.
     boolean isComparable =
-        replica.getNextTick() != Replica.UNKNOWN_TICK
+        task.kind() == RehearsalTask.Kind.EDITED
+            && replica.getNextTick() != Replica.UNKNOWN_TICK
             && current.getForcedFailureTick() == Long.MAX_VALUE;
-    Instance candidate = requireNonNull(replica.getNewestRevision().getInstance());
-    Rehearsal opened =
+    Instance candidate = requireNonNull(revision.getInstance());
+    rehearsal =
         new Rehearsal(
-            candidate::createSibling,
+            task.kind() == RehearsalTask.Kind.EDITED ? candidate::createSibling : () -> candidate,
             isComparable ? current.getInstance() : null,
             replica.getState());
-    rehearsal = opened;
-    environment
-        .scheduler()
-        .submit(
-            Scheduler.Lane.COMPUTE,
-            () ->
-                HeapGuard.callGuarded(
-                    () ->
-                        baseline == null
-                            ? opened.run(
-                                createTicks(firstTick, payloadsByInput),
-                                environment.clock()::getThreadCpuNs)
-                            : opened.runConsumer(
-                                createTicks(firstTick, payloadsByInput),
-                                createTicks(firstTick, baseline.payloadsByInput()),
-                                createTicks(firstTick, baseline.controlPayloadsByInput()),
-                                baseline.isDownstream(),
-                                environment.clock()::getThreadCpuNs)),
-            result -> handleResult(replica, result, onOutputs));
   }
 
-  /** Returns null until the rehearsal has passed. */
-  public WorkerReport.@Nullable Rehearsal getReport() {
-    return report;
+  /** Returns true if {@code replica} is far enough to run {@code task}, or to skip it. */
+  static boolean isReady(RehearsalTask task, Replica replica) {
+    ReplicaRevision revision = replica.getRevision(task.revisionEpoch());
+    ReplicaRevision current = replica.getCurrentRevision();
+    return switch (task.kind()) {
+      case EDITED, INTERMEDIATE -> RevisionTracker.isPrepared(replica, revision);
+      // One that cannot load, or has yet to reach an earlier change, is skipped.
+      case DOWNSTREAM ->
+          RevisionTracker.isPrepared(replica, revision)
+              || revision.getFailure() != null
+              || (current != null
+                  && current.getEpoch() < replica.getRevision(task.epoch() - 1).getEpoch());
+      case DELAYED ->
+          replica.getReplicaState() == ReplicaState.LIVE
+              && replica.getNextTick() != Replica.UNKNOWN_TICK
+              && revision.equals(current);
+    };
   }
 
-  public @Nullable String getFailure() {
-    return failure;
+  long getWcetUs() {
+    return wcetUs;
   }
 
-  void cancel() {
-    isCancelled = true;
+  RehearsalTask getTask() {
+    return task;
+  }
+
+  /** Runs on the compute lane, after the rehearsals of the producers. */
+  Rehearsal.Result run(LongSupplier threadCpuNs) {
+    Rehearsal opened = rehearsal;
+    if (opened == null) {
+      return Rehearsal.Result.createEmpty(null);
+    }
+    List<Rehearsal.TickInputs> ticks =
+        createTicks(task.inputIds(), WorkerPeerMessage.RehearsedOutputs::payloads);
+    if (task.kind() == RehearsalTask.Kind.EDITED) {
+      return HeapGuard.callGuarded(() -> opened.run(ticks, threadCpuNs));
+    }
+    return HeapGuard.callGuarded(
+        () ->
+            opened.runConsumer(
+                ticks,
+                sources.hasRunningInputs() ? createTicks(task.runningInputIds(), null) : null,
+                createTicks(task.inputIds(), WorkerPeerMessage.RehearsedOutputs::controlPayloads),
+                task.kind() != RehearsalTask.Kind.INTERMEDIATE,
+                threadCpuNs));
+  }
+
+  /** Releases the state without a run. */
+  void close() {
     if (rehearsal != null) {
       rehearsal.close();
     }
   }
 
-  private static boolean canStep(Replica replica) {
-    ReplicaRevision newest = replica.getNewestRevision();
-    return replica.isNewestRevisionPrepared()
-        && newest.getForcedFailureTick() == Long.MAX_VALUE
-        && requireNonNull(newest.getInstance()).canRunOn(requireNonNull(replica.getState()));
+  private static boolean canStep(Replica replica, ReplicaRevision revision) {
+    return RevisionTracker.isPrepared(replica, revision)
+        && revision.getForcedFailureTick() == Long.MAX_VALUE
+        && requireNonNull(revision.getInstance()).canRunOn(requireNonNull(replica.getState()));
   }
 
-  private static List<Rehearsal.TickInputs> createTicks(
-      long firstTick, List<List<byte[]>> payloadsByInput) {
+  /** Without a {@code selector} of rehearsed payloads, all inputs have their live values. */
+  private List<Rehearsal.TickInputs> createTicks(
+      List<Integer> inputIds,
+      @Nullable Function<WorkerPeerMessage.RehearsedOutputs, List<byte[]>> selector) {
     List<Rehearsal.TickInputs> ticks = new ArrayList<>();
     for (int tickIndex = 0; tickIndex < Rehearsal.MIN_STEP_COUNT; tickIndex++) {
-      Value[] inputs = new Value[payloadsByInput.size()];
-      for (int inputIndex = 0; inputIndex < inputs.length; inputIndex++) {
-        List<byte[]> payloads = payloadsByInput.get(inputIndex);
-        inputs[inputIndex] = new Value();
+      ticks.add(new Rehearsal.TickInputs(firstTick + tickIndex, new Value[inputIds.size()]));
+    }
+    for (int inputIndex = 0; inputIndex < inputIds.size(); inputIndex++) {
+      RehearsalExchange.Slot slot = sources.slotsByInput().get(inputIds.get(inputIndex));
+      List<byte[]> payloads =
+          slot == null || selector == null
+              ? requireNonNull(sources.live()).getPayloads(inputIds.get(inputIndex))
+              : selector.apply(requireNonNull(slot.outputs));
+      for (int tickIndex = 0; tickIndex < ticks.size(); tickIndex++) {
+        Value value = new Value();
         if (tickIndex < payloads.size()) {
           byte[] payload = payloads.get(tickIndex);
-          inputs[inputIndex].wrap(ValueKind.PRESENT, payload, 0, payload.length);
+          value.wrap(ValueKind.PRESENT, payload, 0, payload.length);
         }
+        ticks.get(tickIndex).inputs()[inputIndex] = value;
       }
-      ticks.add(new Rehearsal.TickInputs(firstTick + tickIndex, inputs));
     }
     return ticks;
-  }
-
-  private void handleResult(
-      Replica replica, Rehearsal.Result result, BiConsumer<List<byte[]>, List<byte[]>> onOutputs) {
-    if (isCancelled) {
-      return;
-    }
-    failure = result.failure();
-    if (failure == null) {
-      report =
-          new WorkerReport.Rehearsal(
-              replica.getStreamId(),
-              result.stepCount(),
-              result.differingStepCount(),
-              result.stepTimeNs(),
-              result.digest());
-      onOutputs.accept(copyPayloads(result.outputs()), copyPayloads(result.controlOutputs()));
-    }
-    replica.reportChange();
-  }
-
-  private static List<byte[]> copyPayloads(List<Value> outputs) {
-    return outputs.stream()
-        .filter(output -> output.kind() == ValueKind.PRESENT)
-        .map(Value::copyPayload)
-        .toList();
   }
 }

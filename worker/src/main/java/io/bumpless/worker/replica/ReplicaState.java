@@ -26,10 +26,15 @@ public enum ReplicaState {
   boolean canBecome(ReplicaState next) {
     return switch (next) {
       case EMPTY, RETIRED -> true;
-      case LOADING -> this == EMPTY || this == DIVERGED;
+      case LOADING -> needsState();
       case CATCHING_UP, LIVE -> this == LOADING || isRunning();
       case DIVERGED -> isRunning();
     };
+  }
+
+  /** Returns true if a recovery must start. */
+  public boolean needsState() {
+    return this == EMPTY || this == DIVERGED;
   }
 
   public boolean isRunning() {
