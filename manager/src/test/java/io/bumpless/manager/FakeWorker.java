@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -163,12 +164,22 @@ final class FakeWorker implements Role {
 
   private PreparationReport createPreparationReport(long epoch) {
     Predicate<ComponentPlan> isRevised = plan -> plan.revisions().getLast().epoch() == epoch;
+    Set<Integer> rehearsedIds =
+        listRegions()
+            .flatMap(region -> region.preparations().stream())
+            .filter(preparation -> preparation.epoch() == epoch)
+            .flatMap(preparation -> preparation.rehearsedStreamIds().stream())
+            .collect(Collectors.toSet());
+    Predicate<ComponentPlan> isInvolved =
+        isRevised.or(plan -> rehearsedIds.contains(plan.streamId()));
+    Predicate<ComponentPlan> isPending =
+        plan ->
+            unprepared.contains(getName(plan))
+                || (isRevised.test(plan) && transferring.contains(getName(plan)));
     return new PreparationReport(
         epoch,
-        findStreamIds(
-            isRevised.and(
-                plan ->
-                    unprepared.contains(getName(plan)) || transferring.contains(getName(plan)))),
+        findStreamIds(isInvolved.and(isPending)).length,
+        findStreamIds(isInvolved.and(isPending.negate())),
         new int[0],
         IntStream.of(findStreamIds(isRevised))
             .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000, rehearsalDigest))

@@ -8,20 +8,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far one worker is with an epoch that is not activated yet.
  *
- * @param pendingStreamIds in ascending order, the replicas that still load, initialize, migrate or
- *     rehearse for {@code epoch}
+ * @param pendingCount the replicas that still load, initialize, migrate or rehearse for {@code
+ *     epoch}
+ * @param readyStreamIds in ascending order, those that have finished
  * @param checkingStreamIds in ascending order, the running replicas with an unfinished {@link
  *     WorkerAssignment.DelayedCheck}
  * @param rehearsals the passed rehearsals of new versions, in ascending order of their streams
  */
 public record PreparationReport(
     long epoch,
-    int[] pendingStreamIds,
+    int pendingCount,
+    int[] readyStreamIds,
     int[] checkingStreamIds,
     List<WorkerReport.Rehearsal> rehearsals) {
 
-  public boolean isPending(int streamId) {
-    return Arrays.binarySearch(pendingStreamIds, streamId) >= 0;
+  public boolean isReady(int streamId) {
+    return Arrays.binarySearch(readyStreamIds, streamId) >= 0;
+  }
+
+  public boolean isChecking(int streamId) {
+    return Arrays.binarySearch(checkingStreamIds, streamId) >= 0;
   }
 
   /** Returns the passed rehearsal of a new version, or null. */

@@ -2,6 +2,7 @@ package io.bumpless.worker;
 
 import io.bumpless.protocol.StatusEncoder;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.trace.EventKind;
@@ -87,7 +88,7 @@ final class StatusReporter {
               archiveRepair.getPendingSources());
       environment.transport().send(manager, encoder.encodeStatus(report));
       int unpreparedCount =
-          report.preparations().stream().mapToInt(each -> each.pendingStreamIds().length).sum();
+          report.preparations().stream().mapToInt(PreparationReport::pendingCount).sum();
       if (unpreparedCount != tracedUnpreparedCount) {
         tracedUnpreparedCount = unpreparedCount;
         environment

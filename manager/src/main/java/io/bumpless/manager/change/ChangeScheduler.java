@@ -51,10 +51,7 @@ public final class ChangeScheduler {
           || state.getOrder().findBlocker(change) == null) {
         ChangeDriver driver = driversById.get(change.getId());
         drivers.put(
-            change.getId(),
-            driver != null && driver.isFor(change)
-                ? driver
-                : new ChangeDriver(context, planning, this, change));
+            change.getId(), driver != null && driver.isFor(change) ? driver : createDriver(change));
       }
     }
     driversById = drivers;
@@ -111,11 +108,20 @@ public final class ChangeScheduler {
 
   /** Placement allocates identifiers and counts all other transitions, so one runs at a time. */
   boolean isPlacing() {
-    return driversById.values().stream().anyMatch(ChangeDriver::isPlacing);
+    return driversById.values().stream()
+        .anyMatch(driver -> driver instanceof PlanningDriver planner && planner.isPlacing());
   }
 
   boolean isCurrent(ChangeDriver driver) {
     return driversById.containsValue(driver);
+  }
+
+  private ChangeDriver createDriver(Change change) {
+    return change.state() == ChangeState.QUEUED
+        ? new PlanningDriver(context, planning, this, change)
+        : change.isCommitted()
+            ? new ActivationDriver(context, this, change)
+            : new PreparationDriver(context, this, change);
   }
 
   private List<String> validateCommits(Transition added) {

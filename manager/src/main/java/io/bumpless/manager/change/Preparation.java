@@ -4,7 +4,6 @@ import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.SavedStateLayout;
 import io.bumpless.manager.state.DeployedComponent;
-import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -16,8 +15,6 @@ import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * How far the nodes are with preparing a transition. An unmet precondition prevents the commit. A
@@ -34,29 +30,27 @@ import java.util.stream.Stream;
 public final class Preparation {
   private static final long LARGE_STATE_BYTES = 64 << 20;
 
-  /** The fewest replicas whose results can be compared. */
-  private static final int COMPARED_COUNT = 2;
-
   private final Layout layout;
   private final Transition transition;
   private final Observation observation;
-  private final Set<Integer> rehearsedStreamIds;
+  private final ReplicaReadiness readiness;
   private final Set<Integer> differingStreamIds;
-  private final Map<String, PreparationReport> reportsByWorker = new LinkedHashMap<>();
 
+  /** Only a node with the newest assignment counts as having the plan. */
   public Preparation(Layout layout, Transition transition, Observation observation) {
+    this(layout, transition, observation, Long.MAX_VALUE);
+  }
+
+  /** Every assignment from {@code planVersion} on has the plan. */
+  Preparation(Layout layout, Transition transition, Observation observation, long planVersion) {
     this.layout = layout;
     this.transition = transition;
     this.observation = observation;
-    rehearsedStreamIds = new HashSet<>(transition.rehearsedStreamIds());
-    observation
-        .workers()
-        .forEach(
-            (worker, status) ->
-                reportsByWorker.computeIfAbsent(
-                    worker, _ -> status.findPreparation(transition.epoch())));
-    differingStreamIds = RehearsalVote.findDifferingStreamIds(reportsByWorker.values());
-    differingStreamIds.retainAll(rehearsedStreamIds);
+    readiness =
+        new ReplicaReadiness(
+            layout.getDesired().deployment(), transition, observation, planVersion);
+    differingStreamIds =
+        RehearsalVote.findDifferingStreamIds(readiness.getReportsByWorker().values());
   }
 
   /**
@@ -77,8 +71,8 @@ public final class Preparation {
         .or(
             () ->
                 findFirst(
-                    getTargetsByStream().keySet(),
-                    streamId -> findMissingOrigin(streamId, hasRecentStatus)));
+                    transition.edits(),
+                    edit -> findMissingOrigin(edit.streamId(), hasRecentStatus)));
   }
 
   private Optional<String> findMissingOrigin(int streamId, Predicate<String> hasRecentStatus) {
@@ -105,14 +99,29 @@ public final class Preparation {
         .or(
             () ->
                 findFirst(
-                    getTargetsByStream().entrySet(),
-                    targets -> findUnmetPrecondition(targets.getKey(), targets.getValue())))
+                    transition.edits(),
+                    edit -> findUnmetPrecondition(edit.streamId(), edit.targets())))
+        .or(this::findUnrehearsedComponent)
         .or(
             () ->
                 findFirst(
                     differingStreamIds,
                     streamId -> collectDigests(streamId).findUnmetPrecondition()))
         .or(this::findComponentWithoutPlan);
+  }
+
+  /** In a connected grid, most components may be rehearsed, and only a few hosts are not ready. */
+  private Optional<String> findUnrehearsedComponent() {
+    for (int streamId : transition.rehearsedStreamIds()) {
+      Optional<String> reason =
+          readiness.areAllReady(layout.getOverlap().getComponent(streamId))
+              ? Optional.empty()
+              : findUnmetPrecondition(streamId, List.of());
+      if (reason.isPresent()) {
+        return reason;
+      }
+    }
+    return Optional.empty();
   }
 
   /** A worker steps no input of an unknown epoch, so unedited components need the plan too. */
@@ -122,9 +131,9 @@ public final class Preparation {
         .flatMap(region -> region.components().stream())
         .filter(
             component ->
-                !observation.currentNodes().containsAll(component.hosting().hosts())
+                !component.hosting().hosts().stream().allMatch(readiness::hasPlan)
                     && !component.isRemoved()
-                    && !component.hosting().hasQuorum(observation.currentNodes()::contains))
+                    && !component.hosting().hasQuorum(readiness::hasPlan))
         .findFirst()
         .map(
             component ->
@@ -133,99 +142,12 @@ public final class Preparation {
 
   /** Returns the straggler whose absence costs the most. */
   public Optional<Straggler> findStraggler() {
-    Optional<String> outdatedNode =
-        Stream.concat(
-                observation.gateways().keySet().stream(), observation.workers().keySet().stream())
-            .filter(node -> !observation.currentNodes().contains(node))
-            .findFirst();
-    return findFirst(transition.edits(), this::findMissingRehearsal)
-        .map(reason -> new Straggler(Straggler.Kind.SECOND_REHEARSAL, reason))
-        .or(
-            () ->
-                findFirst(transition.edits(), this::findUnpreparedReplica)
-                    .or(
-                        () ->
-                            findFirst(
-                                transition.rehearsedStreamIds(),
-                                streamId ->
-                                    findUncomparedRehearsal(
-                                        streamId, getParticipants(streamId, List.of()))))
-                    .or(this::findDelayedCheck)
-                    .or(() -> outdatedNode.flatMap(_ -> findDelayedLinkWithoutPlan()))
-                    .map(reason -> new Straggler(Straggler.Kind.REPLICA, reason)))
-        .or(
-            () ->
-                outdatedNode.map(
-                    node -> new Straggler(Straggler.Kind.PLAN_COPY, describeOutdated(node))));
-  }
-
-  /**
-   * A worker that cannot store the plan would never rehearse, so it counts as a lesser straggler.
-   */
-  private Optional<String> findMissingRehearsal(Transition.Edit edit) {
-    int streamId = edit.streamId();
-    if (edit.revision() == null || edit.isRewiredOnly() || !rehearsedStreamIds.contains(streamId)) {
-      return Optional.empty();
-    }
-    return findUncomparedRehearsal(
-        streamId,
-        getParticipants(streamId, List.of()).stream()
-            .filter(observation.currentNodes()::contains)
-            .toList());
-  }
-
-  private Optional<String> findUnpreparedReplica(Transition.Edit edit) {
-    return findOutdatedNode(layout.getOverlap().getComponent(edit.streamId()).hosting().hosts())
-        .or(
-            () ->
-                findUnreadyHost(edit.streamId(), getParticipants(edit.streamId(), edit.targets())));
-  }
-
-  /** Two rehearsals find what a third would, since a single differing one is tolerated anyway. */
-  private Optional<String> findUncomparedRehearsal(int streamId, List<String> participants) {
-    return participants.stream().filter(host -> isReady(host, streamId)).count() >= COMPARED_COUNT
-        ? Optional.empty()
-        : findUnreadyHost(streamId, participants);
-  }
-
-  /** The gateways and consumers of a delayed input may be in any region, and need the plan too. */
-  private Optional<String> findDelayedLinkWithoutPlan() {
-    Deployment overlap = layout.getOverlap();
-    return Stream.concat(
-            overlap.groups().values().stream().map(GroupPlan::gateways),
-            overlap.listRunningComponents().stream()
-                .filter(component -> !component.spec().definition().delayedInputs().isEmpty())
-                .map(component -> component.hosting().hosts()))
-        .filter(
-            nodes ->
-                nodes.stream().filter(observation.currentNodes()::contains).count()
-                    < COMPARED_COUNT)
-        .flatMap(nodes -> findOutdatedNode(nodes).stream())
-        .findFirst();
-  }
-
-  private Optional<String> findOutdatedNode(List<String> nodes) {
-    return nodes.stream()
-        .filter(node -> observation.isUp(node) && !observation.currentNodes().contains(node))
-        .findFirst()
-        .map(Preparation::describeOutdated);
-  }
-
-  private static String describeOutdated(String node) {
-    return node + " has not stored the plan yet";
-  }
-
-  /** A delayed input couples no regions, so its consumer delays a change only as a straggler. */
-  private Optional<String> findDelayedCheck() {
-    return reportsByWorker.entrySet().stream()
-        .filter(worker -> worker.getValue().checkingStreamIds().length > 0)
-        .findFirst()
-        .map(worker -> worker.getKey() + " is checking the consumer of a delayed input");
+    return new StragglerSearch(layout.getOverlap(), transition, observation, readiness)
+        .findStraggler();
   }
 
   private Optional<String> findUnmetPrecondition(GroupPlan group) {
-    long readyCount =
-        observation.getVoters(group).stream().filter(observation.currentNodes()::contains).count();
+    long readyCount = observation.getVoters(group).stream().filter(readiness::hasPlan).count();
     return readyCount >= group.getMajorityCount()
         ? Optional.empty()
         : Optional.of("no majority of the gateways of group " + group.name() + " has the plan");
@@ -233,9 +155,9 @@ public final class Preparation {
 
   private Optional<String> findUnmetPrecondition(int streamId, List<String> targets) {
     DeployedComponent component = layout.getOverlap().getComponent(streamId);
-    List<String> participants = getParticipants(streamId, targets);
+    List<String> participants = readiness.listReachableHosts(component, targets);
     for (String host : participants) {
-      if (observation.isTransferring(host, streamId) && !isReady(host, streamId)) {
+      if (!readiness.isReady(host, streamId) && observation.isTransferring(host, streamId)) {
         return Optional.of(
             getName(streamId) + " on " + host + " is receiving or migrating its state");
       }
@@ -249,7 +171,9 @@ public final class Preparation {
     // commit.
     boolean isLarge = component.profile().stateBytes() >= LARGE_STATE_BYTES && !targets.isEmpty();
     List<String> readyHosts =
-        component.hosting().hosts().stream().filter(host -> isReady(host, streamId)).toList();
+        component.hosting().hosts().stream()
+            .filter(host -> readiness.isReady(host, streamId))
+            .toList();
     StreamRoute route = component.hosting().createRoute(false, 0);
     if (!route.hasQuorum(readyHosts::contains)
         || (isLarge && !readyHosts.containsAll(participants))) {
@@ -288,45 +212,6 @@ public final class Preparation {
         : Optional.empty();
   }
 
-  /**
-   * A replica that this change moves must have caught up. Any other need not, because the change
-   * may be what cures the version that it lags in.
-   */
-  private boolean isReady(String host, int streamId) {
-    DeployedComponent applied = layout.getDesired().deployment().components().get(streamId);
-    boolean isMoved = applied != null && !applied.hosting().hosts().contains(host);
-    PreparationReport report = reportsByWorker.get(host);
-    return observation.currentNodes().contains(host)
-        && (report == null ? !rehearsedStreamIds.contains(streamId) : !report.isPending(streamId))
-        && (!isMoved || observation.isCaughtUp(host, streamId));
-  }
-
-  private Optional<String> findUnreadyHost(int streamId, List<String> hosts) {
-    return hosts.stream()
-        .filter(host -> !isReady(host, streamId))
-        .findFirst()
-        .map(host -> getName(streamId) + " on " + host + " is loading or rehearsing");
-  }
-
-  /** Returns the hosts that are up, without old replicas that lag. */
-  private List<String> getParticipants(int streamId, List<String> targets) {
-    return layout.getOverlap().getComponent(streamId).hosting().hosts().stream()
-        .filter(
-            host ->
-                targets.contains(host)
-                    ? observation.isUp(host)
-                    : observation.isCaughtUp(host, streamId))
-        .toList();
-  }
-
-  /** Returns the edited and rehearsed components, with their new hosts if the placement changes. */
-  private Map<Integer, List<String>> getTargetsByStream() {
-    Map<Integer, List<String>> targets = new LinkedHashMap<>();
-    transition.edits().forEach(edit -> targets.put(edit.streamId(), edit.targets()));
-    transition.rehearsedStreamIds().forEach(streamId -> targets.putIfAbsent(streamId, List.of()));
-    return targets;
-  }
-
   private static <T> Optional<String> findFirst(
       Collection<T> elements, Function<T, Optional<String>> check) {
     return elements.stream().flatMap(element -> check.apply(element).stream()).findFirst();
@@ -358,13 +243,9 @@ public final class Preparation {
   /** Returns one passed rehearsal per component. */
   List<ChangeStatus.Rehearsal> getRehearsals() {
     Map<String, ChangeStatus.Rehearsal> rehearsals = new TreeMap<>();
-    Set<Integer> streamIds = transition.collectStreamIds();
-    for (PreparationReport report : reportsByWorker.values()) {
+    for (PreparationReport report : readiness.getReportsByWorker().values()) {
       for (WorkerReport.Rehearsal passed : report.rehearsals()) {
 
-        if (!streamIds.contains(passed.streamId())) {
-          continue;
-        }
         rehearsals.computeIfAbsent(
             getName(passed.streamId()),
             name ->
@@ -377,7 +258,7 @@ public final class Preparation {
 
   private RehearsalVote collectDigests(int streamId) {
     return RehearsalVote.collectDigests(
-        layout.getOverlap().getComponent(streamId), observation, reportsByWorker);
+        layout.getOverlap().getComponent(streamId), observation, readiness.getReportsByWorker());
   }
 
   private String getName(int streamId) {

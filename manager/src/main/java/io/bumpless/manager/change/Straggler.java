@@ -7,7 +7,7 @@ public record Straggler(Kind kind, String reason) {
     /** A second rehearsal of a new version, which alone shows that two workers agree on it. */
     SECOND_REHEARSAL,
 
-    /** A replica of an edited component, or the second check of another component. */
+    /** A replica of an edited component, or the check of a delayed input's consumer. */
     REPLICA,
 
     /** Only a spare copy, for the moment that the node needs to store the plan. */

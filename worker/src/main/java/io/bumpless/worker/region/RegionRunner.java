@@ -149,9 +149,7 @@ final class RegionRunner implements FragmentHost, Reconciler.Listener {
     return replicas;
   }
 
-  Collection<Fragment> getFragments() {
-    return fragments.getFragments();
-  }
+  
 
   RecoverySet getRecoveries() {
     return recoveries;

@@ -88,9 +88,7 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
     return preparations;
   }
 
-  public int getReplicaCount() {
-    return members.size();
-  }
+  
 
   public void applyUpdate(AssignmentUpdate update) {
     WorkerAssignment assignment = update.assignment;

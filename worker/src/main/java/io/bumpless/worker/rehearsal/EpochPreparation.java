@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares one epoch on this worker, independently of all others, and says how far it is. */
@@ -98,26 +97,19 @@ final class EpochPreparation {
   }
 
   PreparationReport createReport() {
-    IntArrayList pendingIds = new IntArrayList();
-    IntArrayList checkingIds = new IntArrayList();
-    plan.revisedIds.forEachInt(
-        streamId -> {
-          if (!revisions.isPrepared(streamId)) {
-            pendingIds.addInt(streamId);
-          }
-        });
-    for (RehearsalTask task : plan.tasks) {
-      if (results.hasPassed(task)) {
-        continue;
-      }
-      if (task.kind() != RehearsalTask.Kind.DELAYED) {
-        pendingIds.addInt(task.streamId());
-      } else if (!isSkipped(task)) {
-        checkingIds.addInt(task.streamId());
-      }
-    }
+    int[] readyIds = Arrays.stream(plan.streamIds).filter(this::isReady).toArray();
+    int[] checkingIds =
+        plan.delayedTasks.stream()
+            .filter(task -> !results.hasPassed(task) && !isSkipped(task))
+            .mapToInt(RehearsalTask::streamId)
+            .sorted()
+            .toArray();
     return new PreparationReport(
-        plan.epoch, sortIds(pendingIds), sortIds(checkingIds), results.listReports());
+        plan.epoch,
+        plan.streamIds.length - readyIds.length,
+        readyIds,
+        checkingIds,
+        results.listReports());
   }
 
   Stream<WorkerReport.Failure> listFailures() {
@@ -126,6 +118,11 @@ final class EpochPreparation {
 
   Collection<WorkerReport.Transfer> getMigrations() {
     return revisions.getMigrations();
+  }
+
+  private boolean isReady(int streamId) {
+    return (!plan.revisedIds.contains(streamId) || revisions.isPrepared(streamId))
+        && (!plan.rehearsedIds.contains(streamId) || results.isRehearsed(streamId));
   }
 
   /** Nothing waits for the delayed check of a replica that does not run. */
@@ -165,9 +162,5 @@ final class EpochPreparation {
       announcedPassedCount = results.getPassedCount();
       onProgress.run();
     }
-  }
-
-  private static int[] sortIds(IntArrayList streamIds) {
-    return Arrays.stream(streamIds.toIntArray()).sorted().distinct().toArray();
   }
 }

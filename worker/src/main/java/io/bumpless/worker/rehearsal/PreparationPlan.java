@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
@@ -33,6 +34,11 @@ public final class PreparationPlan {
   final Set<Integer> remoteProducerIds = new TreeSet<>();
 
   final Map<Integer, Set<Integer>> liveInputIdsByRegion = new TreeMap<>();
+
+  final List<RehearsalTask> delayedTasks = new ArrayList<>();
+
+  /** The revised and rehearsed replicas, in ascending order. */
+  int[] streamIds = {};
 
   private PreparationPlan(long epoch) {
     this.epoch = epoch;
@@ -137,6 +143,9 @@ public final class PreparationPlan {
         consumersByProducer.computeIfAbsent(producerId, _ -> new IntArrayList()).addInt(index);
         remoteProducerIds.add(producerId);
       }
+      if (task.kind() == RehearsalTask.Kind.DELAYED) {
+        delayedTasks.add(task);
+      }
       if (task.readsLiveInputs()) {
         task.listLiveInputIds()
             .forEach(
@@ -146,6 +155,12 @@ public final class PreparationPlan {
     tasks.stream()
         .filter(RehearsalTask::sharesOutputs)
         .forEach(task -> remoteProducerIds.remove(task.streamId()));
+    streamIds =
+        Stream.concat(revisedIds.stream(), rehearsedIds.stream())
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .distinct()
+            .toArray();
     return this;
   }
 

@@ -41,6 +41,10 @@ final class RehearsalResults {
     return getPassedIds(task).contains(task.streamId());
   }
 
+  boolean isRehearsed(int streamId) {
+    return rehearsedIds.contains(streamId);
+  }
+
   int getPassedCount() {
     return rehearsedIds.size() + checkedIds.size();
   }

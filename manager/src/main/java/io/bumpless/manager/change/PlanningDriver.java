@@ -1,0 +1,221 @@
+package io.bumpless.manager.change;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.cluster.HolderSelector;
+import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.dispute.RegionConnections;
+import io.bumpless.manager.planning.EditConflicts;
+import io.bumpless.manager.planning.Inspection;
+import io.bumpless.manager.planning.PlacementRetry;
+import io.bumpless.manager.planning.Plan;
+import io.bumpless.manager.planning.PlanningService;
+import io.bumpless.manager.planning.Refusals;
+import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.model.Network;
+import io.bumpless.protocol.api.ChangeRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects and places a queued change, and proposes its transition or its refusal. */
+final class PlanningDriver extends ChangeDriver {
+  private enum PlanningStep {
+    NOT_STARTED,
+    INSPECTING,
+    INSPECTED,
+    PLACING,
+    MOVING,
+    PLACED
+  }
+
+  /** The result of an inspection that started while {@code epoch} ran. */
+  private record Inspected(Inspection inspection, StateReplacement replacement, long epoch) {}
+
+  private final PlanningService planning;
+  private final PlacementRetry placementRetry;
+  private PlanningStep planningStep = PlanningStep.NOT_STARTED;
+  private @Nullable Inspected inspected;
+  private @Nullable Plan planWithMoves;
+  private @Nullable EarlyMoves earlyMoves;
+
+  PlanningDriver(
+      LeaderContext context, PlanningService planning, ChangeScheduler scheduler, Change change) {
+    super(context, scheduler, change);
+    this.planning = planning;
+    placementRetry = new PlacementRetry(context);
+  }
+
+  boolean isPlacing() {
+    return planningStep == PlanningStep.PLACING
+        || (planningStep == PlanningStep.PLACED && isPaused());
+  }
+
+  @Override
+  void takeNextStep(@Nullable Layout layout) {
+    advancePlanning();
+  }
+
+  @Override
+  void resetProgress() {
+    planningStep = PlanningStep.NOT_STARTED;
+  }
+
+  private void advancePlanning() {
+    switch (planningStep) {
+      case NOT_STARTED -> startInspection();
+      case INSPECTED, PLACED -> startPlacement(requireNonNull(inspected));
+      case MOVING -> advanceMoves(requireNonNull(earlyMoves), requireNonNull(planWithMoves));
+      case INSPECTING, PLACING -> {}
+    }
+  }
+
+  private void startInspection() {
+    // The first placement lasts, so it waits for nodes that are still starting.
+    if (isFirstNetwork() && context.monitor().hasUndecidedNodes()) {
+      return;
+    }
+    List<String> refusals = checkRequest();
+    if (!refusals.isEmpty()) {
+      refuse(refusals);
+      return;
+    }
+    Network network = resolveNetwork();
+    StateReplacement replacement = new StateReplacement(context.getState(), change, network);
+    if (!replacement.getRefusals().isEmpty()) {
+      abort(replacement.getRefusals().getFirst());
+      return;
+    }
+    planningStep = PlanningStep.INSPECTING;
+    long epoch = getRunningEpoch();
+    planning.inspectNetwork(
+        network,
+        replacement.getSizesByComponent(),
+        inspection -> {
+          inspected = new Inspected(inspection, replacement, epoch);
+          planningStep = PlanningStep.INSPECTED;
+          if (scheduler.isCurrent(this)) {
+            runStep(this::advancePlanning);
+          }
+        });
+  }
+
+  private List<String> checkRequest() {
+    ChangeRequest request = change.request();
+    if (request == null) {
+      String revertedId = change.submission().revertedId();
+      return context.getState().getChanges().findDiff(revertedId) != null
+          ? List.of()
+          : List.of(
+              revertedId
+                  + " is not one of the last "
+                  + ChangeQueue.MAX_REVERTIBLE_COUNT
+                  + " applied changes");
+    }
+    if (request.baseEpoch() != null && request.baseEpoch() != getRunningEpoch()) {
+      return List.of(
+          "the change was planned against epoch %d, but epoch %d is running"
+              .formatted(request.baseEpoch(), getRunningEpoch()));
+    }
+    return EditConflicts.findRefusals(context.getState(), request);
+  }
+
+  private void startPlacement(Inspected result) {
+    if (scheduler.isPlacing()) {
+      return;
+    }
+    planningStep = PlanningStep.PLACING;
+    placementRetry.recordAttempt(result.inspection());
+    planning.placeChange(
+        change.getId(),
+        change.request(),
+        result.inspection(),
+        result.epoch() == getRunningEpoch() ? result.inspection().network() : resolveNetwork(),
+        planWithMoves == null ? Map.of() : planWithMoves.targetTasks(),
+        plan -> runStep(() -> finishPlanning(result.replacement(), plan)));
+  }
+
+  private void finishPlanning(StateReplacement replacement, Plan plan) {
+    planningStep = PlanningStep.PLACED;
+    if (!scheduler.isCurrent(this)) {
+      return; // A revert overtook the change, or an operator cancelled it.
+    }
+
+    if (plan.transition() != null) {
+      PlanReview review = new PlanReview(context.getState(), change);
+      List<String> refusals = review.listRefusals(plan);
+      if (!refusals.isEmpty()) {
+        refuse(refusals);
+        return;
+      }
+      Optional<String> waitReason =
+          RegionConnections.describeSpreadDispute(
+              context.getState().getDesired(), plan.transition());
+      context
+          .waitReasonsByQueuedChange()
+          .compute(change.getId(), (_, _) -> waitReason.orElse(null));
+      if (waitReason.isPresent()) {
+        planningStep = PlanningStep.INSPECTED;
+        pause(PROPOSAL_RETRY_NS);
+        checkTimeout(plan.transition(), waitReason.get());
+        return;
+      }
+      if (!plan.earlyMoves().isEmpty()) {
+        planningStep = PlanningStep.MOVING;
+        planWithMoves = plan;
+        earlyMoves = new EarlyMoves(plan.earlyMoves(), plan.transition().epoch() - 1);
+        advanceMoves(earlyMoves, plan);
+        return;
+      }
+      HolderSelector holders = context.createHolderSelector();
+      var originsByStream = replacement.getOriginsByStream(plan.transition());
+      originsByStream.replaceAll((_, image) -> holders.addHolders(image));
+      propose(
+          new LogEntry.Prepare(
+              plan.transition(),
+              originsByStream,
+              RestorePoints.planRestorePoint(
+                  change,
+                  plan.transition(),
+                  !plan.report().deletedState().isEmpty(),
+                  context.getState().getDesired().deployment(),
+                  holders),
+              review.listWarnings(plan.report(), replacement)));
+    } else if (placementRetry.isRetryRequired(plan)) {
+      planningStep = PlanningStep.INSPECTED;
+      pause(PlacementRetry.INTERVAL_NS);
+      context
+          .waitReasonsByQueuedChange()
+          .put(change.getId(), "it does not fit without a worker that has just stopped answering");
+    } else {
+      refuse(plan.report().refusals());
+    }
+  }
+
+  private void advanceMoves(EarlyMoves moves, Plan plan) {
+    DesiredState desired = context.getState().getDesired();
+    if (moves.haveEnded(desired)) {
+      planningStep = PlanningStep.INSPECTED;
+      context.waitReasonsByQueuedChange().remove(change.getId());
+    } else {
+      context.waitReasonsByQueuedChange().put(change.getId(), moves.describeWait());
+      moves.createEntry(desired).ifPresent(this::propose);
+      checkTimeout(requireNonNull(plan.transition()), moves.describeWait());
+    }
+  }
+
+  private void refuse(List<String> refusals) {
+    abort(String.join("\n", Refusals.truncateLines(refusals)));
+  }
+
+  private Network resolveNetwork() {
+    ClusterState state = context.getState();
+    return requireNonNull(state.resolveNetwork(change, state.getDesired().deployment().network()));
+  }
+}
