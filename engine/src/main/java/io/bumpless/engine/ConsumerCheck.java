@@ -9,7 +9,6 @@ import io.bumpless.model.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,6 @@ final class ConsumerCheck {
   /** A step on the changed inputs, and whether its counterpart on the control inputs passed. */
   private record Step(
       int index, Rehearsal.TickInputs given, @Nullable Throwable failure, boolean acceptsControl) {}
-
-  /** A check judges no step time, and reading the CPU clock is a system call. */
-  private static final LongSupplier NO_CLOCK = () -> 0;
 
   private final Instance consumer;
   private final @Nullable FrozenTables base;
@@ -79,7 +75,7 @@ final class ConsumerCheck {
           outputs.add(new Value());
           continue;
         }
-        Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs(), NO_CLOCK);
+        Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs());
         Value controlOutput =
             control == null
                 ? findOutput(outcome)
@@ -152,7 +148,7 @@ final class ConsumerCheck {
   private static @Nullable Value stepCounterpart(
       Fork fork, Rehearsal.TickInputs given, Rehearsal.TickInputs counterpart) {
     return hasSameKinds(given, counterpart)
-        ? findOutput(fork.stepRunningCode(given.tick(), counterpart.inputs(), NO_CLOCK))
+        ? findOutput(fork.stepRunningCode(given.tick(), counterpart.inputs()))
         : null;
   }
 
@@ -173,7 +169,7 @@ final class ConsumerCheck {
 
   private boolean acceptsInputs(long tick, Value[] inputs) {
     try (Fork fork = new Fork(consumer::createComponent, base)) {
-      return fork.stepRunningCode(tick, inputs, NO_CLOCK).failure() == null;
+      return fork.stepRunningCode(tick, inputs).failure() == null;
     }
   }
 }

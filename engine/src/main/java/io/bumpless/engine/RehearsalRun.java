@@ -26,7 +26,6 @@ final class RehearsalRun {
   /** True if the candidate is the running version, whose outputs then need no fork of their own. */
   private final boolean isUnchanged;
 
-  private final LongSupplier threadCpuNs;
   private final List<Value> runningOutputs = new ArrayList<>();
   private int stepCount;
   private int differingStepCount;
@@ -39,7 +38,7 @@ final class RehearsalRun {
       LongSupplier threadCpuNs) {
     this.isUnchanged = isUnchanged;
     this.running = running;
-    this.threadCpuNs = threadCpuNs;
+
     sampler = first.getComponent();
     definition = sampler.getDefinition();
     checker = new StepChecker(first, second, definition.wcetUs(), threadCpuNs);
@@ -147,7 +146,7 @@ final class RehearsalRun {
     }
     Value[] oldInputs = rewired.toArray(new Value[0]);
     return fork.getComponent().classifyInputs(oldInputs) == ValueKind.PRESENT
-        ? fork.stepRunningCode(tick, oldInputs, threadCpuNs).output()
+        ? fork.stepRunningCode(tick, oldInputs).output()
         : new Value();
   }
 }

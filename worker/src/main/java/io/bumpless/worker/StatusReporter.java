@@ -1,8 +1,8 @@
 package io.bumpless.worker;
 
+import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.StatusEncoder;
 import io.bumpless.protocol.WorkerCommand;
-import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.trace.EventKind;

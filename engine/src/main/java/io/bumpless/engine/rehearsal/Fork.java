@@ -100,11 +100,11 @@ public final class Fork implements AutoCloseable {
 
   /**
    * Like {@link #step}, for code that the network already runs. An error of the JVM is a failure of
-   * that step, because it must not block the change that cures it.
+   * that step, because it must not block the change that cures it. The step is not timed.
    */
-  public Outcome stepRunningCode(long tick, Value[] inputs, LongSupplier threadCpuNs) {
+  public Outcome stepRunningCode(long tick, Value[] inputs) {
     try {
-      return step(tick, inputs, threadCpuNs, true);
+      return step(tick, inputs, () -> 0, true);
     } catch (VirtualMachineError e) {
       Value output = new Value();
       output.wrap(ValueKind.FAILED, new byte[0], 0, 0);

@@ -149,8 +149,6 @@ final class RegionRunner implements FragmentHost, Reconciler.Listener {
     return replicas;
   }
 
-  
-
   RecoverySet getRecoveries() {
     return recoveries;
   }

@@ -88,8 +88,6 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
     return preparations;
   }
 
-  
-
   public void applyUpdate(AssignmentUpdate update) {
     WorkerAssignment assignment = update.assignment;
     services.hub().setRoutes(update.routes);
