@@ -3,7 +3,7 @@ package io.bumpless.gateway;
 import io.bumpless.gateway.delivery.Delivery;
 import io.bumpless.gateway.sealing.GroupSealer;
 import io.bumpless.gateway.sealing.SealingCounters;
-import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
@@ -13,6 +13,7 @@ import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.SubstationRequest;
+import io.bumpless.protocol.assignment.GatewayAssembler;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.storage.AssignmentStore;
@@ -33,8 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Gateway implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
-  private static final Codec<GatewayAssignment> ASSIGNMENT_CODEC =
-      Codec.of(GatewayAssignment.class);
+
+  /** An assignment with the index of its routes. Both are built off the event loop. */
+  private record IndexedAssignment(GatewayAssignment assignment, RouteIndex routes) {}
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -42,7 +44,7 @@ public final class Gateway implements Role {
   private final GroupSealer sealer;
   private final Delivery delivery;
   private final HistoryRetention retention;
-  private final AssignmentStore<GatewayAssignment> assignments;
+  private final AssignmentStore<GatewayAssignment, IndexedAssignment> assignments;
   private List<GatewayAssignment.GroupPlan> groups = List.of();
   private @Nullable String manager;
   private long pollSequence;
@@ -61,8 +63,14 @@ public final class Gateway implements Role {
             delivery.getResultLog(),
             sealer.getInputHistory(),
             () -> delivery.countMissingHistoryTicks() > 0);
+    RouteIndex.Cache routeIndexes = new RouteIndex.Cache();
     assignments =
-        new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
+        new AssignmentStore<>(
+            environment,
+            new GatewayAssembler(),
+            assignment ->
+                new IndexedAssignment(assignment, routeIndexes.getIndex(assignment.routes())),
+            this::applyAssignment);
   }
 
   @Override
@@ -86,6 +94,7 @@ public final class Gateway implements Role {
       case GatewayPeerMessage peerMessage -> sealer.handlePeerMessage(sender, peerMessage);
       case SubstationRequest request -> delivery.handleRequest(sender, request);
       case ResultPeerMessage resultMessage -> delivery.handlePeerMessage(sender, resultMessage);
+      case AssignmentMessage.Update update -> assignments.handleUpdate(sender, update);
       case GatewayCommand command -> handleCommand(sender, command);
       default ->
           LOGGER.warn(
@@ -120,8 +129,6 @@ public final class Gateway implements Role {
 
   private void handleCommand(String sender, GatewayCommand command) {
     switch (command) {
-      case GatewayCommand.Assign(long version, byte[] assignment) ->
-          assignments.receive(version, assignment);
       case GatewayCommand.TrustDisk(long incarnation) -> sealer.trustDisk(incarnation);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll(long sequence, boolean isMasked, long referenceUnixUs) -> {
@@ -134,9 +141,10 @@ public final class Gateway implements Role {
     }
   }
 
-  private void applyAssignment(GatewayAssignment assignment) {
+  private void applyAssignment(IndexedAssignment indexed) {
+    GatewayAssignment assignment = indexed.assignment();
     groups = assignment.groups();
-    hub.setRoutes(new RouteIndex(assignment.routes()));
+    hub.setRoutes(indexed.routes());
     sealer.applyAssignment(assignment);
     delivery.applyAssignment(assignment, assignments.getAppliedVersion());
     stoppedStreamIds = Set.copyOf(assignment.stoppedStreamIds());

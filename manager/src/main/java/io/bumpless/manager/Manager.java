@@ -20,6 +20,7 @@ import io.bumpless.manager.tracing.TraceCollector;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.ArtifactMessage;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.LogMarkers;
@@ -104,6 +105,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
             leader.getContext().monitor().handleWorkerStatus(sender, message);
         case GatewayReport.Status status ->
             leader.getContext().monitor().handleStatus(sender, status);
+        case AssignmentMessage.MissingBase missing ->
+            leader.getContext().monitor().handleMissingBase(sender, missing);
         case WorkerReport.ShadowStatus status ->
             leader.getContext().shadows().handleStatus(sender, status);
         case WorkerReport.Inspection inspection ->

@@ -1,6 +1,6 @@
 package io.bumpless.manager;
 
-import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -9,6 +9,7 @@ import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.api.HistoryStatus;
+import io.bumpless.protocol.assignment.GatewayAssembler;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.Map;
 
 /** A gateway that seals every tick on time. All gateways share the activation decisions. */
 final class FakeGateway implements Role {
-  private static final Codec<GatewayAssignment> CODEC = Codec.of(GatewayAssignment.class);
   private static final int ACTIVATION_LEAD_TICKS = 4;
 
   boolean activates = true;
@@ -32,7 +32,7 @@ final class FakeGateway implements Role {
 
   private final Map<Long, Epoch> decisions;
   private Environment environment;
-  private long version;
+  final FakeReceiver<GatewayAssignment> receiver = new FakeReceiver<>(new GatewayAssembler());
 
   FakeGateway(Map<Long, Epoch> decisions) {
     this.decisions = decisions;
@@ -54,9 +54,10 @@ final class FakeGateway implements Role {
   @Override
   public void handleMessage(String sender, Message message) {
     switch (message) {
-      case GatewayCommand.Assign assign when assign.version() > version -> {
-        version = assign.version();
-        assignment = CODEC.decode(assign.assignment());
+      case AssignmentMessage.Update update -> {
+        if (receiver.applyUpdate(environment, sender, update)) {
+          assignment = receiver.buildAssignment();
+        }
       }
       case GatewayCommand.Activate request when activates -> {
         long tick = Math.max(request.minimumTick(), getTick() + ACTIVATION_LEAD_TICKS);
@@ -72,7 +73,7 @@ final class FakeGateway implements Role {
                 new GatewayReport.Status(
                     poll.sequence(),
                     unixUs,
-                    version,
+                    receiver.version,
                     groups,
                     0,
                     1,

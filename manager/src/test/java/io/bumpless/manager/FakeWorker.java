@@ -1,7 +1,7 @@
 package io.bumpless.manager;
 
 import io.bumpless.model.ComponentProfile;
-import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.PreparationReport;
@@ -12,6 +12,7 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.assignment.WorkerAssembler;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.HashSet;
@@ -28,8 +29,6 @@ import java.util.stream.Stream;
 
 /** A worker that runs nothing, and reports what the test sets. Sets hold component names. */
 final class FakeWorker implements Role {
-  private static final Codec<WorkerAssignment> CODEC = Codec.of(WorkerAssignment.class);
-
   final Set<String> transferring = new HashSet<>();
   final Set<String> unprepared = new HashSet<>();
   final Set<String> failing = new HashSet<>();
@@ -49,7 +48,7 @@ final class FakeWorker implements Role {
   WorkerAssignment assignment;
 
   private Environment environment;
-  private long version;
+  FakeReceiver<WorkerAssignment> receiver = new FakeReceiver<>(new WorkerAssembler());
 
   FakeWorker attachTo(Environment newEnvironment) {
     environment = newEnvironment;
@@ -58,7 +57,7 @@ final class FakeWorker implements Role {
 
   void wipeDisk() {
     assignment = null;
-    version = 0;
+    receiver = new FakeReceiver<>(new WorkerAssembler());
   }
 
   @Override
@@ -72,10 +71,11 @@ final class FakeWorker implements Role {
   @Override
   public void handleMessage(String sender, Message message) {
     switch (message) {
-      case WorkerCommand.Assign assign when storesAssignments && assign.version() > version -> {
-        version = assign.version();
-        assignedUnixUs = environment.clock().getUnixUs();
-        assignment = CODEC.decode(assign.assignment());
+      case AssignmentMessage.Update update when storesAssignments -> {
+        if (receiver.applyUpdate(environment, sender, update)) {
+          assignedUnixUs = environment.clock().getUnixUs();
+          assignment = receiver.buildAssignment();
+        }
       }
       case WorkerCommand.Poll poll ->
           environment.transport().send(sender, createStatus(poll.sequence()));
@@ -121,7 +121,7 @@ final class FakeWorker implements Role {
         sequence,
         1,
         environment.clock().getUnixUs(),
-        version,
+        receiver.version,
         new ReplicaReport(
             listRegions()
                 .map(region -> new ReplicaReport.Progress(region.regionId(), Long.MAX_VALUE))

@@ -54,6 +54,11 @@ class ManagerBenchmark {
 
   /** Each substation has a chain of stages. In each region, one component joins all the chains. */
   static void createGrid(TestNetwork network, int substationCount) {
+    createGrid(network, substationCount, false);
+  }
+
+  /** If {@code isConnected}, one further component joins all regions in the same tick. */
+  static void createGrid(TestNetwork network, int substationCount, boolean isConnected) {
     network.substations.clear();
     network.components.clear();
     for (int index = 0; index < substationCount; index++) {
@@ -68,6 +73,20 @@ class ManagerBenchmark {
       }
       network.getComponent(getName(2, firstIndex)).inputs =
           IntStream.rangeClosed(firstIndex, index).mapToObj(member -> getName(1, member)).toList();
+    }
+    if (isConnected) {
+      network.addComponent("wide-area", "");
+      List<Integer> firstIndexes =
+          IntStream.iterate(
+                  0, index -> index < substationCount, index -> index + REGION_SUBSTATION_COUNT)
+              .boxed()
+              .toList();
+      network.getComponent("wide-area").inputs =
+          firstIndexes.stream().map(index -> getName(2, index)).toList();
+      firstIndexes.forEach(
+          index ->
+              network.getComponent(getName(3, index)).inputs =
+                  List.of(getName(2, index), "wide-area"));
     }
   }
 

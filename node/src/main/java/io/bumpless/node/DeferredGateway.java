@@ -1,6 +1,7 @@
 package io.bumpless.node;
 
 import io.bumpless.gateway.sealing.SealLogEntry;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
@@ -73,7 +74,7 @@ final class DeferredGateway implements Role {
           .send(sender, new LineageMessage.LastInput(isStarted ? 0 : lastInputTick));
     } else if (isStarted) {
       gateway.handleMessage(sender, message);
-    } else if (message instanceof GatewayCommand) {
+    } else if (message instanceof GatewayCommand || message instanceof AssignmentMessage) {
       try {
         startGateway();
       } catch (IOException e) {

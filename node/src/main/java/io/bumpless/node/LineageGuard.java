@@ -2,13 +2,12 @@ package io.bumpless.node;
 
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.Message;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Storage;
@@ -87,8 +86,7 @@ final class LineageGuard implements Role {
         role.handleMessage(sender, withheldAssignment);
         withheldAssignment = null;
       }
-    } else if (!isConfirmed
-        && (message instanceof GatewayCommand.Assign || message instanceof WorkerCommand.Assign)) {
+    } else if (!isConfirmed && message instanceof AssignmentMessage.Update) {
       withheldAssignment = message;
       environment.transport().send(sender, new LineageMessage.QueryActivation(activationTick));
     } else {

@@ -2,11 +2,14 @@ package io.bumpless.protocol;
 
 import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One gateway's part of the cluster's desired state. A higher version replaces it as a whole.
+ * One gateway's part of the cluster's desired state.
  *
  * @param latestEpoch the assignment describes every epoch up to this one that can still activate
  * @param groups the input groups that this gateway hosts
@@ -139,6 +142,28 @@ public record GatewayAssignment(
           targetMembership);
     }
 
+    /** Returns the revisions that differ from their predecessor in more than the epoch. */
+    public List<GroupRevision> listDifferingRevisions() {
+      List<GroupRevision> differing = new ArrayList<>(1);
+      for (GroupRevision revision : revisions) {
+        if (differing.isEmpty() || !revision.hasSameContent(differing.getLast())) {
+          differing.add(revision);
+        }
+      }
+      return differing;
+    }
+
+    /**
+     * Returns true if the revisions of {@code other} differ only in their epochs and their count.
+     */
+    public boolean hasSameStreams(GroupPlan other) {
+      List<GroupRevision> own = listDifferingRevisions();
+      List<GroupRevision> others = other.listDifferingRevisions();
+      return own.size() == others.size()
+          && IntStream.range(0, own.size())
+              .allMatch(index -> own.get(index).hasSameContent(others.get(index)));
+    }
+
     /** Returns the count of a majority of the hosts, which intersects every majority of members. */
     public int getMajorityCount() {
       return gateways.size() / 2 + 1;
@@ -151,6 +176,18 @@ public record GatewayAssignment(
       Timing timing,
       List<SubstationPlan> substations,
       List<DelayedLink> delayedLinks) {
+
+    /** Returns a revision that shares this one's lists. */
+    public GroupRevision withEpoch(Epoch newEpoch) {
+      return new GroupRevision(newEpoch, timing, substations, delayedLinks);
+    }
+
+    /** Returns true if {@code other} differs at most in its epoch. */
+    public boolean hasSameContent(GroupRevision other) {
+      return Objects.equals(timing, other.timing)
+          && Objects.equals(substations, other.substations)
+          && Objects.equals(delayedLinks, other.delayedLinks);
+    }
 
     /** Returns the streams that the group publishes. */
     public List<Integer> getSealedStreamIds() {

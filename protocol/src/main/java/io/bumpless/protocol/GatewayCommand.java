@@ -3,9 +3,6 @@ package io.bumpless.protocol;
 /** From a manager to a gateway. */
 public sealed interface GatewayCommand extends Message {
 
-  /** An encoded {@link GatewayAssignment}, which the gateway decodes off the cycle path. */
-  record Assign(long version, byte[] assignment) implements GatewayCommand {}
-
   /**
    * Asks for a {@link GatewayReport.Status}. {@code isPauseMasked} is false while any gateway is
    * down or recovering.

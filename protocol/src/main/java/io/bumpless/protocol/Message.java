@@ -11,6 +11,7 @@ public sealed interface Message
         GatewayCommand,
         GatewayReport,
         ManagerPeerMessage,
+        AssignmentMessage,
         LineageMessage,
         TraceRequest,
         TraceReply,

@@ -9,10 +9,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's part of the cluster's desired state. A higher version replaces it as a whole.
+ * One worker's part of the cluster's desired state.
  *
  * @param latestEpoch the assignment describes every epoch up to this one that can still activate
- * @param epochs every epoch that a revision names
+ * @param epochs every epoch that a revision, fragment or preparation names
  * @param routes the publishers of every stream that this worker reads or computes
  * @param savedStates the imports and restore points that this worker stores
  */
@@ -81,6 +81,21 @@ public record WorkerAssignment(
       List<ForcedFailure> failures,
       long restartGeneration,
       @Nullable Halt halt) {
+    public ComponentPlan withCut(long newCutTick, TransferMessage.@Nullable Selector newBaseImage) {
+      return new ComponentPlan(
+          streamId,
+          hosts,
+          archives,
+          archiveSource,
+          isExported,
+          revisions,
+          newCutTick,
+          newBaseImage,
+          failures,
+          restartGeneration,
+          halt);
+    }
+
     public boolean startsFromSavedState() {
       return baseImage != null && SavedStateId.isReserved(baseImage.streamId());
     }

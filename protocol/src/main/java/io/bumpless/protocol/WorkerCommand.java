@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** From a manager to a worker. */
 public sealed interface WorkerCommand extends Message {
 
-  /** An encoded {@link WorkerAssignment}, which the worker decodes off the cycle path. */
-  record Assign(long version, byte[] assignment) implements WorkerCommand {}
-
   /**
    * Asks for a {@link WorkerReport.Status}.
    *

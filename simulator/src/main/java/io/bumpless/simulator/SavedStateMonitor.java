@@ -2,60 +2,49 @@ package io.bumpless.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StatusDecoder;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 
 /** Compares the saved states that workers are assigned with those that they report. */
 final class SavedStateMonitor implements SimulatedNetwork.Filter {
-  private static final Codec<WorkerAssignment> CODEC = Codec.of(WorkerAssignment.class);
-
-  private final Map<String, WorkerCommand.Assign> assignments = new TreeMap<>();
+  private final AssignmentFilter assignments = new AssignmentFilter();
   private final Map<String, WorkerReport.Status> reports = new TreeMap<>();
   private final StatusDecoder decoder = new StatusDecoder();
 
   @Override
   public boolean acceptMessage(String sender, String receiver, Message message) {
-    if (message instanceof WorkerCommand.Assign assign) {
-      assignments.merge(
-          receiver,
-          assign,
-          BinaryOperator.maxBy(Comparator.comparingLong(WorkerCommand.Assign::version)));
-    }
     WorkerReport.Status status = decoder.decodeStatus(sender, message);
     if (status != null) {
       reports.put(sender, status);
     }
-    return true;
+    return assignments.acceptMessage(sender, receiver, message);
   }
 
   /** Describes the saved states that lack a logged digest, or a copy on one of their holders. */
   List<String> listMissingCopies() {
     List<String> descriptions = new ArrayList<>();
-    assignments.forEach(
-        (worker, assign) -> {
-          for (WorkerAssignment.StoredImage state :
-              CODEC.decode(assign.assignment()).savedStates()) {
-            TransferMessage.Selector selector = state.selector();
-            Integer digest =
-                requireNonNull(reports.get(worker))
-                    .findDigest(selector.streamId(), selector.minTick());
-            if (digest == null || !digest.equals(selector.digest())) {
-              descriptions.add(worker + " lacks " + selector);
-            }
-          }
-        });
+    assignments
+        .buildWorkerAssignments()
+        .forEach(
+            (worker, assignment) -> {
+              for (WorkerAssignment.StoredImage state : assignment.savedStates()) {
+                TransferMessage.Selector selector = state.selector();
+                Integer digest =
+                    requireNonNull(reports.get(worker))
+                        .findDigest(selector.streamId(), selector.minTick());
+                if (digest == null || !digest.equals(selector.digest())) {
+                  descriptions.add(worker + " lacks " + selector);
+                }
+              }
+            });
     return descriptions;
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
-import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -122,7 +122,9 @@ final class ScaleRun {
         .getNetwork()
         .addFilter(
             (_, receiver, message) -> {
-              if (failedWorker == null && message instanceof WorkerCommand.Assign) {
+              if (failedWorker == null
+                  && receiver.startsWith("worker")
+                  && message instanceof AssignmentMessage.Update) {
                 failedWorker = receiver;
                 simulation.schedule(0, simulation.getNode(receiver)::crash);
               }

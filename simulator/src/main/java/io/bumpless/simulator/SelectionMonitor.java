@@ -4,16 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayCommand;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
 import io.bumpless.worker.snapshot.CheckpointFile;
@@ -70,17 +67,17 @@ final class SelectionMonitor {
                     && id.tick() <= gap.lastTick());
   }
 
-  /** A network filter that drops nothing. */
-  boolean inspectMessage(String sender, String receiver, Message message) {
-    if (message instanceof WorkerCommand.Assign assign && hasLoggedSelection()) {
-      WorkerAssignment assignment = Codec.of(WorkerAssignment.class).decode(assign.assignment());
-      assignment
-          .regions()
-          .forEach(region -> region.components().forEach(plan -> addSelection(assignment, plan)));
-    } else if (message instanceof GatewayCommand.Assign assign && hasLoggedSelection()) {
-      addGaps(Codec.of(GatewayAssignment.class).decode(assign.assignment()));
-    }
-    return true;
+  /** Returns a network filter that drops nothing. */
+  SimulatedNetwork.Filter createFilter() {
+    return new AssignmentFilter(this::hasLoggedSelection)
+        .observeWorkers(
+            (_, assignment) ->
+                assignment
+                    .regions()
+                    .forEach(
+                        region ->
+                            region.components().forEach(plan -> addSelection(assignment, plan))))
+        .observeGateways((_, assignment) -> addGaps(assignment));
   }
 
   private boolean hasLoggedSelection() {

@@ -51,7 +51,7 @@ final class Testbed {
     log = new RunLog(simulation);
     simulation.getNetwork().addFilter(new SealingMonitor(simulation));
     selections = new SelectionMonitor(simulation);
-    simulation.getNetwork().addFilter(selections::inspectMessage);
+    simulation.getNetwork().addFilter(selections.createFilter());
     cluster = new SimulatedCluster(simulation, topology, managerSettings);
     feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY), timing);
     operator = new SimulatedOperator(simulation, cluster, feed, log);

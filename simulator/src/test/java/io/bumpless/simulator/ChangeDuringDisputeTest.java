@@ -9,9 +9,6 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
-import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.util.List;
 import java.util.Map;
@@ -81,15 +78,13 @@ class ChangeDuringDisputeTest {
         .simulation
         .getNetwork()
         .addFilter(
-            (_, _, message) -> {
-              if (message instanceof GatewayCommand.Assign assign) {
-                Codec.of(GatewayAssignment.class)
-                    .decode(assign.assignment())
-                    .groups()
-                    .forEach(group -> gatewaysByGroup.put(group.name(), group.gateways()));
-              }
-              return true;
-            });
+            new AssignmentFilter()
+                .observeGateways(
+                    (_, assignment) ->
+                        assignment
+                            .groups()
+                            .forEach(
+                                group -> gatewaysByGroup.put(group.name(), group.gateways()))));
     ComponentSpec source = createProbe("source", 1, "a");
     large.applyNetwork(
         createNetwork(source, createProbe("a-relay", 1, "a"), createDelayedConsumer("source")));

@@ -10,11 +10,8 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -220,14 +217,15 @@ class DefectiveVersionTest {
         .simulation
         .getNetwork()
         .addFilter(
-            (_, receiver, message) -> {
-              if (message instanceof GatewayCommand.Assign assign && hasFence(assign)) {
-                fencedGateways.add(receiver);
-              } else if (message instanceof WorkerCommand.Assign assign) {
-                failureTicks.addAll(listFailureTicks(assign));
-              }
-              return true;
-            });
+            new AssignmentFilter()
+                .observeWorkers(
+                    (_, assignment) -> failureTicks.addAll(listFailureTicks(assignment)))
+                .observeGateways(
+                    (gateway, assignment) -> {
+                      if (hasFence(assignment)) {
+                        fencedGateways.add(gateway);
+                      }
+                    }));
     DefectiveArtifact.uploadJar(testbed);
     long defectTick = testbed.getCurrentTick() + DEFECT_DELAY_TICKS;
     fixture.applyNetwork(createRegions(1, Defect.DIVERGE_IN_STATE, defectTick));
@@ -252,13 +250,12 @@ class DefectiveVersionTest {
     assertThat(failureTicks.first()).isGreaterThan(lastDeliveredTick);
   }
 
-  private static boolean hasFence(GatewayCommand.Assign assign) {
-    return Codec.of(GatewayAssignment.class).decode(assign.assignment()).routes().stream()
-        .anyMatch(route -> route.publishers().isEmpty());
+  private static boolean hasFence(GatewayAssignment assignment) {
+    return assignment.routes().stream().anyMatch(route -> route.publishers().isEmpty());
   }
 
-  private static List<Long> listFailureTicks(WorkerCommand.Assign assign) {
-    return Codec.of(WorkerAssignment.class).decode(assign.assignment()).regions().stream()
+  private static List<Long> listFailureTicks(WorkerAssignment assignment) {
+    return assignment.regions().stream()
         .flatMap(region -> region.components().stream())
         .flatMap(component -> component.failures().stream())
         .map(WorkerAssignment.ForcedFailure::firstTick)

@@ -9,9 +9,9 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.StreamMessage;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
@@ -361,8 +361,8 @@ class DeliveredHistoryTest {
             (_, _, message) -> {
               if (message instanceof WorkerReport report) {
                 sizes.accept(Codec.of(WorkerReport.class).encode(report).length);
-              } else if (message instanceof WorkerCommand.Assign assign) {
-                sizes.accept(assign.assignment().length);
+              } else if (message instanceof AssignmentMessage.Update update) {
+                sizes.accept(update.edits().length);
               }
               return true;
             });

@@ -6,8 +6,8 @@ import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
@@ -46,8 +46,8 @@ class LargeOutputTest {
             (_, _, message) -> {
               if (message instanceof WorkerReport report) {
                 sizes.accept(Codec.of(WorkerReport.class).encode(report).length);
-              } else if (message instanceof WorkerCommand.Assign assign) {
-                sizes.accept(assign.assignment().length);
+              } else if (message instanceof AssignmentMessage.Update update) {
+                sizes.accept(update.edits().length);
               }
               return true;
             });

@@ -1,7 +1,7 @@
 package io.bumpless.simulator;
 
 import io.bumpless.model.Network;
-import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.api.ChangeRequest;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +23,7 @@ class RenumberedReplicaTest {
 
     network.addFilter(
         (_, receiver, message) ->
-            !(receiver.equals("worker-0") && message instanceof WorkerCommand.Assign));
+            !(receiver.equals("worker-0") && message instanceof AssignmentMessage.Update));
     ChangeRequest request = new ChangeRequest("move", createChain(3, 0, 2), null, true, "");
     fixture.testbed.callLeader(service -> service.submitChange("operator", request));
     network.setLinkDelaysNs((sender, _) -> sender.matches("worker-[12]") ? 3_000_000 : 0);

@@ -7,12 +7,10 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +56,12 @@ class RepeatedDisputeTest {
     // The first values of Random are similar for consecutive seeds.
     Random random = new Random(seed * 7919);
     simulation.getNetwork().addFilter(this::corruptInput);
+    simulation
+        .getNetwork()
+        .addFilter(
+            new AssignmentFilter()
+                .observeWorkers(
+                    (worker, assignment) -> startDelay(worker, assignment, simulation.getNowNs())));
     simulation
         .getNetwork()
         .addFilter(
@@ -136,16 +140,21 @@ class RepeatedDisputeTest {
   }
 
   /** A dispute starts a delay, unless the previous one has just ended. */
-  private boolean isSnapshotDelayed(String receiver, Message message, long nowNs) {
-    long endNs = delayEndNsByWorker.getOrDefault(receiver, Long.MIN_VALUE);
-    if (message instanceof WorkerCommand.Assign assign
-        && Codec.of(WorkerAssignment.class).decode(assign.assignment()).regions().stream()
+  private void startDelay(String worker, WorkerAssignment assignment, long nowNs) {
+    if (assignment.regions().stream()
             .flatMap(region -> region.components().stream())
             .anyMatch(plan -> plan.getHaltTick() != Long.MAX_VALUE && plan.restartGeneration() != 0)
-        && !receiver.equals(WRONG_WORKER)
-        && nowNs > endNs + SNAPSHOT_DELAY_NS) {
-      delayEndNsByWorker.put(receiver, nowNs + SNAPSHOT_DELAY_NS);
+        && !worker.equals(WRONG_WORKER)
+        && nowNs > getDelayEndNs(worker) + SNAPSHOT_DELAY_NS) {
+      delayEndNsByWorker.put(worker, nowNs + SNAPSHOT_DELAY_NS);
     }
-    return message instanceof TransferMessage.Reply && nowNs < endNs;
+  }
+
+  private boolean isSnapshotDelayed(String receiver, Message message, long nowNs) {
+    return message instanceof TransferMessage.Reply && nowNs < getDelayEndNs(receiver);
+  }
+
+  private long getDelayEndNs(String worker) {
+    return delayEndNsByWorker.getOrDefault(worker, Long.MIN_VALUE);
   }
 }

@@ -6,8 +6,8 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayCommand;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ class SuccessiveFailureTest {
 
   /** Each leader dies when it first sends a message of {@code triggerType}. */
   @ParameterizedTest
-  @ValueSource(classes = {WorkerCommand.Assign.class, GatewayCommand.Activate.class})
+  @ValueSource(classes = {AssignmentMessage.Update.class, GatewayCommand.Activate.class})
   void changeIsAppliedAlthoughTwoOfFiveManagersDieAsItsLeader(Class<?> triggerType) {
     List<Topology.Node> nodes =
         new ArrayList<>(SimulatedCluster.createTopology(3, 3, 3, 0).nodes());

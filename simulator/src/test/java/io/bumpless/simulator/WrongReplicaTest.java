@@ -7,13 +7,13 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
-import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
-import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.assignment.AssignmentEdits;
+import io.bumpless.protocol.assignment.AssignmentEntry;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.replica.RecoveryPath;
 import java.time.Duration;
@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -239,7 +240,9 @@ class WrongReplicaTest {
         .getNetwork()
         .addFilter(
             (_, receiver, message) -> {
-              if (message instanceof WorkerCommand.Assign assign && !isPipelined(assign)) {
+              if (receiver.startsWith("worker")
+                  && message instanceof AssignmentMessage.Update update
+                  && !isPipelined(update)) {
                 receivers.add(receiver);
                 return isCorrupted.get();
               }
@@ -275,8 +278,13 @@ class WrongReplicaTest {
     fixture.runSeconds(10);
   }
 
-  private static boolean isPipelined(WorkerCommand.Assign assign) {
-    return Codec.of(WorkerAssignment.class).decode(assign.assignment()).routes().stream()
+  private static boolean isPipelined(AssignmentMessage.Update update) {
+    return AssignmentEdits.decode(update.edits()).entries().stream()
+        .flatMap(
+            entry ->
+                entry instanceof AssignmentEntry.RouteEntry(_, var route)
+                    ? Stream.of(route)
+                    : Stream.empty())
         .allMatch(route -> route.quorum() == 1 || route.isPipelined());
   }
 

@@ -8,12 +8,10 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StatusDecoder;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
@@ -55,7 +53,7 @@ class WrongStateTest {
         new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
     SimulatedOperator operator =
         new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
-    simulation.getNetwork().addFilter(this::inspectMessage);
+    addFilters();
     operator.applyNetwork(createNetwork(List.of()));
     simulation.runUntil(() -> cutTick > 0, Duration.ofSeconds(10));
 
@@ -96,7 +94,7 @@ class WrongStateTest {
         new SubstationFeed(simulation, cluster.getTopology().getNames(NodeRole.GATEWAY));
     SimulatedOperator operator =
         new SimulatedOperator(simulation, cluster, feed, new RunLog(simulation));
-    simulation.getNetwork().addFilter(this::inspectMessage);
+    addFilters();
     List<String> workers = cluster.getTopology().getNames(NodeRole.WORKER);
     List<String> hosts = workers.subList(0, 3);
     operator.applyNetwork(createNetwork(hosts));
@@ -164,6 +162,19 @@ class WrongStateTest {
         List.of(new ComponentSpec(definition, 3, hosts)));
   }
 
+  private void addFilters() {
+    simulation.getNetwork().addFilter(this::inspectMessage);
+    simulation
+        .getNetwork()
+        .addFilter(
+            new AssignmentFilter()
+                .observeWorkers(
+                    (_, assignment) ->
+                        assignment
+                            .regions()
+                            .forEach(region -> recordCut(region.components().getFirst()))));
+  }
+
   private boolean inspectMessage(String sender, String receiver, Message message) {
     switch (message) {
       case TransferMessage.OpenLive request when isCorruptionDue ->
@@ -185,11 +196,6 @@ class WrongStateTest {
           Stream.ofNullable(decoder.decodeStatus(sender, message))
               .flatMap(status -> status.checkpoints().stream())
               .forEach(checkpoint -> recordCheckpoint(sender, checkpoint));
-      case WorkerCommand.Assign assign ->
-          Codec.of(WorkerAssignment.class)
-              .decode(assign.assignment())
-              .regions()
-              .forEach(region -> recordCut(region.components().getFirst()));
       default -> {}
     }
     return true;

@@ -10,6 +10,20 @@ import org.jspecify.annotations.Nullable;
  * The routes of an assignment by stream. It is immutable, so it can be built off the event loop.
  */
 public final class RouteIndex {
+  /** Returns the same index for successive assignments that share their routes. */
+  public static final class Cache {
+    private List<StreamRoute> routes = List.of();
+    private RouteIndex index = new RouteIndex(routes);
+
+    public RouteIndex getIndex(List<StreamRoute> newRoutes) {
+      if (!Objects.equals(routes, newRoutes)) {
+        routes = newRoutes;
+        index = new RouteIndex(routes);
+      }
+      return index;
+    }
+  }
+
   private final Int2ObjectHashMap<StreamRoute> routesByStream = new Int2ObjectHashMap<>();
 
   public RouteIndex(List<StreamRoute> routes) {

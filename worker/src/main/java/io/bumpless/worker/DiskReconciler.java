@@ -1,5 +1,7 @@
 package io.bumpless.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.region.ReplicaSet;
@@ -16,24 +18,35 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this worker's snapshots match its assignment. A snapshot is deleted only because of a log
  * entry: a newer cut, a digest that it lacks, or a resolution. A missing one is copied back at
- * once, without waiting for the next checkpoint.
+ * once, without waiting for the next checkpoint. The components are checked in slices between live
+ * steps: the changed ones after each assignment, and all of them periodically.
  */
 final class DiskReconciler {
+  private static final int SLICE_COMPONENT_COUNT = 256;
+
   private final ReplicaSet replicas;
   private final ReplicaServices services;
   private final CheckpointStore store;
   private final SnapshotRepair repair;
   private final ArchiveRepair archiveRepair;
 
-  private @Nullable WorkerAssignment assignment;
-  private Map<Integer, Long> cutTicksByStream = Map.of();
+  private final Runnable sliceAction = this::checkSlice;
+  private final IntArrayQueue uncheckedIds = new IntArrayQueue();
+
+  /** The components for which a check has found a snapshot to copy. */
+  private final Set<Integer> incompleteIds = new TreeSet<>();
+
+  private @Nullable Holdings holdings;
+  private final Map<Integer, Long> cutTicksByStream = new HashMap<>();
   private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
@@ -49,71 +62,106 @@ final class DiskReconciler {
             () -> services.countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK));
   }
 
-  void applyAssignment(WorkerAssignment newAssignment) {
-    assignment = newAssignment;
-    store.getArchive().setRateHz(newAssignment.timing().rateHz());
-    IntHashSet streamIds = new IntHashSet();
-    Map<Integer, Long> previousCutTicks = cutTicksByStream;
-    cutTicksByStream = new HashMap<>();
+  void applyHoldings(Holdings newHoldings) {
+    holdings = newHoldings;
+    store.getArchive().setRateHz(newHoldings.assignment.timing().rateHz());
     long newestGeneration = 0;
-    for (WorkerAssignment.RegionPlan region : newAssignment.regions()) {
-      for (WorkerAssignment.ComponentPlan plan : region.components()) {
-        streamIds.add(plan.streamId());
-        cutTicksByStream.put(plan.streamId(), plan.cutTick());
-        long previousCutTick = previousCutTicks.getOrDefault(plan.streamId(), 0L);
-        if (previousCutTick != 0
-            && previousCutTick != plan.cutTick()
-            && store
-                .getArchive()
-                .hasMissedSnapshot(
-                    previousCutTick, plan.cutTick(), store.getTicks(plan.streamId()))) {
-          archiveRepair.schedulePass(plan.getHolders());
-        }
-        revokeUnselectedCandidate(plan);
-        newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
-        if (plan.restartGeneration() > store.getGeneration()) {
-          revokeSnapshotsAfterCut(plan);
-        }
+    for (WorkerAssignment.ComponentPlan plan : newHoldings.disputedPlans) {
+      revokeUnselectedCandidate(plan);
+      newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
+      if (plan.restartGeneration() > store.getGeneration()) {
+        revokeSnapshotsAfterCut(plan);
       }
     }
     store.raiseGeneration(newestGeneration);
-    store.retainComponents(streamIds::contains);
-    archiveRepair.setAssignedStreams(streamIds);
-    services.jobs().scheduleBookkeeping(this::reconcileSnapshots);
+    if (newHoldings.hasChanges) {
+      store.retainComponents(newHoldings.holdingsByStream::containsKey);
+      archiveRepair.setAssignedStreams(newHoldings.holdingsByStream.keySet());
+    }
+    scheduleChecks(newHoldings.changedIds);
   }
 
-  /** Deletes the snapshots that are obsolete or wrong, and starts to copy the missing ones. */
-  void reconcileSnapshots() {
-    if (assignment == null) {
-      return;
+  /** Starts to check all components, unless a check is under way. */
+  void startPeriodicCheck() {
+    if (holdings != null && uncheckedIds.isEmpty()) {
+      cutTicksByStream.keySet().retainAll(holdings.holdingsByStream.keySet());
+      scheduleChecks(holdings.streamIds);
     }
-    // A copy of the running state goes first, because it restores the replica.
-    Set<Integer> copyingIds = replicas.findCopyingStreamIds();
-    List<List<WorkerAssignment.StoredImage>> missing = new ArrayList<>();
-    for (WorkerAssignment.RegionPlan region : assignment.regions()) {
-      List<WorkerAssignment.StoredImage> images = new ArrayList<>();
-      for (WorkerAssignment.ComponentPlan plan : region.components()) {
-        store.deleteRange(plan.streamId(), 0, plan.cutTick());
-        TransferMessage.Selector base = plan.baseImage();
-        if (base != null
-            && base.streamId() == plan.streamId()
-            && isMissing(base)
-            && !copyingIds.contains(plan.streamId())) {
-          images.add(new WorkerAssignment.StoredImage(base, plan.getHolders()));
-        }
-        TransferMessage.Selector selected =
-            plan.halt() == null ? null : plan.halt().selectedImage();
-        if (selected == null) {
-          findNewerImage(plan).ifPresent(images::add);
-        } else if (store.findImage(selected) == null) {
-          images.add(new WorkerAssignment.StoredImage(selected, plan.getHolders()));
+  }
+
+  private void scheduleChecks(IntArrayList streamIds) {
+    streamIds.forEachInt(uncheckedIds::addInt);
+    services.jobs().scheduleBookkeeping(sliceAction);
+  }
+
+  /** Deletes the snapshots that are obsolete or wrong. After the last slice, it copies others. */
+  private void checkSlice() {
+    Holdings current = requireNonNull(holdings);
+    for (int count = 0; count < SLICE_COMPONENT_COUNT && !uncheckedIds.isEmpty(); count++) {
+      Holdings.Holding holding = current.holdingsByStream.get(uncheckedIds.pollInt());
+      if (holding != null) {
+        deleteSnapshotsBeforeCut(holding.plan());
+        if (!listMissingImages(holding.plan(), false).isEmpty()) {
+          incompleteIds.add(holding.plan().streamId());
         }
       }
-      missing.add(images);
     }
+    if (uncheckedIds.isEmpty()) {
+      copyMissingImages(current);
+    } else {
+      services.jobs().scheduleBookkeeping(sliceAction);
+    }
+  }
+
+  private void deleteSnapshotsBeforeCut(WorkerAssignment.ComponentPlan plan) {
+    Long previousCutTick = cutTicksByStream.put(plan.streamId(), plan.cutTick());
+    if (previousCutTick != null
+        && previousCutTick != 0
+        && previousCutTick != plan.cutTick()
+        && store
+            .getArchive()
+            .hasMissedSnapshot(previousCutTick, plan.cutTick(), store.getTicks(plan.streamId()))) {
+      archiveRepair.schedulePass(plan.getHolders());
+    }
+    store.deleteRange(plan.streamId(), 0, plan.cutTick());
+  }
+
+  /** A copy of the running state goes before that of the cut, because it restores the replica. */
+  private List<WorkerAssignment.StoredImage> listMissingImages(
+      WorkerAssignment.ComponentPlan plan, boolean isCopyingState) {
+    List<WorkerAssignment.StoredImage> images = new ArrayList<>(0);
+    TransferMessage.Selector base = plan.baseImage();
+    if (base != null && base.streamId() == plan.streamId() && isMissing(base) && !isCopyingState) {
+      images.add(new WorkerAssignment.StoredImage(base, plan.getHolders()));
+    }
+    TransferMessage.Selector selected = plan.halt() == null ? null : plan.halt().selectedImage();
+    if (selected == null) {
+      findNewerImage(plan).ifPresent(images::add);
+    } else if (store.findImage(selected) == null) {
+      images.add(new WorkerAssignment.StoredImage(selected, plan.getHolders()));
+    }
+    return images;
+  }
+
+  private void copyMissingImages(Holdings current) {
+    Set<Integer> copyingIds = incompleteIds.isEmpty() ? Set.of() : replicas.findCopyingStreamIds();
+    Map<Integer, List<WorkerAssignment.StoredImage>> imagesByRegion = new TreeMap<>();
+    for (int streamId : List.copyOf(incompleteIds)) {
+      Holdings.Holding holding = current.holdingsByStream.get(streamId);
+      List<WorkerAssignment.StoredImage> images =
+          holding == null
+              ? List.of()
+              : listMissingImages(holding.plan(), copyingIds.contains(streamId));
+      if (holding == null || images.isEmpty()) {
+        incompleteIds.remove(streamId);
+      } else {
+        imagesByRegion.computeIfAbsent(holding.regionId(), _ -> new ArrayList<>()).addAll(images);
+      }
+    }
+    List<List<WorkerAssignment.StoredImage>> missing = new ArrayList<>(imagesByRegion.values());
     // Only the images of one import or change share a file, because they are deleted together.
     missing.addAll(
-        assignment.savedStates().stream()
+        current.assignment.savedStates().stream()
             .filter(state -> state.selector().digest() != null && isMissing(state.selector()))
             .collect(
                 Collectors.groupingBy(

@@ -6,15 +6,19 @@ import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.ArtifactMessage;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.assignment.WorkerAssembler;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.storage.AssignmentStore;
+import io.bumpless.stream.RouteIndex;
 import io.bumpless.worker.code.ArtifactStore;
 import io.bumpless.worker.code.CodeCache;
 import io.bumpless.worker.code.Inspector;
@@ -29,6 +33,7 @@ import io.bumpless.worker.transfer.ExportCopier;
 import io.bumpless.worker.transfer.ImageServer;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +53,9 @@ public final class Worker implements Role {
   /** Unmapping gigabytes at once takes longer than a period. */
   private static final long MEMORY_RELEASE_BYTES = 128 << 20;
 
+  /** What is derived from an assignment off the event loop. */
+  private record IndexedAssignment(AssignmentUpdate update, Holdings holdings) {}
+
   private final ArtifactStore artifacts;
   private final Inspector inspector;
   private final ReplicaSet replicas;
@@ -58,9 +66,14 @@ public final class Worker implements Role {
   private final DiskReconciler disk;
   private final ArchiveRepair archiveRepair;
   private final ShadowRuns shadows;
+  private final AssignmentStore<WorkerAssignment, IndexedAssignment> assignments;
   private final AssignmentUpdate.Factory updates;
-  private final AssignmentStore<AssignmentUpdate> assignments;
+  private final RouteIndex.Cache routeIndexes = new RouteIndex.Cache();
   private final StatusReporter reporter;
+
+  /** Only {@link #indexAssignment} uses it. */
+  private @Nullable Holdings lastHoldings;
+
   private volatile boolean isPauseMasked = true;
 
   public Worker(Environment environment, Topology topology) {
@@ -93,7 +106,9 @@ public final class Worker implements Role {
     upgrade = new DataUpgrade(environment, services.store());
     disk = new DiskReconciler(replicas, archiveRepair);
     updates = new AssignmentUpdate.Factory(environment.nodeName());
-    assignments = new AssignmentStore<>(environment, this::decodeAssignment, this::applyAssignment);
+    assignments =
+        new AssignmentStore<>(
+            environment, new WorkerAssembler(), this::indexAssignment, this::applyAssignment);
     reporter =
         new StatusReporter(environment, replicas, assignments::getAppliedVersion, archiveRepair);
   }
@@ -108,7 +123,7 @@ public final class Worker implements Role {
     services.pacer().start();
     scheduler.execute(Scheduler.Lane.COMPUTE, WarmUp::linkEngine, () -> {});
     scheduleCheck(CHECK_INTERVAL_NS, this::checkTimeouts);
-    scheduleCheck(DISK_CHECK_INTERVAL_NS, disk::reconcileSnapshots);
+    scheduleCheck(DISK_CHECK_INTERVAL_NS, disk::startPeriodicCheck);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
     scheduleCheck(ARCHIVE_CHECK_INTERVAL_NS, archiveRepair::startPeriodicPass);
@@ -122,6 +137,7 @@ public final class Worker implements Role {
     switch (message) {
       case StreamMessage streamMessage -> services.hub().handleMessage(sender, streamMessage);
       case ArtifactMessage.Reply reply -> artifacts.handleReply(sender, reply);
+      case AssignmentMessage.Update update -> assignments.handleUpdate(sender, update);
       case WorkerCommand command -> handleCommand(sender, command);
       case TransferMessage.Request request -> imageServer.handleRequest(sender, request);
       case TransferMessage.Reply reply -> services.imageClient().handleReply(sender, reply);
@@ -158,8 +174,6 @@ public final class Worker implements Role {
 
   private void handleCommand(String manager, WorkerCommand command) {
     switch (command) {
-      case WorkerCommand.Assign(long version, byte[] assignment) ->
-          assignments.receive(version, assignment);
       case WorkerCommand.Inspect inspect -> inspector.handleInspect(manager, inspect);
 
       case WorkerCommand.StateRequest request -> stateOperations.handleRequest(manager, request);
@@ -174,16 +188,20 @@ public final class Worker implements Role {
   }
 
   /** Runs off the event loop, and deletes the JARs that the assignment no longer names. */
-  private AssignmentUpdate decodeAssignment(byte[] bytes) throws IOException {
-    DecodedAssignment decoded = DecodedAssignment.decode(bytes);
-    artifacts.retain(decoded.collectArtifactSha256s());
-    return updates.createUpdate(decoded.assignment(), decoded.routes());
+  private IndexedAssignment indexAssignment(WorkerAssignment assignment) throws IOException {
+    Holdings holdings = new Holdings(assignment, lastHoldings);
+    lastHoldings = holdings;
+    if (holdings.hasChanges) {
+      artifacts.retain(holdings.collectArtifactSha256s());
+    }
+    return new IndexedAssignment(
+        updates.createUpdate(assignment, routeIndexes.getIndex(assignment.routes())), holdings);
   }
 
-  private void applyAssignment(AssignmentUpdate update) {
-    replicas.applyUpdate(update);
-    upgrade.convertFiles(update.getAssignment());
-    disk.applyAssignment(update.getAssignment());
+  private void applyAssignment(IndexedAssignment indexed) {
+    replicas.applyUpdate(indexed.update());
+    upgrade.convertFiles(indexed.update().getAssignment());
+    disk.applyHoldings(indexed.holdings());
     scheduleReport();
   }
 

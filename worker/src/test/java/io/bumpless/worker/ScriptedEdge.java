@@ -5,14 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.ArtifactMessage;
-import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.assignment.WorkerAssembler;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.stream.ActivationFrames;
@@ -82,7 +82,8 @@ final class ScriptedEdge implements Role {
             subscription.setRoute(hub.getRoute(streamId), StreamRoute.NO_PIPELINE));
     sendMessage(
         worker,
-        new WorkerCommand.Assign(++version, Codec.of(WorkerAssignment.class).encode(assignment)));
+        AssignmentMessage.Update.createComplete(
+            ++version, WorkerAssembler.splitAssignment(assignment)));
   }
 
   void sendMessage(String worker, Message message) {

@@ -1,6 +1,7 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupLocation;
@@ -12,6 +13,7 @@ import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.GatewayReport.GroupStatus;
 import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.assignment.GatewayAssembler;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.ArrayList;
@@ -157,8 +159,12 @@ final class ScriptedManager implements Role {
     GatewayReport.Status status = (GatewayReport.Status) message;
     statuses.put(gateway, status);
     if (status.assignmentVersion() < version) {
-      byte[] assignment = SealerRole.ASSIGNMENT_CODEC.encode(createAssignment(gateway));
-      environment.transport().send(gateway, new GatewayCommand.Assign(version, assignment));
+      environment
+          .transport()
+          .send(
+              gateway,
+              AssignmentMessage.Update.createComplete(
+                  version, GatewayAssembler.splitAssignment(createAssignment(gateway))));
     }
     groups.replaceAll(this::finishMemberChange);
     if (!isApplied() && groups.stream().allMatch(group -> findCommittedEpoch(group).isPresent())) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.delivery.SealedTick;
-import io.bumpless.protocol.Codec;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
@@ -13,6 +13,7 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.api.HistoryStatus;
+import io.bumpless.protocol.assignment.GatewayAssembler;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
@@ -28,7 +29,6 @@ import java.util.TreeMap;
  * A gateway without delivery. After each start, it passes every tick after the cut to a history.
  */
 final class SealerRole implements Role {
-  static final Codec<GatewayAssignment> ASSIGNMENT_CODEC = Codec.of(GatewayAssignment.class);
 
   private static final GatewayReport.CycleStatistics NO_CYCLES =
       new GatewayReport.CycleStatistics(0, 0, 0, GatewayReport.RecentCycles.NONE);
@@ -36,7 +36,7 @@ final class SealerRole implements Role {
   private final Environment environment;
   private final SealHistory history;
   private final GroupSealer sealer;
-  private final AssignmentStore<GatewayAssignment> assignments;
+  private final AssignmentStore<GatewayAssignment, GatewayAssignment> assignments;
   private final Map<Integer, GatewayAssignment.GroupPlan> plans = new TreeMap<>();
   private final Map<Integer, Long> readEndTicks = new TreeMap<>();
 
@@ -46,7 +46,8 @@ final class SealerRole implements Role {
     StreamHub hub = new StreamHub(environment, null);
     sealer = new GroupSealer(environment, hub, settings);
     assignments =
-        new AssignmentStore<>(environment, ASSIGNMENT_CODEC::decode, this::applyAssignment);
+        new AssignmentStore<>(
+            environment, new GatewayAssembler(), assignment -> assignment, this::applyAssignment);
   }
 
   GroupSealer getSealer() {
@@ -72,8 +73,7 @@ final class SealerRole implements Role {
           attach
               .bindings()
               .forEach(binding -> sealer.recordHeartbeat(binding.groupId(), binding.substation()));
-      case GatewayCommand.Assign assign ->
-          assignments.receive(assign.version(), assign.assignment());
+      case AssignmentMessage.Update update -> assignments.handleUpdate(sender, update);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll poll -> {
         sealer.addReferenceTime(sender, poll.referenceUnixUs());

@@ -1,63 +1,131 @@
 package io.bumpless.manager.cluster;
 
-import io.bumpless.model.NodeRole;
-import io.bumpless.model.Topology;
-import io.bumpless.protocol.GatewayCommand;
-import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.manager.assignment.Delta;
+import io.bumpless.protocol.AssignmentMessage.Update;
+import io.bumpless.protocol.assignment.AssignmentEdits;
 import io.bumpless.runtime.Environment;
-import java.util.Arrays;
+import io.bumpless.runtime.Transport.TrafficClass;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Sends one node its assignment, and repeats it with a back-off until the node reports it. */
+/**
+ * Sends one node each change of its assignment, and the whole assignment only if the node lacks the
+ * base of a change. Nothing is repeated after a timeout. A probe follows on the same connection
+ * instead, so it never overtakes what is still arriving.
+ */
 final class AssignmentSender {
-  private static final long MIN_RESEND_INTERVAL_NS = 500_000_000;
-  private static final long MAX_RESEND_INTERVAL_NS = 2_000_000_000;
+  private static final long MIN_PROBE_INTERVAL_NS = 500_000_000;
+  private static final long MAX_PROBE_INTERVAL_NS = 2_000_000_000;
 
-  private final Environment environment;
-  private final Topology.Node node;
-  private byte[] assignment = new byte[0];
-  private long version;
-  private long reportedVersion;
-  private long nextSendNs;
-  private long resendIntervalNs;
+  /** On a slow link, a larger update would delay the polls until the node counted as down. */
+  private static final int MAX_CYCLE_UPDATE_BYTES = 32 << 10;
 
-  AssignmentSender(Environment environment, Topology.Node node) {
-    this.environment = environment;
-    this.node = node;
+  private static final byte[] NO_EDITS = AssignmentEdits.ofEntries(List.of()).encode();
+
+  private enum State {
+    /** The node has not been sent the newest version. */
+    BEHIND,
+    /** The whole assignment is being encoded, and will include every change until then. */
+    ENCODING,
+    /** The node has the newest version, or it is on its way. */
+    STREAMING
   }
 
-  /** Takes the node's part of {@code layout}. Returns true if it differs from the previous one. */
-  boolean updateAssignment(Layout layout) {
-    byte[] updated = layout.getAssignment(node.name());
-    if (Arrays.equals(updated, assignment)) {
-      return false;
+  private final Environment environment;
+  private final String node;
+  private final Consumer<Consumer<byte[]>> encoder;
+  private State state = State.BEHIND;
+  private long version;
+  private long digest;
+
+  /** The last version that has changed more than cuts and checkpoint schedules. */
+  private long planVersion;
+
+  /** The last version that was sent as bulk traffic. */
+  private long bulkVersion;
+
+  private long reportedVersion;
+  private int attempt;
+  private long nextProbeNs;
+  private long probeIntervalNs;
+
+  /** {@code encoder} passes on the whole assignment, in order with the deltas. */
+  AssignmentSender(Environment environment, String node, Consumer<Consumer<byte[]>> encoder) {
+    this.environment = environment;
+    this.node = node;
+    this.encoder = encoder;
+  }
+
+  /** Takes the change to {@code newVersion}, and passes it on if the node {@code isUp}. */
+  void addDelta(long newVersion, Delta delta, boolean isUp) {
+    version = newVersion;
+    digest = delta.digest();
+    planVersion = delta.changesPlans() ? version : planVersion;
+    if (state == State.STREAMING && isUp) {
+      sendEdits(delta.baseDigest(), delta.edits());
+    } else if (state == State.STREAMING) {
+      state = State.BEHIND;
+    } else if (isUp) {
+      sendIfDue();
     }
-    assignment = updated;
-    version = layout.getDesired().version();
-    nextSendNs = 0;
-    resendIntervalNs = MIN_RESEND_INTERVAL_NS;
-    return true;
   }
 
   void setReportedVersion(long newVersion) {
     reportedVersion = newVersion;
   }
 
+  /** Returns true if the node follows the newest assignment, but perhaps not the newest cut. */
   boolean isAcknowledged() {
-    return reportedVersion >= version;
+    return reportedVersion >= planVersion;
   }
 
+  /** Call it whenever the node has answered. */
   void sendIfDue() {
-    long nowNs = environment.clock().getMonotonicNs();
-    if (!isAcknowledged() && nowNs >= nextSendNs) {
-      nextSendNs = nowNs + resendIntervalNs;
-      resendIntervalNs = Math.min(2 * resendIntervalNs, MAX_RESEND_INTERVAL_NS);
-      environment
-          .transport()
-          .send(
-              node.name(),
-              node.role() == NodeRole.WORKER
-                  ? new WorkerCommand.Assign(version, assignment)
-                  : new GatewayCommand.Assign(version, assignment));
+    if (state == State.ENCODING || version == 0) {
+      return;
     }
+    if (reportedVersion >= version) {
+      state = State.STREAMING;
+    } else if (state == State.BEHIND && reportedVersion == 0) {
+      sendWholeAssignment();
+    } else if (state == State.BEHIND) {
+      sendEdits(digest, NO_EDITS);
+    } else if (environment.clock().getMonotonicNs() >= nextProbeNs) {
+      probeIntervalNs = Math.min(2 * probeIntervalNs, MAX_PROBE_INTERVAL_NS);
+      sendUpdate(digest, NO_EDITS);
+    }
+  }
+
+  /** The answers to updates from before the last whole assignment are outdated. */
+  void handleMissingBase(int answeredAttempt) {
+    if (state != State.ENCODING && answeredAttempt == attempt && version != 0) {
+      sendWholeAssignment();
+    }
+  }
+
+  private void sendWholeAssignment() {
+    state = State.ENCODING;
+    encoder.accept(
+        edits -> {
+          attempt++;
+          sendEdits(Update.EMPTY_DIGEST, edits);
+        });
+  }
+
+  private void sendEdits(long baseDigest, byte[] edits) {
+    state = State.STREAMING;
+    bulkVersion = edits.length > MAX_CYCLE_UPDATE_BYTES ? version : bulkVersion;
+    probeIntervalNs = MIN_PROBE_INTERVAL_NS;
+    sendUpdate(baseDigest, edits);
+  }
+
+  private void sendUpdate(long baseDigest, byte[] edits) {
+    nextProbeNs = environment.clock().getMonotonicNs() + probeIntervalNs;
+    environment
+        .transport()
+        .send(
+            node,
+            reportedVersion < bulkVersion ? TrafficClass.BULK : TrafficClass.CYCLE,
+            new Update(version, attempt, baseDigest, digest, edits));
   }
 }

@@ -24,13 +24,13 @@ import java.util.function.IntPredicate;
  * Finds the unchanged components that read a rehearsed one as a delayed input, and those downstream
  * of them in the same tick.
  */
-final class DelayedChecks {
+public final class DelayedChecks {
   private final Map<Long, Set<Integer>> rehearsedIdsByEpoch = new TreeMap<>();
 
   /** The streams that are computed, at any later tick, from a delayed input that changes. */
   private final Map<Long, Set<Integer>> derivedIdsByEpoch = new HashMap<>();
 
-  DelayedChecks(List<Transition> transitions, Deployment overlap) {
+  public DelayedChecks(List<Transition> transitions, Deployment overlap) {
     for (Transition transition : transitions) {
       Set<Integer> rehearsedIds = Set.copyOf(transition.rehearsedStreamIds());
       rehearsedIdsByEpoch.put(transition.epoch(), rehearsedIds);
@@ -38,7 +38,7 @@ final class DelayedChecks {
     }
   }
 
-  List<WorkerAssignment.DelayedCheck> planChecks(Region region) {
+  public List<WorkerAssignment.DelayedCheck> planChecks(Region region) {
     List<WorkerAssignment.DelayedCheck> checks = new ArrayList<>();
     rehearsedIdsByEpoch.forEach(
         (epoch, rehearsedIds) -> checks.addAll(planChecks(region, epoch, rehearsedIds)));

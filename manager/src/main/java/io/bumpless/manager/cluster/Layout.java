@@ -1,45 +1,29 @@
 package io.bumpless.manager.cluster;
 
-import static java.util.Objects.requireNonNull;
-
-import io.bumpless.manager.dispute.Dispute;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.IdMap;
 import io.bumpless.manager.state.Region;
-import io.bumpless.manager.state.Transition;
+import io.bumpless.manager.state.RegionMap;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
-import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayAssignment.CommandGap;
-import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.protocol.codec.EncodedList;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.SortedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each node's part of one version of the desired state. It is a pure function of committed entries,
- * so an assignment from a deposed leader is merely old, never wrong.
+ * One version of the desired state, with the indexes that the leader needs: the overlap of its
+ * transitions, their regions and the saved states. It is immutable.
  */
 public final class Layout {
   /** The count of disks that hold each stored state. */
@@ -48,55 +32,59 @@ public final class Layout {
   /** The mean rate at which a replica writes snapshots. */
   private static final long SNAPSHOT_BYTES_PER_SECOND = 16 << 20;
 
-  private static final Codec<WorkerAssignment> WORKER_CODEC = Codec.of(WorkerAssignment.class);
-  private static final Codec<GatewayAssignment> GATEWAY_CODEC = Codec.of(GatewayAssignment.class);
-
   private final DesiredState desired;
+  private final Topology topology;
   private final Deployment overlap;
   private final Duration checkpointInterval;
-  private final List<Region> regions;
+  private final RegionMap regions;
+  private final RegionMap appliedRegions;
   private final SavedStateLayout savedStates;
   private final int requiredCopyCount;
-  private final Map<Integer, RegionLayout> regionLayouts = new TreeMap<>();
-  private final Int2ObjectHashMap<Region> regionsByStream = new Int2ObjectHashMap<>();
-  private final Map<String, byte[]> assignments = new ConcurrentHashMap<>();
-  private final Set<String> usedNodes = new HashSet<>();
+
+  /** By node, the count of the components that it holds or the groups that it hosts. */
+  private final Map<String, Integer> useCountsByNode;
+
   private final boolean hasUnknownNodes;
 
   /**
-   * Takes time in proportion to the network, so it runs off the event loop.
+   * Runs off the event loop.
    *
-   * @param previous a layout whose unchanged regions are reused; it does not affect the result
+   * @param previous a layout whose unchanged parts are reused; it does not affect the result
    */
-  Layout(
+  public Layout(
       DesiredState desired,
       Topology topology,
       Duration checkpointInterval,
       @Nullable Layout previous) {
     this.desired = desired;
+    this.topology = topology;
     this.checkpointInterval = checkpointInterval;
     overlap = desired.createOverlap();
     savedStates = new SavedStateLayout(desired, overlap);
     requiredCopyCount = Math.min(COPY_COUNT, topology.getNames(NodeRole.WORKER).size());
-    regions = Region.findAll(overlap);
-    Set<Integer> gatewayStreamIds =
-        listGatewayInputs(overlap.groups().values()).collect(Collectors.toSet());
-    DelayedChecks delayedChecks = new DelayedChecks(desired.transitions(), overlap);
-    for (RegionLayout layout :
-        regions.parallelStream()
-            .map(region -> createRegionLayout(region, gatewayStreamIds, delayedChecks, previous))
-            .toList()) {
-      Region region = layout.source.region();
-      regionLayouts.put(region.getId(), layout);
-      region.components().forEach(component -> regionsByStream.put(component.streamId(), region));
-      region.groups().forEach(group -> usedNodes.addAll(group.gateways()));
-      usedNodes.addAll(layout.partsByWorker.keySet());
-    }
+    RegionMap previousRegions = previous == null ? RegionMap.EMPTY : previous.regions;
+    regions = previousRegions.updateTo(overlap);
+    appliedRegions =
+        desired.transitions().isEmpty()
+            ? regions
+            : (previous == null ? regions : previous.appliedRegions).updateTo(desired.deployment());
+    useCountsByNode = new HashMap<>(previous == null ? Map.of() : previous.useCountsByNode);
+    Deployment before = previousRegions.getDeployment();
+    countUses(
+        before.components(), overlap.components(), component -> component.hosting().getHolders());
+    countUses(before.groups(), overlap.groups(), GroupPlan::gateways);
     hasUnknownNodes =
-        topology.nodes().stream().filter(node -> usedNodes.contains(node.name())).count()
-            < usedNodes.size();
-    addWorkerAssignments(topology.getNames(NodeRole.WORKER));
-    addGatewayAssignments(topology.getNames(NodeRole.GATEWAY));
+        topology.nodes().stream().filter(node -> useCountsByNode.containsKey(node.name())).count()
+            < useCountsByNode.size();
+  }
+
+  public static Layout createEmpty(Topology topology) {
+    return new Layout(DesiredState.EMPTY, topology, Duration.ZERO, null);
+  }
+
+  /** Returns this layout, derived without an earlier one. */
+  public Layout deriveAgain() {
+    return new Layout(desired, topology, checkpointInterval, null);
   }
 
   public DesiredState getDesired() {
@@ -108,18 +96,28 @@ public final class Layout {
     return overlap;
   }
 
-  public List<Region> getRegions() {
+  /** Returns the regions of the overlap. */
+  public RegionMap getRegionMap() {
     return regions;
   }
 
-  /** Returns the region of a component, or null if there is no such component. */
-  public @Nullable Region findRegion(int streamId) {
-    return regionsByStream.get(streamId);
+  /** Returns the regions without the transitions. */
+  public RegionMap getAppliedRegionMap() {
+    return appliedRegions;
+  }
+
+  public List<Region> getRegions() {
+    return regions.getRegions();
+  }
+
+  /** Returns the region of a component or group, or null if there is none with {@code id}. */
+  public @Nullable Region findRegion(int id) {
+    return regions.findRegion(id);
   }
 
   @Nullable Region findRegionById(int regionId) {
-    RegionLayout layout = regionLayouts.get(regionId);
-    return layout == null ? null : layout.source.region();
+    Region region = regions.findRegion(regionId);
+    return region != null && region.getId() == regionId ? region : null;
   }
 
   /** Returns true if the cluster uses a node that this manager's cluster file does not list yet. */
@@ -129,12 +127,12 @@ public final class Layout {
 
   /** Returns the workers that hold a component and the gateways that host a group. */
   Set<String> getUsedNodes() {
-    return usedNodes;
+    return useCountsByNode.keySet();
   }
 
   /** Returns true if {@code node} is drained and holds no component, so it may stay down. */
   public boolean isRetired(String node) {
-    return desired.drainedNodes().contains(node) && !usedNodes.contains(node);
+    return desired.drainedNodes().contains(node) && !useCountsByNode.containsKey(node);
   }
 
   public SavedStateLayout getSavedStates() {
@@ -176,162 +174,18 @@ public final class Layout {
         multiple * baseTicks, (long) (((region.getId() * 0.618034) % 1) * baseTicks));
   }
 
-  byte[] getAssignment(String node) {
-    return requireNonNull(assignments.get(node));
-  }
-
-  private RegionLayout createRegionLayout(
-      Region region,
-      Set<Integer> gatewayStreamIds,
-      DelayedChecks delayedChecks,
-      @Nullable Layout previous) {
-    Set<Integer> streamIds =
-        region.components().stream().map(DeployedComponent::streamId).collect(Collectors.toSet());
-    Map<Integer, TransferMessage.Selector> origins = new HashMap<>();
-    streamIds.forEach(streamId -> origins.computeIfAbsent(streamId, savedStates::findOrigin));
-    List<WorkerAssignment.Preparation> preparations = new ArrayList<>();
-    for (Transition transition : desired.transitions()) {
-      List<Integer> groupIds = region.findGroupIds(transition.epoch());
-      if (!groupIds.isEmpty()) {
-        preparations.add(
-            new WorkerAssignment.Preparation(
-                transition.epoch(),
-                groupIds,
-                transition.rehearsedStreamIds().stream().filter(streamIds::contains).toList(),
-                transition.findDownstreamIds(overlap, streamIds)));
+  private <T> void countUses(
+      SortedMap<Integer, T> before, SortedMap<Integer, T> after, Function<T, List<String>> nodes) {
+    for (int id : IdMap.findChangedIds(before, after)) {
+      List<String> oldNodes = Optional.ofNullable(before.get(id)).map(nodes).orElse(List.of());
+      List<String> newNodes = Optional.ofNullable(after.get(id)).map(nodes).orElse(List.of());
+      if (!oldNodes.equals(newNodes)) {
+        newNodes.forEach(node -> useCountsByNode.merge(node, 1, Integer::sum));
+        oldNodes.forEach(
+            node ->
+                useCountsByNode.computeIfPresent(
+                    node, (_, count) -> count == 1 ? null : count - 1));
       }
     }
-    RegionLayout.Source source =
-        new RegionLayout.Source(
-            region,
-            getCheckpointSchedule(region),
-            preparations,
-            delayedChecks.planChecks(region),
-            streamIds.stream().filter(gatewayStreamIds::contains).collect(Collectors.toSet()),
-            origins,
-            findArchiveSources(streamIds));
-    RegionLayout reused = previous == null ? null : previous.regionLayouts.get(region.getId());
-    return reused != null && reused.source.equals(source)
-        ? reused
-        : new RegionLayout(source, overlap, reused);
-  }
-
-  private Map<Integer, String> findArchiveSources(Set<Integer> streamIds) {
-    Map<Integer, String> sources = new HashMap<>();
-    for (int streamId : streamIds) {
-      DeployedComponent applied = desired.deployment().components().get(streamId);
-      if (applied != null && applied.hosting().hosts().size() == 1) {
-        sources.put(streamId, applied.hosting().hosts().getFirst());
-      }
-    }
-    return sources;
-  }
-
-  private void addWorkerAssignments(List<String> workers) {
-    RouteTable routes = new RouteTable();
-    Map<String, List<RegionLayout.Part>> partsByWorker = new HashMap<>();
-    for (RegionLayout layout : regionLayouts.values()) {
-      layout.routesByStream.forEach(routes::addStream);
-      layout.partsByWorker.forEach(
-          (worker, part) ->
-              partsByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(part));
-    }
-    workers.parallelStream()
-        .forEach(
-            worker ->
-                assignments.put(
-                    worker,
-                    WORKER_CODEC.encode(
-                        createWorkerAssignment(
-                            worker, partsByWorker.getOrDefault(worker, List.of()), routes))));
-  }
-
-  /**
-   * It names only the epochs of the worker's own regions, so a change elsewhere sends the worker
-   * nothing.
-   */
-  private WorkerAssignment createWorkerAssignment(
-      String worker, List<RegionLayout.Part> parts, RouteTable routes) {
-    NavigableSet<Long> epochNumbers = new TreeSet<>(List.of(0L));
-    parts.forEach(part -> epochNumbers.addAll(part.epochNumbers()));
-    return new WorkerAssignment(
-        desired.getTiming(),
-        epochNumbers.last(),
-        overlap.epochs().stream().filter(epoch -> epochNumbers.contains(epoch.number())).toList(),
-        new EncodedList<>(
-            parts.stream().map(RegionLayout.Part::encoding).toList(), RegionLayout.CODEC::decode),
-        routes.createRoutes(parts.stream().flatMap(part -> part.streamIds().stream())),
-        savedStates.listStates(worker));
-  }
-
-  private void addGatewayAssignments(List<String> gateways) {
-    RouteTable routes = new RouteTable();
-    for (RegionLayout layout : regionLayouts.values()) {
-      layout.routesByStream.forEach(
-          (streamId, route) ->
-              routes.addStream(
-                  streamId,
-                  findDispute(streamId) instanceof Dispute.Fenced
-                      ? route.withoutPublishers()
-                      : route));
-    }
-    List<GroupLocation> directory =
-        overlap.groups().values().stream().map(Layout::locateGroup).toList();
-    Map<Integer, List<CommandGap>> gapsByGroup =
-        overlap.components().values().stream()
-            .flatMap(component -> component.trust().disputes().gaps().stream())
-            .collect(Collectors.groupingBy(CommandGap::groupId));
-    for (String gateway : gateways) {
-      List<GroupPlan> groups =
-          overlap.groups().values().stream()
-              .filter(group -> group.gateways().contains(gateway))
-              .toList();
-      List<GatewayAssignment.EndedGroup> endedGroups =
-          desired.endedGroups().stream()
-              .filter(group -> group.gateways().contains(gateway))
-              .toList();
-      List<CommandGap> gaps =
-          groups.stream()
-              .flatMap(group -> gapsByGroup.getOrDefault(group.groupId(), List.of()).stream())
-              .toList();
-      assignments.put(
-          gateway,
-          GATEWAY_CODEC.encode(
-              new GatewayAssignment(
-                  desired.lastEpoch(),
-                  groups,
-                  endedGroups,
-                  directory,
-                  routes.createRoutes(listGatewayInputs(groups)),
-                  gaps,
-                  listGatewayInputs(groups)
-                      .filter(id -> findDispute(id) instanceof Dispute.Stopped)
-                      .distinct()
-                      .toList())));
-    }
-  }
-
-  private @Nullable Dispute findDispute(int streamId) {
-    DeployedComponent component = overlap.components().get(streamId);
-    return component == null ? null : component.trust().dispute();
-  }
-
-  /** Returns the commands and the producers of the delayed inputs of {@code groups}. */
-  private static Stream<Integer> listGatewayInputs(Collection<GroupPlan> groups) {
-    return groups.stream()
-        .flatMap(group -> group.revisions().stream())
-        .flatMap(revision -> revision.getSubscribedStreamIds().stream());
-  }
-
-  /** Lists the substations of the running revision and of the prepared one. */
-  private static GroupLocation locateGroup(GroupPlan group) {
-    Set<String> substations = new LinkedHashSet<>();
-    for (GatewayAssignment.GroupRevision revision : group.revisions().reversed()) {
-      revision.substations().forEach(substation -> substations.add(substation.name()));
-      if (revision.epoch().activationTick() != Epoch.NOT_ACTIVATED) {
-        break;
-      }
-    }
-    return new GroupLocation(group.groupId(), group.gateways(), List.copyOf(substations));
   }
 }

@@ -1,10 +1,12 @@
 package io.bumpless.manager.cluster;
 
 import io.bumpless.manager.ManagerSettings;
+import io.bumpless.manager.assignment.Delta;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
@@ -12,8 +14,6 @@ import io.bumpless.protocol.StatusDecoder;
 import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Scheduler;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,23 +28,22 @@ public final class NodeMonitor {
 
   private final Environment environment;
   private final Topology topology;
-  private final Duration checkpointInterval;
+  private final LayoutTracker layouts;
   private final FailureDetector failures;
   private final long startNs;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final ReportTotals totals = new ReportTotals();
   private final StatusDecoder statusDecoder = new StatusDecoder();
   private @Nullable Layout layout;
-  private boolean isBuildingLayout;
 
   public NodeMonitor(Environment environment, Topology topology, ManagerSettings settings) {
     this.environment = environment;
     this.topology = topology;
-    this.checkpointInterval = settings.checkpointInterval();
+    layouts = new LayoutTracker(environment.scheduler(), topology, settings.checkpointInterval());
     this.startNs = environment.clock().getMonotonicNs();
     for (Topology.Node node : topology.nodes()) {
       if (node.role() != NodeRole.MANAGER) {
-        nodes.put(node.name(), new NodeState(environment, node));
+        nodes.put(node.name(), new NodeState(environment, node, layouts));
       }
     }
     failures = new FailureDetector(environment.clock(), nodes.values(), settings.repairDelay());
@@ -64,24 +63,19 @@ public final class NodeMonitor {
    * after that.
    */
   public @Nullable Layout updateLayout(DesiredState desired, Runnable onBuilt) {
-    if (layout != null && layout.getDesired().version() == desired.version()) {
-      return layout;
+    return layouts.updateLayout(
+        desired,
+        (built, deltasByNode) -> {
+          installLayout(built, deltasByNode);
+          onBuilt.run();
+        });
+  }
+
+  public void handleMissingBase(String node, AssignmentMessage.MissingBase message) {
+    NodeState state = nodes.get(node);
+    if (state != null) {
+      state.sender.handleMissingBase(message.attempt());
     }
-    if (!isBuildingLayout) {
-      isBuildingLayout = true;
-      Layout previous = layout;
-      environment
-          .scheduler()
-          .submit(
-              Scheduler.Lane.CONTROL,
-              () -> new Layout(desired, topology, checkpointInterval, previous),
-              built -> {
-                isBuildingLayout = false;
-                installLayout(built);
-                onBuilt.run();
-              });
-    }
-    return null;
   }
 
   public void pollWorkers() {
@@ -235,13 +229,14 @@ public final class NodeMonitor {
             && !state.gatewayStatus.groups().stream().allMatch(GatewayReport.GroupStatus::isVoter));
   }
 
-  private void installLayout(Layout built) {
+  private void installLayout(Layout built, Map<String, Delta> deltasByNode) {
     layout = built;
     totals.retainComponents(built.getDesired().deployment().components().keySet());
     for (NodeState state : nodes.values()) {
       state.isRetired = built.isRetired(state.node.name());
-      if (state.sender.updateAssignment(built) && failures.isUp(state)) {
-        state.sender.sendIfDue();
+      Delta delta = deltasByNode.get(state.node.name());
+      if (delta != null) {
+        state.sender.addDelta(built.getDesired().version(), delta, failures.isUp(state));
       }
     }
   }

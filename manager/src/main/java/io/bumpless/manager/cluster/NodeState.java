@@ -22,8 +22,10 @@ final class NodeState {
   WorkerReport.@Nullable Status workerStatus;
   GatewayReport.@Nullable Status gatewayStatus;
 
-  NodeState(Environment environment, Topology.Node node) {
+  NodeState(Environment environment, Topology.Node node, LayoutTracker layouts) {
     this.node = node;
-    sender = new AssignmentSender(environment, node);
+    sender =
+        new AssignmentSender(
+            environment, node.name(), onEncoded -> layouts.encodeAssignment(node, onEncoded));
   }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,17 +106,22 @@ public final class SavedStateLayout {
         && observation.listDigests(getHolders(id), id.createSelector(null)).isEmpty();
   }
 
-  List<WorkerAssignment.StoredImage> listStates(String worker) {
-    List<WorkerAssignment.StoredImage> states = new ArrayList<>();
+  /** Returns each saved state with its holders. */
+  public List<WorkerAssignment.StoredImage> listStoredImages() {
+    List<WorkerAssignment.StoredImage> images = new ArrayList<>();
     holdersById.forEach(
-        (id, holders) -> {
-          if (holders.contains(worker)) {
-            states.add(
+        (id, holders) ->
+            images.add(
                 new WorkerAssignment.StoredImage(
-                    id.createSelector(findDigest(id)), List.copyOf(holders)));
-          }
-        });
-    return states;
+                    id.createSelector(findDigest(id)), List.copyOf(holders))));
+    return images;
+  }
+
+  /** Returns the components whose origin differs from that in {@code other}. */
+  public List<Integer> findChangedOrigins(SavedStateLayout other) {
+    return Stream.concat(originsByStream.keySet().stream(), other.originsByStream.keySet().stream())
+        .filter(streamId -> !Objects.equals(findOrigin(streamId), other.findOrigin(streamId)))
+        .toList();
   }
 
   private @Nullable Integer findDigest(SavedStateId id) {

@@ -16,9 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a region's complete cuts: ticks for which a quorum of each component's replicas has equal
@@ -31,7 +29,6 @@ final class CutPlanner {
   private final Deployment deployment;
   private final Observation observation;
   private final SnapshotVote snapshots;
-  private @Nullable Map<Integer, Region> appliedRegionsById;
 
   CutPlanner(Evidence evidence) {
     this.evidence = evidence;
@@ -47,21 +44,12 @@ final class CutPlanner {
    */
   List<LogEntry.Cut> findCuts(Region region) {
     return region.groups().stream()
-        .flatMap(group -> Stream.ofNullable(getAppliedRegionsById().get(group.groupId())))
+        .flatMap(
+            group ->
+                Stream.ofNullable(layout.getAppliedRegionMap().findRegion(group.groupId()))
+                    .filter(applied -> applied.getId() == group.groupId()))
         .flatMap(applied -> findCut(region, applied).stream())
         .toList();
-  }
-
-  private Map<Integer, Region> getAppliedRegionsById() {
-    if (appliedRegionsById == null) {
-      List<Region> regions =
-          layout.getDesired().transitions().isEmpty()
-              ? layout.getRegions()
-              : Region.findAll(deployment);
-      appliedRegionsById =
-          regions.stream().collect(Collectors.toMap(Region::getId, region -> region));
-    }
-    return appliedRegionsById;
   }
 
   private Optional<LogEntry.Cut> findCut(Region region, Region applied) {

@@ -2,13 +2,13 @@ package io.bumpless.manager.shadow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.manager.cluster.RouteTable;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Region;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.ShadowPlan;
 import io.bumpless.protocol.StreamRoute;
+import io.bumpless.protocol.assignment.RouteTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

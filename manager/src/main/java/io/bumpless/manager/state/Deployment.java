@@ -15,7 +15,6 @@ import io.bumpless.protocol.WorkerAssignment.Revision;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +24,7 @@ import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +43,19 @@ public record Deployment(
   /** Precedes the first substation in the name of a group that the manager forms. */
   public static final String AUTOMATIC_GROUP_PREFIX = "group-";
 
+  private static final Comparator<Epoch> EPOCH_ORDER = Comparator.comparingLong(Epoch::number);
+
   static final Deployment EMPTY =
       new Deployment(
           new Network(new Timing(1, 0, 0), List.of(), List.of()),
           List.of(new Epoch(0, 0)),
           Collections.emptySortedMap(),
           Collections.emptySortedMap());
+
+  public Deployment {
+    components = IdMap.copyOf(components);
+    groups = IdMap.copyOf(groups);
+  }
 
   private Deployment(
       Network network,
@@ -73,12 +80,11 @@ public record Deployment(
   }
 
   public long getActivationTick(long epochNumber) {
-    for (Epoch epoch : epochs) {
-      if (epoch.number() == epochNumber) {
-        return epoch.activationTick();
-      }
+    int index = Collections.binarySearch(epochs, new Epoch(epochNumber, 0), EPOCH_ORDER);
+    if (index < 0) {
+      throw new IllegalArgumentException("epoch " + epochNumber + " is retired");
     }
-    throw new IllegalArgumentException("epoch " + epochNumber + " is retired");
+    return epochs.get(index).activationTick();
   }
 
   /**
@@ -145,7 +151,7 @@ public record Deployment(
   /** Returns this with the revisions and hosts of {@code transition} added. */
   public Deployment merge(Transition transition, long activationTick, Network newNetwork) {
     Epoch epoch = new Epoch(transition.epoch(), activationTick);
-    SortedMap<Integer, DeployedComponent> newComponents = new TreeMap<>(components);
+    SortedMap<Integer, @Nullable DeployedComponent> newComponents = new TreeMap<>();
     for (Transition.Edit edit : transition.edits()) {
       DeployedComponent old =
           components.getOrDefault(
@@ -182,13 +188,15 @@ public record Deployment(
                   ? old.trust().extendFailures(old.revisions().getLast().epoch(), epoch.number())
                   : old.trust()));
     }
-    SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
+    SortedMap<Integer, @Nullable GroupPlan> newGroups = new TreeMap<>();
     for (GroupPlan edit : transition.groups()) {
       GroupPlan old =
           groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
       GroupRevision planned = edit.revisions().getFirst();
-      GroupRevision revision =
-          new GroupRevision(epoch, planned.timing(), planned.substations(), planned.delayedLinks());
+      // Most epochs leave a group as it is, and shared lists are compared at once.
+      boolean isRepeated =
+          !old.revisions().isEmpty() && planned.hasSameContent(old.revisions().getLast());
+      GroupRevision revision = (isRepeated ? old.revisions().getLast() : planned).withEpoch(epoch);
       newGroups.put(
           edit.groupId(),
           old.withRevisions(edit.name(), old.cutTick(), append(old.revisions(), revision)));
@@ -196,9 +204,9 @@ public record Deployment(
     return withholdNewVotes(
         new Deployment(
             newNetwork,
-            append(epochs, epoch).stream().sorted(Comparator.comparingLong(Epoch::number)).toList(),
-            newComponents,
-            newGroups));
+            append(epochs, epoch).stream().sorted(EPOCH_ORDER).toList(),
+            IdMap.applyEdits(components, newComponents),
+            IdMap.applyEdits(groups, newGroups)));
   }
 
   Deployment withEpoch(Epoch epoch) {
@@ -246,28 +254,35 @@ public record Deployment(
 
   private <T> Deployment editComponents(
       Map<Integer, T> valuesByStream, BiFunction<DeployedComponent, T, DeployedComponent> edit) {
-    SortedMap<Integer, DeployedComponent> newComponents = new TreeMap<>(components);
+    SortedMap<Integer, @Nullable DeployedComponent> newComponents = new TreeMap<>();
     valuesByStream.forEach(
-        (streamId, value) ->
-            newComponents.computeIfPresent(streamId, (_, old) -> edit.apply(old, value)));
-    return new Deployment(network, epochs, newComponents, groups);
+        (streamId, value) -> {
+          DeployedComponent old = components.get(streamId);
+          if (old != null) {
+            newComponents.put(streamId, edit.apply(old, value));
+          }
+        });
+    return new Deployment(network, epochs, IdMap.applyEdits(components, newComponents), groups);
   }
 
   /** Records complete cuts, and retires whatever no replay from them can need. */
   Deployment withCuts(List<LogEntry.Cut> cuts) {
-    SortedMap<Integer, DeployedComponent> newComponents = new TreeMap<>(components);
-    SortedMap<Integer, GroupPlan> newGroups = new TreeMap<>(groups);
+    SortedMap<Integer, @Nullable DeployedComponent> componentEdits = new TreeMap<>();
+    SortedMap<Integer, @Nullable GroupPlan> groupEdits = new TreeMap<>();
     for (LogEntry.Cut cut : cuts) {
-      cut.streamIds()
-          .forEach(
-              streamId ->
-                  newComponents.computeIfPresent(streamId, (_, old) -> retireComponent(old, cut)));
-      cut.groupIds()
-          .forEach(
-              groupId ->
-                  newGroups.computeIfPresent(groupId, (_, old) -> retireGroup(old, cut.tick())));
+      for (int streamId : cut.streamIds()) {
+        DeployedComponent old = components.get(streamId);
+        componentEdits.put(streamId, old == null ? null : retireComponent(old, cut));
+      }
+      for (int groupId : cut.groupIds()) {
+        GroupPlan old = groups.get(groupId);
+        groupEdits.put(groupId, old == null ? null : retireGroup(old, cut.tick()));
+      }
     }
-    Set<Long> namedEpochs = new HashSet<>(List.of(getEpoch().number()));
+    SortedMap<Integer, DeployedComponent> newComponents =
+        IdMap.applyEdits(components, componentEdits);
+    LongHashSet namedEpochs = new LongHashSet();
+    namedEpochs.add(getEpoch().number());
     for (DeployedComponent component : newComponents.values()) {
       component.revisions().forEach(revision -> namedEpochs.add(revision.epoch()));
     }
@@ -275,7 +290,7 @@ public record Deployment(
         network,
         epochs.stream().filter(epoch -> namedEpochs.contains(epoch.number())).toList(),
         newComponents,
-        newGroups);
+        IdMap.applyEdits(groups, groupEdits));
   }
 
   private @Nullable DeployedComponent retireComponent(
@@ -306,7 +321,7 @@ public record Deployment(
         && activationTicks.applyAsLong(revisions.get(index + 1)) <= tick) {
       index++;
     }
-    return List.copyOf(revisions.subList(index, revisions.size()));
+    return index == 0 ? revisions : List.copyOf(revisions.subList(index, revisions.size()));
   }
 
   private static <T> List<T> append(List<T> list, T element) {

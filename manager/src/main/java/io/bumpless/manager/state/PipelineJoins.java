@@ -1,10 +1,12 @@
 package io.bumpless.manager.state;
 
 import io.bumpless.manager.dispute.Dispute;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -20,7 +22,9 @@ final class PipelineJoins {
    */
   static Map<Integer, Hosting> findUnconfirmedHostings(Deployment before, Deployment after) {
     List<DeployedComponent> extended =
-        before.components().values().stream()
+        Arrays.stream(IdMap.findChangedIds(before.components(), after.components()))
+            .mapToObj(streamId -> before.components().get(streamId))
+            .filter(Objects::nonNull)
             .filter(
                 old ->
                     !old.hosting().hosts().containsAll(getHosting(after, old).hosts())

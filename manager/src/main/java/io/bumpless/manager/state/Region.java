@@ -9,15 +9,12 @@ import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import org.jgrapht.alg.util.UnionFind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,20 +77,17 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
   }
 
   public static List<Region> findAll(Deployment deployment) {
-    Set<Integer> ids = new HashSet<>(deployment.components().keySet());
-    ids.addAll(deployment.groups().keySet());
     Map<Integer, Integer> groupIdsByStream = indexSealedStreams(deployment.groups().values());
-    UnionFind<Integer> sets = new UnionFind<>(ids);
+    DisjointSets sets = new DisjointSets();
     BiConsumer<Integer, Integer> connect =
         (id, streamId) -> {
-          int publisherId = groupIdsByStream.getOrDefault(streamId, streamId);
-          if (ids.contains(publisherId)) {
-            sets.union(id, publisherId);
+          Integer groupId = groupIdsByStream.get(streamId);
+          if (groupId != null || deployment.components().containsKey(streamId)) {
+            sets.uniteSets(id, groupId == null ? streamId : groupId);
           }
         };
     for (GroupPlan group : deployment.groups().values()) {
-      for (GroupRevision revision : group.revisions()) {
-
+      for (GroupRevision revision : group.listDifferingRevisions()) {
         revision
             .substations()
             .forEach(substation -> connect.accept(group.groupId(), substation.commandStreamId()));
@@ -110,7 +104,7 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
     IntFunction<Region> regionOf =
         id ->
             regions.computeIfAbsent(
-                sets.find(id), _ -> new Region(new ArrayList<>(), new ArrayList<>()));
+                sets.findRoot(id), _ -> new Region(new ArrayList<>(), new ArrayList<>()));
     deployment.groups().forEach((id, group) -> regionOf.apply(id).groups().add(group));
     deployment
         .components()
@@ -122,7 +116,7 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
   public static Map<Integer, Integer> indexSealedStreams(Collection<GroupPlan> groups) {
     Map<Integer, Integer> groupIdsByStream = new HashMap<>();
     for (GroupPlan group : groups) {
-      for (GroupRevision revision : group.revisions()) {
+      for (GroupRevision revision : group.listDifferingRevisions()) {
         revision
             .getSealedStreamIds()
             .forEach(streamId -> groupIdsByStream.put(streamId, group.groupId()));

@@ -43,6 +43,11 @@ public final class Fragments {
 
   private Fragments() {}
 
+  /** Returns the finish of a step that is planned for {@code finishUs}, given one of its inputs. */
+  public static long postponeFinish(long finishUs, long inputFinishUs, boolean hasSameHosts) {
+    return Math.max(finishUs, inputFinishUs + (hasSameHosts ? 0 : 1));
+  }
+
   /**
    * Returns the fragments of one region by descending priority, which is a topological order. The
    * result does not depend on the order of {@code steps}.
@@ -59,7 +64,7 @@ public final class Fragments {
       for (String input : step.inputs) {
         Key producer = keysByName.get(input);
         if (producer != null) {
-          finishUs = Math.max(finishUs, producer.finishUs + (producer.hosts.equals(hosts) ? 0 : 1));
+          finishUs = postponeFinish(finishUs, producer.finishUs, producer.hosts.equals(hosts));
         }
       }
       Key key = new Key(finishUs, hosts);

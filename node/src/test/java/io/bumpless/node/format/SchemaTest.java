@@ -51,9 +51,9 @@ class SchemaTest {
             "assignment",
             FormatVersions.ASSIGNMENT,
             FormatVersions.ASSIGNMENT,
-            "runtime.storage.AssignmentStore$Versioned",
-            "protocol.GatewayAssignment",
-            "protocol.WorkerAssignment"),
+            "runtime.storage.AssignmentFiles$Base",
+            "runtime.storage.AssignmentFiles$Updates",
+            "protocol.assignment.AssignmentEdits"),
         new Format(
             "substation-protocol",
             1,

@@ -1,45 +1,51 @@
 package io.bumpless.runtime.storage;
 
-import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.FormatVersions;
+import io.bumpless.protocol.AssignmentMessage;
+import io.bumpless.protocol.AssignmentMessage.Update;
+import io.bumpless.protocol.assignment.Assembler;
+import io.bumpless.protocol.assignment.AssignmentEdits;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.trace.EventKind;
-import io.bumpless.runtime.trace.Tracer;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Takes the assignments that managers send to a node. Each is fsynced and decoded off the event
- * loop before it is applied, and an older version never replaces a newer one.
+ * Takes the updates that managers send to a node. They are decoded, joined to an assignment {@code
+ * A}, fsynced and converted to {@code T} off the event loop, and an older version never replaces a
+ * newer one. The updates that arrive meanwhile are taken together.
  */
-public final class AssignmentStore<T> {
-  private static final Codec<Versioned> CODEC = Codec.of(Versioned.class);
-
-  /** Turns the bytes of an assignment into what the role applies. */
+public final class AssignmentStore<A, T> {
+  /** Turns an assignment into what the role applies. It gets the assignments in their order. */
   @FunctionalInterface
-  public interface Decoder<T> {
-    T decode(byte[] assignment) throws IOException;
+  public interface Converter<A, T> {
+    T convertAssignment(A assignment) throws IOException;
   }
 
-  private record Versioned(long version, byte[] assignment) {}
-
-  private final Scheduler scheduler;
-  private final Tracer tracer;
-  private final AtomicFile file;
-  private final Decoder<T> decoder;
+  private final Environment environment;
+  private final AssignmentFiles files;
+  private final Assembler<A> assembler;
+  private final Converter<A, T> converter;
   private final Consumer<T> onAssignment;
+  private final List<Update> pendingUpdates = new ArrayList<>();
+  private boolean isStoring;
   private long receivedVersion;
+  private long receivedDigest = Update.EMPTY_DIGEST;
   private long appliedVersion;
 
-  public AssignmentStore(Environment environment, Decoder<T> decoder, Consumer<T> onAssignment) {
-    this.scheduler = environment.scheduler();
-    this.tracer = environment.tracer();
-    this.file = createFile(environment.storage());
-    this.decoder = decoder;
+  public AssignmentStore(
+      Environment environment,
+      Assembler<A> assembler,
+      Converter<A, T> converter,
+      Consumer<T> onAssignment) {
+    this.environment = environment;
+    this.files = new AssignmentFiles(environment.storage());
+    this.assembler = assembler;
+    this.converter = converter;
     this.onAssignment = onAssignment;
   }
 
@@ -48,9 +54,7 @@ public final class AssignmentStore<T> {
    * lastVersion}. Blocks on storage.
    */
   public static Optional<byte[]> readOutdated(Storage storage, int lastVersion) throws IOException {
-    return createFile(storage)
-        .readOutdated(lastVersion)
-        .map(content -> CODEC.decode(content).assignment());
+    return new AssignmentFiles(storage).readOutdated(lastVersion);
   }
 
   /** Returns 0 without an assignment. */
@@ -60,35 +64,65 @@ public final class AssignmentStore<T> {
 
   /** Applies the stored assignment, if any. Blocks on storage. */
   public void load() throws IOException {
-    Optional<ByteBuffer> content = file.read();
-    if (content.isPresent()) {
-      Versioned stored = CODEC.decode(content.get());
-      receivedVersion = stored.version();
-      apply(stored.version(), decoder.decode(stored.assignment()));
+    List<Update> stored = files.readUpdates();
+    if (!stored.isEmpty()) {
+      receivedVersion = stored.getLast().version();
+      receivedDigest = stored.getLast().digest();
+      applyEdits(stored);
+      applyAssignment(receivedVersion, converter.convertAssignment(assembler.buildAssignment()));
     }
   }
 
-  public void receive(long version, byte[] assignment) {
-    if (version > receivedVersion) {
-      receivedVersion = version;
-      tracer.recordEvent(EventKind.ASSIGNMENT_RECEIVED, assignment.length, version);
-      scheduler.submit(
-          Scheduler.Lane.CONTROL,
-          () -> {
-            file.write(CODEC.encode(new Versioned(version, assignment)));
-            return decoder.decode(assignment);
-          },
-          decoded -> apply(version, decoded));
+  public void handleUpdate(String manager, Update update) {
+    if (update.version() <= receivedVersion) {
+      return;
+    }
+    if (!update.isComplete() && update.baseDigest() != receivedDigest) {
+      environment.transport().send(manager, new AssignmentMessage.MissingBase(update.attempt()));
+      return;
+    }
+    receivedVersion = update.version();
+    receivedDigest = update.digest();
+    environment
+        .tracer()
+        .recordEvent(EventKind.ASSIGNMENT_RECEIVED, update.edits().length, update.version());
+    pendingUpdates.add(update);
+    storePendingUpdates();
+  }
+
+  private void storePendingUpdates() {
+    if (isStoring || pendingUpdates.isEmpty()) {
+      return;
+    }
+    isStoring = true;
+    List<Update> updates = List.copyOf(pendingUpdates);
+    pendingUpdates.clear();
+    environment
+        .scheduler()
+        .submit(
+            Scheduler.Lane.CONTROL,
+            () -> {
+              applyEdits(updates);
+              A assignment = assembler.buildAssignment();
+              files.storeUpdates(updates, assembler.getEntries());
+              return converter.convertAssignment(assignment);
+            },
+            converted -> {
+              isStoring = false;
+              applyAssignment(updates.getLast().version(), converted);
+              storePendingUpdates();
+            });
+  }
+
+  private void applyEdits(List<Update> updates) {
+    for (Update update : updates) {
+      assembler.applyEdits(AssignmentEdits.decode(update.edits()), update.isComplete());
     }
   }
 
-  private static AtomicFile createFile(Storage storage) {
-    return new AtomicFile(storage, "assignment", FormatVersions.ASSIGNMENT);
-  }
-
-  private void apply(long version, T decoded) {
+  private void applyAssignment(long version, T converted) {
     appliedVersion = version;
-    onAssignment.accept(decoded);
-    tracer.recordEvent(EventKind.ASSIGNMENT_APPLIED, 0, version);
+    onAssignment.accept(converted);
+    environment.tracer().recordEvent(EventKind.ASSIGNMENT_APPLIED, 0, version);
   }
 }

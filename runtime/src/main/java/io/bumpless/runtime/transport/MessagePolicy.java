@@ -1,6 +1,7 @@
 package io.bumpless.runtime.transport;
 
 import io.bumpless.protocol.ArtifactMessage;
+import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
@@ -37,6 +38,8 @@ final class MessagePolicy {
       case LineageMessage.Activation _ -> sender == Kind.MANAGER && hasStreams(receiver);
       case LineageMessage.QueryLastInput _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;
       case LineageMessage.LastInput _ -> sender == Kind.GATEWAY && receiver == Kind.MANAGER;
+      case AssignmentMessage.Update _ -> sender == Kind.MANAGER && hasStreams(receiver);
+      case AssignmentMessage.MissingBase _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case TraceRequest _ -> sender == Kind.MANAGER && hasStreams(receiver);
       case TraceReply _ -> hasStreams(sender) && receiver == Kind.MANAGER;
       case ArtifactMessage.Request _ -> storesJars(sender) && receiver == Kind.MANAGER;

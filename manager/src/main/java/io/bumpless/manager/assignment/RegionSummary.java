@@ -1,0 +1,36 @@
+package io.bumpless.manager.assignment;
+
+import io.bumpless.manager.dispute.Dispute;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Region;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+
+/**
+ * What the entries of a region's components depend on, beyond each component and its neighbors.
+ *
+ * @param comparedTick a disputed tick whose history hashes the managers need, or 0
+ * @param latestEpoch the highest epoch that a revision names
+ */
+record RegionSummary(
+    Region region, boolean isPipelined, long cutTick, long comparedTick, long latestEpoch) {
+
+  static RegionSummary create(Region region, boolean isPipelined) {
+    long comparedTick = 0;
+    long latestEpoch = 0;
+    for (GroupPlan group : region.groups()) {
+      latestEpoch = Math.max(latestEpoch, group.revisions().getLast().epoch().number());
+    }
+    for (DeployedComponent component : region.components()) {
+      latestEpoch = Math.max(latestEpoch, component.revisions().getLast().epoch());
+      if (comparedTick == 0 && component.trust().dispute() instanceof Dispute.Comparing dispute) {
+        comparedTick = dispute.tick();
+      }
+    }
+    return new RegionSummary(region, isPipelined, region.getCutTick(), comparedTick, latestEpoch);
+  }
+
+  /** Returns true if the entries of unedited components are the same as under {@code other}. */
+  boolean keepsComponentEntries(RegionSummary other) {
+    return isPipelined == other.isPipelined && cutTick == other.cutTick;
+  }
+}
