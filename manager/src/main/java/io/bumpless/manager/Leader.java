@@ -9,6 +9,7 @@ import io.bumpless.manager.health.HealthLog;
 import io.bumpless.manager.maintenance.Maintainer;
 import io.bumpless.manager.membership.MembershipDriver;
 import io.bumpless.manager.planning.PlanningService;
+import io.bumpless.manager.relocation.RelocationDriver;
 import io.bumpless.manager.state.DesiredState;
 import java.util.Optional;
 
@@ -18,6 +19,7 @@ public final class Leader {
   private static final int TIMERS_PER_POLL = 8;
   private static final int TIMERS_PER_MAINTENANCE = 4;
   private static final int TIMERS_PER_MEMBERSHIP_CHECK = 40;
+  private static final int TIMERS_PER_RELOCATION_CHECK = 40;
   private static final int TIMERS_PER_HEALTH_LOG = 80;
 
   /**
@@ -32,6 +34,7 @@ public final class Leader {
   private final ChangeScheduler changes;
   private final Maintainer maintainer;
   private final MembershipDriver memberships;
+  private final RelocationDriver relocations;
   private final HealthLog healthLog;
   private final AutomaticReverter reverter;
   private final RolloutDriver rollouts;
@@ -49,6 +52,7 @@ public final class Leader {
     healthLog = new HealthLog(context);
     maintainer = new Maintainer(context);
     memberships = new MembershipDriver(context);
+    relocations = new RelocationDriver(context);
     reverter = new AutomaticReverter(context);
     runTimes = new RunTimeTracker(context);
     rollouts = new RolloutDriver(context, runTimes);
@@ -127,6 +131,11 @@ public final class Leader {
     }
     if (timerCount % TIMERS_PER_MEMBERSHIP_CHECK == 0 && findCurrentLayout().isPresent()) {
       memberships.advance();
+    }
+    // Maintenance proposes for one version of the desired state too, so this starts between rounds.
+    if (timerCount % TIMERS_PER_RELOCATION_CHECK == TIMERS_PER_MAINTENANCE / 2
+        && findCurrentLayout().isPresent()) {
+      relocations.advance();
     }
     if (timerCount % TIMERS_PER_HEALTH_LOG == 0) {
       healthLog.startEvaluation();

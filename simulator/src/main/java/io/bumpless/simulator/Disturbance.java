@@ -14,12 +14,27 @@ import java.util.Set;
  *
  * @param stallScale 0 if nodes never stall; at 1, the median node is stopped for 12% of the time
  * @param packetLossProbability the share of packets that TCP must retransmit
+ * @param hasSlowWorkers whether the cluster has spare workers, and {@link SlowWorkers}
  */
-record Disturbance(double stallScale, double packetLossProbability, Set<NodeRole> stalledRoles) {
+record Disturbance(
+    double stallScale,
+    double packetLossProbability,
+    Set<NodeRole> stalledRoles,
+    boolean hasSlowWorkers) {
   static final Disturbance NONE = new Disturbance(0, 0);
+  static final Disturbance SLOW_WORKERS = new Disturbance(0, 0, Set.of(), true);
+
+  Disturbance(double stallScale, double packetLossProbability, Set<NodeRole> stalledRoles) {
+    this(stallScale, packetLossProbability, stalledRoles, false);
+  }
 
   Disturbance(double stallScale, double packetLossProbability) {
     this(stallScale, packetLossProbability, EnumSet.of(NodeRole.GATEWAY, NodeRole.WORKER));
+  }
+
+  /** Returns true if it can delay a cycle beyond its deadline. */
+  boolean mayCostCycles() {
+    return stallScale > 0 || packetLossProbability > 0;
   }
 
   /** Returns the action that ends the disturbance. */
@@ -30,6 +45,9 @@ record Disturbance(double stallScale, double packetLossProbability, Set<NodeRole
         stopActions.add(
             StallGenerator.startStalls(simulation, simulation.getNode(node.name()), stallScale));
       }
+    }
+    if (hasSlowWorkers) {
+      stopActions.add(SlowWorkers.startStalls(simulation, topology.getNames(NodeRole.WORKER)));
     }
     simulation.getNetwork().setPacketLossProbability(packetLossProbability);
     stopActions.add(() -> simulation.getNetwork().setPacketLossProbability(0));

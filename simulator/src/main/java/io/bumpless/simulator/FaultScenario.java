@@ -191,7 +191,7 @@ final class FaultScenario {
    * or from the start under a disturbance.
    */
   private void checkRecovery(long firstFaultyTick) {
-    long firstExemptTick = disturbance.equals(Disturbance.NONE) ? firstFaultyTick : 0;
+    long firstExemptTick = disturbance.mayCostCycles() ? 0 : firstFaultyTick;
     testbed.waitUntil(() -> faults.isHealedFor(Duration.ZERO), () -> "a fault has not ended");
     testbed.simulation.runFor(RECOVERY_TIME);
     long recoveredTick = testbed.getCurrentTick();

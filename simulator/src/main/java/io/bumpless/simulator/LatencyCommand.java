@@ -57,6 +57,12 @@ final class LatencyCommand implements Runnable {
   @Option(names = "--message-cpu-us", description = "The time to send or receive a message.")
   private long messageCpuUs = 20;
 
+  @Option(names = "--no-relocation", description = "Keeps replicas on slow workers.")
+  private boolean isRelocationDisabled;
+
+  @Option(names = "--warm-up-seconds", description = "The time with stalls before the measurement.")
+  private long warmUpSeconds;
+
   @Option(names = "--seconds", description = "The measured virtual time.")
   private long durationSeconds = 30;
 
@@ -81,12 +87,19 @@ final class LatencyCommand implements Runnable {
     LatencyRun.CpuCosts costs = new LatencyRun.CpuCosts(stepTimeFactor, 1000 * messageCpuUs);
     for (long seed : seeds) {
       LatencyRun run = new LatencyRun(seed, topology, network, costs);
+      if (isRelocationDisabled) {
+        run.disableRelocation();
+      }
       if (siteOutageSeconds > 0) {
-        run.scheduleZoneOutage("zone-0", OUTAGE_DELAY, Duration.ofSeconds(siteOutageSeconds));
+        run.scheduleZoneOutage(
+            "zone-0",
+            OUTAGE_DELAY.plusSeconds(warmUpSeconds),
+            Duration.ofSeconds(siteOutageSeconds));
       }
       LatencyRun.Result result =
           run.measureCycles(
               new Disturbance(stallScale, packetLossProbability, Set.copyOf(stalledRoles)),
+              Duration.ofSeconds(warmUpSeconds),
               Duration.ofSeconds(durationSeconds));
       System.out.print("seed " + seed + ": " + result.formatReport());
     }

@@ -5,6 +5,8 @@ import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
@@ -37,6 +39,7 @@ final class LatencyRun {
       long cycleCount,
       SortedMap<Long, Long> missedCountsBySecond,
       List<Long> latenciesUs,
+      long relocationCount,
       String traffic) {
     long missedCount() {
       return missedCountsBySecond.values().stream().mapToLong(Long::longValue).sum();
@@ -49,7 +52,7 @@ final class LatencyRun {
     String formatReport() {
       return String.format(
           Locale.ROOT,
-          "%d of %d cycles missed (%.3f%%); p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms%n  missed by second: %s%n%s",
+          "%d of %d cycles missed (%.3f%%); p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms; %d relocations%n  missed by second: %s%n%s",
           missedCount(),
           cycleCount,
           100.0 * missedCount() / cycleCount,
@@ -57,6 +60,7 @@ final class LatencyRun {
           getQuantileUs(0.99) / 1e3,
           getQuantileUs(0.999) / 1e3,
           getQuantileUs(1) / 1e3,
+          relocationCount,
           missedCountsBySecond,
           traffic);
     }
@@ -89,6 +93,11 @@ final class LatencyRun {
             .toList());
   }
 
+  void disableRelocation() {
+    var request = new SafeguardRequest(Safeguard.NO_RELOCATION, true, "");
+    var _ = testbed.callLeader(service -> service.setSafeguard("administrator", request));
+  }
+
   /** Cuts {@code zone} off from all other nodes and the client, from {@code delay} on. */
   void scheduleZoneOutage(String zone, Duration delay, Duration duration) {
     testbed.simulation.schedule(
@@ -102,11 +111,17 @@ final class LatencyRun {
    * @throws AssertionError if a command is wrong
    */
   Result measureCycles(Disturbance disturbance, Duration duration) {
+    return measureCycles(disturbance, Duration.ZERO, duration);
+  }
+
+  /** Like the other overload, but the measurement starts after {@code warmUp}. */
+  Result measureCycles(Disturbance disturbance, Duration warmUp, Duration duration) {
     Topology topology = testbed.cluster.getTopology();
+    Runnable stopDisturbance = disturbance.startOn(testbed.simulation, topology);
+    testbed.simulation.runFor(warmUp);
     long firstTick = testbed.getCurrentTick() + 1;
     TrafficCounter traffic = new TrafficCounter();
     Runnable stopCounting = testbed.simulation.getNetwork().addFilter(traffic);
-    Runnable stopDisturbance = disturbance.startOn(testbed.simulation, topology);
     testbed.simulation.runFor(duration);
     stopCounting.run();
     stopDisturbance.run();
@@ -134,6 +149,7 @@ final class LatencyRun {
                 })
             .sorted()
             .toList(),
+        testbed.fetchStatus().latency().relocationCount(),
         traffic.formatReport(topology, duration));
   }
 }

@@ -18,6 +18,7 @@ record RunConditions(Timing timing, Disturbance disturbance) {
       case 6 -> new RunConditions(NetworkGenerator.TIMING, new Disturbance(1, 0));
       case 7 -> new RunConditions(NetworkGenerator.TIMING, new Disturbance(2, 0.001));
       case 8 -> new RunConditions(createTiming(50), new Disturbance(1, 0.01));
+      case 9 -> new RunConditions(NetworkGenerator.TIMING, Disturbance.SLOW_WORKERS);
       default -> DEFAULT;
     };
   }

@@ -13,6 +13,7 @@ public final class SimulationRun {
   static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
 
   private static final int MAX_LINK_DELAY_US = 2000;
+  private static final int SPARE_WORKER_COUNT = 8;
 
   private SimulationRun() {}
 
@@ -42,13 +43,15 @@ public final class SimulationRun {
   private static Result runSeed(long seed, Simulation simulation) {
     RunConditions conditions = RunConditions.selectBySeed(seed);
     Testbed testbed =
-        new Testbed(simulation, chooseTopology(simulation.splitRandom()), conditions.timing());
+        new Testbed(
+            simulation,
+            chooseTopology(simulation.splitRandom(), conditions.disturbance()),
+            conditions.timing());
     Scenario scenario = Scenario.selectBySeed(seed);
     testbed.log.addEvent(
         scenario + " under " + conditions + " on " + testbed.cluster.getTopology());
     scenario.runOn(testbed, conditions.disturbance());
-    String label =
-        scenario + (conditions.disturbance().equals(Disturbance.NONE) ? "" : " and stalls");
+    String label = scenario + (conditions.disturbance().mayCostCycles() ? " and stalls" : "");
     for (CycleResult result : testbed.feed.getResults().values()) {
       if (result.input() != InputAnswer.UNSENT) {
         String outcome = SubstationFeed.isMissed(result) ? "missed" : "on time";
@@ -59,10 +62,10 @@ public final class SimulationRun {
     return new Result(simulation.getNetwork().getTrafficChecksum(), testbed.log.getCounters());
   }
 
-  private static Topology chooseTopology(RandomGenerator random) {
+  private static Topology chooseTopology(RandomGenerator random, Disturbance disturbance) {
     return SimulatedCluster.createTopology(
         random.nextInt(3, 5),
-        random.nextInt(3, 8),
+        random.nextInt(3, 8) + (disturbance.hasSlowWorkers() ? SPARE_WORKER_COUNT : 0),
         random.nextBoolean() ? 3 : 5,
         random.nextBoolean() ? 0 : random.nextInt(MAX_LINK_DELAY_US));
   }

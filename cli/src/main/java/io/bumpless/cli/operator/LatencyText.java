@@ -3,10 +3,11 @@ package io.bumpless.cli.operator;
 import io.bumpless.cli.Text;
 import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.PhaseLatency;
+import io.bumpless.protocol.api.Relocation;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Formats the causes of late cycles, the slow nodes and the phases' latencies. */
+/** Formats the causes of late cycles, the slow nodes, relocations and the phases' latencies. */
 final class LatencyText {
   private static final int MAX_ROW_COUNT = 10;
 
@@ -16,6 +17,7 @@ final class LatencyText {
   static String describeLatency(LatencyStatus latency) {
     return describeCauses(latency.lateCauses())
         + describeSlowNodes(latency.nodes())
+        + describeRelocations(latency.relocations())
         + describePhases(latency.recentPhases());
   }
 
@@ -46,6 +48,23 @@ final class LatencyText {
     }
     return formatTable(
         List.of("SLOW NODE", "BEHIND ITS PEERS", "STALLS", "STEPS OR DISK", "LINK"), rows);
+  }
+
+  /** {@code relocations} has the latest first. */
+  static String describeRelocations(List<Relocation> relocations) {
+    List<List<Object>> rows = new ArrayList<>();
+    for (Relocation relocation : relocations) {
+      rows.add(
+          List.of(
+              Text.formatTime(relocation.unixUs()),
+              relocation.worker(),
+              relocation.spare(),
+              relocation.replicaCount(),
+              Text.formatEnum(relocation.cause()),
+              Text.formatDuration(relocation.latenessUs())));
+    }
+    return formatTable(
+        List.of("RELOCATED AT", "FROM", "TO", "REPLICAS", "CAUSE", "BEHIND ITS PEERS"), rows);
   }
 
   private static String describePhases(List<PhaseLatency> phases) {

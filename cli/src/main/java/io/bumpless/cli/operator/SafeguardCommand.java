@@ -23,7 +23,7 @@ public final class SafeguardCommand extends OperatorCommand {
   @Parameters(
       paramLabel = "NAME",
       arity = "0..1",
-      description = "freeze, second_approver or auto_revert.")
+      description = "freeze, second_approver, auto_revert or no_relocation.")
   private @Nullable Safeguard safeguard;
 
   @Option(names = "--disable", description = "Disable NAME instead of enabling it.")
@@ -60,6 +60,9 @@ public final class SafeguardCommand extends OperatorCommand {
       String time = Text.formatTime(action.unixUs());
       actions.add(List.of(time, action.user(), action.description(), action.comment()));
     }
-    return Text.formatTable(states) + "\n" + Text.formatTable(actions);
+    return Text.formatTable(states)
+        + "\n"
+        + LatencyText.describeRelocations(administration.relocations().reversed())
+        + Text.formatTable(actions);
   }
 }

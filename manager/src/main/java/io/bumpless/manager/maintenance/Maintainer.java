@@ -121,7 +121,7 @@ public final class Maintainer {
                     context.topology(),
                     isolatedWorkers.addToLostNodes(evidence, lastRoundNs),
                     desired)
-                .planHostings(evidence.layout, context.repairs()));
+                .planHostings(evidence.layout, context.traces().getSlowNodes(), context.repairs()));
     confirmations.startRound();
     Resolution resolution = new Resolution();
     CutPlanner cutPlanner = new CutPlanner(evidence);

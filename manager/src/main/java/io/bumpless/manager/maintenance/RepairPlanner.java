@@ -58,9 +58,9 @@ final class RepairPlanner {
   }
 
   /** Returns the hostings that should change, by stream. */
-  Map<Integer, Hosting> planHostings(Layout layout, RepairCache repairs) {
+  Map<Integer, Hosting> planHostings(Layout layout, Set<String> slowNodes, RepairCache repairs) {
     Deployment deployment = layout.getDesired().deployment();
-    Map<String, Mode.Task> moves = repairs.planMoves(createRequest(layout));
+    Map<String, Mode.Task> moves = repairs.planMoves(createRequest(layout, slowNodes));
     Map<Integer, Hosting> hostings = new TreeMap<>();
     for (Region region : layout.getRegions()) {
       Map<List<List<String>>, List<DeployedComponent>> componentsByHosts = new LinkedHashMap<>();
@@ -99,7 +99,7 @@ final class RepairPlanner {
     return hostings;
   }
 
-  private Repair.Request createRequest(Layout layout) {
+  private Repair.Request createRequest(Layout layout, Set<String> slowNodes) {
     Deployment deployment = layout.getDesired().deployment();
     boolean hasChange = !layout.getOverlap().epochs().equals(deployment.epochs());
     boolean allowsRebalancing =
@@ -116,7 +116,7 @@ final class RepairPlanner {
       }
     }
     return new Repair.Request(
-        new Placement(topology, eligibleWorkers),
+        new Placement(topology, eligibleWorkers, slowNodes),
         Modes.createMode(deployment, observation),
         hasChange ? Modes.createMode(layout.getOverlap(), observation) : null,
         misplacedNames,

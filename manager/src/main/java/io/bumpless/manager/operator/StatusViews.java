@@ -85,7 +85,7 @@ final class StatusViews {
         new ChangeViews(context).listRecentChanges(),
         problems,
         context.getState().getAdministration().createSnapshot().safeguards(),
-        context.traces().describeLatency());
+        context.traces().describeLatency(context.getState().getAdministration().listRelocations()));
   }
 
   private ClusterStatus.Node describeNode(Topology.Node node, int replicaCount) {

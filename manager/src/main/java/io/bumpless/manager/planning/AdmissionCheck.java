@@ -78,7 +78,7 @@ final class AdmissionCheck {
   Placement.Result planChange(Predicate<String> isInScope) {
     Set<String> workers = new HashSet<>(request.observation().workers().keySet());
     request.desired().drainedNodes().forEach(workers::remove);
-    Placement placement = new Placement(request.topology(), workers);
+    Placement placement = new Placement(request.topology(), workers, request.slowNodes());
     Placement.Result placed =
         request.desired().transitions().isEmpty()
             ? planWithTarget(workers)

@@ -27,6 +27,7 @@ record PlanRequest(
     Topology topology,
     DesiredState desired,
     Observation observation,
+    Set<String> slowNodes,
     Network network,
     NetworkDiff diff,
     Map<String, ComponentProfile> profiles,

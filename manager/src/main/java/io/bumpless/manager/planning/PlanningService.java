@@ -84,6 +84,7 @@ public final class PlanningService {
             context.topology(),
             context.getState().getDesired(),
             observation,
+            context.traces().getSlowNodes(),
             network,
             inspection.diff(),
             inspection.profiles(),

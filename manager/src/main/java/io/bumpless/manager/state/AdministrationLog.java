@@ -2,6 +2,7 @@ package io.bumpless.manager.state;
 
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.Relocation;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
@@ -16,23 +17,39 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The safeguards in force, and the audit record of administrators' actions. */
 public final class AdministrationLog {
   private static final long SAFEGUARD_AUTO_REVERT_MS = Duration.ofMinutes(10).toMillis();
   static final int MAX_ACTION_COUNT = 10_000;
+  private static final int MAX_RELOCATION_COUNT = 1_000;
   private static final int MAX_AUDITED_NAME_COUNT = 50;
 
   private final Set<Safeguard> safeguards = new TreeSet<>();
   private final Deque<Administration.Action> actions;
+  private List<Relocation> relocations;
 
   AdministrationLog(Administration snapshot) {
     safeguards.addAll(snapshot.safeguards());
     actions = new ArrayDeque<>(snapshot.actions());
+    relocations = snapshot.relocations();
   }
 
   public Administration createSnapshot() {
-    return new Administration(List.copyOf(safeguards), List.copyOf(actions));
+    return new Administration(List.copyOf(safeguards), List.copyOf(actions), relocations);
+  }
+
+  /** Returns the latest relocations, oldest first. */
+  public List<Relocation> listRelocations() {
+    return relocations;
+  }
+
+  void addRelocations(List<Relocation> added) {
+    relocations =
+        Stream.concat(relocations.stream(), added.stream())
+            .skip(Math.max(0, relocations.size() + added.size() - MAX_RELOCATION_COUNT))
+            .toList();
   }
 
   public boolean isEnabled(Safeguard safeguard) {

@@ -151,7 +151,7 @@ public final class ChangeQueue {
         .findFirst();
   }
 
-  long getLastSequence() {
+  public long getLastSequence() {
     return lastSequence;
   }
 

@@ -208,6 +208,14 @@ public final class ClusterState {
           desired = desired.withMaintenance(index, maintain);
         }
       }
+      case LogEntry.Relocate relocate -> {
+        if (relocate.baseVersion() == desired.version()
+            && relocate.changeSequence() == changes.getLastSequence()) {
+          desired =
+              desired.withDeployment(index, desired.deployment().withHostings(relocate.hostings()));
+          administration.addRelocations(relocate.relocations());
+        }
+      }
       case LogEntry.Resolve resolve -> {
         if (resolve.baseVersion() == desired.version()) {
           desired =

@@ -6,6 +6,7 @@ import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.Relocation;
 import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
@@ -113,6 +114,19 @@ public sealed interface LogEntry {
       Map<Integer, Hosting> hostings,
       List<Cut> cuts,
       @Since(3) List<SavedStates.Image> savedImages)
+      implements LogEntry {}
+
+  /**
+   * Starts moves off slow workers, if the desired state still has {@code baseVersion}, and no
+   * change was submitted after {@code changeSequence}. Such a change may be placed without these
+   * moves.
+   */
+  @Since(4)
+  record Relocate(
+      long baseVersion,
+      long changeSequence,
+      Map<Integer, Hosting> hostings,
+      List<Relocation> relocations)
       implements LogEntry {}
 
   /**

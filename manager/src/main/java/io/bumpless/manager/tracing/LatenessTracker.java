@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +35,19 @@ final class LatenessTracker {
   /** A smaller zone has no meaningful median, so its nodes are compared with all. */
   private static final int MIN_ZONE_NODES = 3;
 
+  /** Fewer summaries give no useful standard error. */
+  private static final int MIN_SUMMARY_COUNT = 5;
+
   private record Sample(long receivedNs, long oneWayUs, List<TraceSummary> summaries) {}
 
   /** One node's means over the window. {@code workUs} is the time of its tasks in one tick. */
   private record Means(
-      String node, long wakeupUs, long linkUs, long workUs, Map<Integer, Total> tasks) {}
+      String node,
+      long wakeupUs,
+      List<Long> secondWakeupsUs,
+      long linkUs,
+      long workUs,
+      Map<Integer, Total> tasks) {}
 
   private static final class History {
     final Deque<Sample> samples = new ArrayDeque<>();
@@ -52,6 +62,8 @@ final class LatenessTracker {
 
   private final Map<String, History> historiesByNode = new LinkedHashMap<>();
   private List<NodeLateness> latenesses = List.of();
+  private Map<String, NodeDelay> delays = Map.of();
+  private volatile Set<String> slowNodes = Set.of();
 
   LatenessTracker(TopologyIndex topologyIndex, String leader) {
     this.topologyIndex = topologyIndex;
@@ -70,7 +82,15 @@ final class LatenessTracker {
     return latenesses;
   }
 
-  /** Call it once a second. No node is slow while {@code deadlineUs} is 0. */
+  Map<String, NodeDelay> getDelays() {
+    return delays;
+  }
+
+  Set<String> getSlowNodes() {
+    return slowNodes;
+  }
+
+  /** Call it once a second. */
   void evaluateNodes(long nowNs, long deadlineUs) {
     historiesByNode
         .values()
@@ -103,6 +123,7 @@ final class LatenessTracker {
     linksUsByZone.values().removeIf(zoneLinksUs -> zoneLinksUs.size() < MIN_ZONE_NODES);
     durationsNsByTask.values().forEach(Collections::sort);
     List<NodeLateness> evaluated = new ArrayList<>();
+    Map<String, NodeDelay> newDelays = new HashMap<>();
     for (Means means : meansByNode.values()) {
       long wakeupUs = getExcessUs(means.wakeupUs, wakeupsUs);
       long taskUs = computeTaskExcessUs(means, durationsNsByTask);
@@ -112,24 +133,39 @@ final class LatenessTracker {
               linksUsByZone.getOrDefault(topologyIndex.getZone(means.node), allLinksUs));
       boolean isSlow = updateState(means.node, wakeupUs + taskUs + linkUs, deadlineUs);
       evaluated.add(new NodeLateness(means.node, wakeupUs, taskUs, linkUs, isSlow));
+      if (means.secondWakeupsUs.size() >= MIN_SUMMARY_COUNT) {
+        newDelays.put(
+            means.node,
+            new NodeDelay(
+                means.wakeupUs + linkUs,
+                computeStandardErrorUs(means.secondWakeupsUs),
+                taskUs,
+                means.workUs));
+      }
     }
+    delays = Map.copyOf(newDelays);
     evaluated.sort(
         Comparator.comparingLong(NodeLateness::sumLatenessUs)
             .reversed()
             .thenComparing(NodeLateness::name));
     latenesses = List.copyOf(evaluated);
+    slowNodes =
+        evaluated.stream()
+            .filter(NodeLateness::isSlow)
+            .map(NodeLateness::name)
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The shortest round trip has no stall in it, so it shows the link alone. */
   private Means computeMeans(String node, History history) {
-    Total wakeupDelay = Total.ZERO;
+    List<Long> secondWakeupsUs = new ArrayList<>();
     Total work = Total.ZERO;
     long oneWayUs = Long.MAX_VALUE;
     Map<Integer, Total> tasks = new HashMap<>();
     for (Sample sample : history.samples) {
       oneWayUs = Math.min(oneWayUs, sample.oneWayUs);
       for (TraceSummary summary : sample.summaries) {
-        wakeupDelay = wakeupDelay.add(summary.wakeupDelay());
+        secondWakeupsUs.add(summary.wakeupDelay().getMeanUs());
         // A worker runs its fragments one after another, and a gateway syncs its votes together.
         Total taskMeans = summary.taskMeans();
         work =
@@ -141,7 +177,8 @@ final class LatenessTracker {
     }
     return new Means(
         node,
-        wakeupDelay.getMeanUs(),
+        Math.round(computeMean(secondWakeupsUs)),
+        secondWakeupsUs,
         Math.max(0, oneWayUs - topologyIndex.getDelayUs(leader, node)),
         work.getMeanUs(),
         tasks);
@@ -164,6 +201,17 @@ final class LatenessTracker {
     return speeds.isEmpty() ? 0 : Math.round(Math.max(0, 1 - getMedian(speeds)) * means.workUs);
   }
 
+  private static double computeMean(List<Long> values) {
+    return values.stream().mapToLong(Long::longValue).average().orElse(0);
+  }
+
+  private static long computeStandardErrorUs(List<Long> samplesUs) {
+    double meanUs = computeMean(samplesUs);
+    double sumOfSquares =
+        samplesUs.stream().mapToDouble(sampleUs -> Math.pow(sampleUs - meanUs, 2)).sum();
+    return Math.round(Math.sqrt(sumOfSquares / (samplesUs.size() - 1) / samplesUs.size()));
+  }
+
   private static long getMeanNs(Total total) {
     return 1000 * total.sumUs() / Math.max(1, total.count());
   }
@@ -173,7 +221,7 @@ final class LatenessTracker {
     boolean isContrary =
         history.isSlow
             ? latenessUs <= deadlineUs / RECOVERED_DEADLINE_DIVISOR
-            : deadlineUs > 0 && latenessUs > deadlineUs / SLOW_DEADLINE_DIVISOR;
+            : latenessUs > deadlineUs / SLOW_DEADLINE_DIVISOR;
     history.contraryCount = isContrary ? history.contraryCount + 1 : 0;
     if (history.contraryCount
         == (history.isSlow ? EVALUATIONS_UNTIL_RECOVERED : EVALUATIONS_UNTIL_SLOW)) {

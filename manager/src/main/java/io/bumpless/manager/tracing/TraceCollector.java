@@ -12,6 +12,7 @@ import io.bumpless.protocol.TraceRequest;
 import io.bumpless.protocol.api.CyclePath;
 import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.PhaseLatency;
+import io.bumpless.protocol.api.Relocation;
 import io.bumpless.protocol.trace.ClockEstimate;
 import io.bumpless.protocol.trace.TraceSummary;
 import io.bumpless.runtime.Environment;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -35,6 +37,11 @@ public final class TraceCollector {
 
   /** A node that has not reported for this long is not asked for events. */
   private static final long SILENCE_TIMEOUT_NS = 3_000_000_000L;
+
+  /** Nodes are judged by this before the first network, whose placement avoids the slow ones. */
+  private static final long USUAL_DEADLINE_US = 100_000;
+
+  private static final long RECENT_RELOCATION_US = 600_000_000;
 
   private static final class NodeState {
     final ClockTracker clock = new ClockTracker();
@@ -92,13 +99,34 @@ public final class TraceCollector {
     return lateness.getLatenesses();
   }
 
-  public LatencyStatus describeLatency() {
+  /** Returns the delay of each node that has been measured for long enough. It is immutable. */
+  public Map<String, NodeDelay> getDelays() {
+    return lateness.getDelays();
+  }
+
+  /** Returns the nodes whose lateness stays high. Any thread may call it. */
+  public Set<String> getSlowNodes() {
+    return lateness.getSlowNodes();
+  }
+
+  /** Returns true if a cycle was late in the last minute. */
+  public boolean hasLateCycles() {
+    return !lateCycles.listCauses().isEmpty();
+  }
+
+  /** {@code relocations} are the logged ones, oldest first. */
+  public LatencyStatus describeLatency(List<Relocation> relocations) {
+    long minUnixUs = environment.clock().getUnixUs() - RECENT_RELOCATION_US;
     return new LatencyStatus(
         lateCycles.listCauses(),
         getLatenesses(),
         phases.listRecent(),
         phases.listTotals(),
-        PhaseLatency.BOUNDS_US);
+        PhaseLatency.BOUNDS_US,
+        relocations.reversed().stream()
+            .takeWhile(relocation -> relocation.unixUs() >= minUnixUs)
+            .toList(),
+        relocations.isEmpty() ? 0 : relocations.getLast().sequence());
   }
 
   /** Completes on the event loop, with nothing if no member of the group has the cycle's events. */
@@ -136,7 +164,9 @@ public final class TraceCollector {
   private void evaluateReports() {
     long nowNs = environment.clock().getMonotonicNs();
     phases.finishInterval();
-    lateness.evaluateNodes(nowNs, getTiming().deadlineUs());
+    Timing timing = getTiming();
+    lateness.evaluateNodes(
+        nowNs, timing.equals(Timing.NONE) ? USUAL_DEADLINE_US : timing.deadlineUs());
     lateCycles.examineTicks(nowNs);
     medianOffsetUs = findMedianOffsetUs();
   }

@@ -60,9 +60,16 @@ final class Pipelines {
     return indexes != null && !indexes.contains(index);
   }
 
-  boolean isZoneOfOtherPipeline(String zone, int index) {
-    Set<Integer> indexes = indexesByZone.get(zone);
-    return indexes != null && !indexes.contains(index);
+  /**
+   * Returns true if {@code receiver} may take replica {@code index} of {@code hosts}. A replica
+   * changes its zone only for an unused one, and only if no link has a delay.
+   */
+  boolean keepsZones(List<String> hosts, int index, String receiver) {
+    String zone = pool.getZone(receiver);
+    return zone.equals(pool.getZone(hosts.get(index)))
+        || (!pool.hasLinks()
+            && indexesByZone.getOrDefault(zone, Set.of(index)).contains(index)
+            && hosts.stream().map(pool::getZone).noneMatch(zone::equals));
   }
 
   /** Returns 0 if {@code worker} suits pipeline {@code index}, and more the less it does. */

@@ -22,8 +22,10 @@ import java.util.stream.Stream;
  * the order of the tasks.
  *
  * @param eligibleWorkers the workers that may take new replicas
+ * @param slowWorkers they take replicas only after the idle workers that are otherwise like them.
+ *     That changes no verdict
  */
-public record Placement(Topology topology, Set<String> eligibleWorkers) {
+public record Placement(Topology topology, Set<String> eligibleWorkers, Set<String> slowWorkers) {
 
   /** New tasks join running fragments if they add at most this share of the budget to a worker. */
   private static final int MAX_ATTACHED_LOAD_PERCENT = 10;
@@ -42,6 +44,11 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     public Result withAdmission(Admission newAdmission) {
       return new Result(mode, newAdmission, earlyMoves);
     }
+  }
+
+  /** Creates a placement that knows no slow worker. */
+  public Placement(Topology topology, Set<String> eligibleWorkers) {
+    this(topology, eligibleWorkers, Set.of());
   }
 
   /** Places and analyzes the first network of a cluster whose workers are all up. */
@@ -81,7 +88,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
     if (names.isEmpty()) {
       return mode;
     }
-    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    WorkerPool pool = new WorkerPool(this, mode);
     CostModel costs = new CostModel(topology);
     long budgetUs = ScheduleSearch.getBudgetUs(costs, mode.timing());
     List<List<Mode.Task>> regions = poolNewRegions(findRegions(mode, names), budgetUs);
@@ -108,7 +115,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
 
   /** Gives planned finishes to the regions of {@code names}, and moves nothing. */
   Mode planFinishes(Mode mode, Set<String> names) {
-    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    WorkerPool pool = new WorkerPool(this, mode);
     long budgetUs = ScheduleSearch.getBudgetUs(new CostModel(topology), mode.timing());
     List<RegionPlacement> cheapRegions = new ArrayList<>();
     Set<String> otherNames = new HashSet<>();
@@ -128,7 +135,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
    * pinned, and have less state than {@code maxStateBytes}.
    */
   Mode rescheduleTasks(Mode mode, Set<String> names, long maxStateBytes) {
-    WorkerPool pool = new WorkerPool(topology, eligibleWorkers, mode);
+    WorkerPool pool = new WorkerPool(this, mode);
     List<Mode.Task> tasks = findRegions(mode, names).stream().flatMap(List::stream).toList();
     if (tasks.isEmpty() || pool.getEligibleWorkers().isEmpty()) {
       return mode;
@@ -145,8 +152,7 @@ public record Placement(Topology topology, Set<String> eligibleWorkers) {
 
   /** Moves replicas to workers that have far less load than the others. */
   public Mode rebalanceWorkers(Mode mode) {
-    return new Rebalancer(new WorkerPool(topology, eligibleWorkers, mode), topology)
-        .rebalanceWorkers(mode);
+    return new Rebalancer(new WorkerPool(this, mode), slowWorkers).rebalanceWorkers(mode);
   }
 
   /** Returns false, and changes nothing, unless {@code region} is cheap or gains few tasks. */

@@ -1,6 +1,5 @@
 package io.bumpless.model.placement;
 
-import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.WorkerPool.Demand;
 import java.util.ArrayList;
@@ -45,20 +44,21 @@ final class Rebalancer {
   }
 
   private final WorkerPool pool;
-  private final boolean hasLinks;
+  private final Set<String> slowWorkers;
   private final List<Replica> movableReplicas = new ArrayList<>();
   private final Map<String, List<String>> hostsByName = new HashMap<>();
 
-  Rebalancer(WorkerPool pool, Topology topology) {
+  Rebalancer(WorkerPool pool, Set<String> slowWorkers) {
     this.pool = pool;
-    hasLinks = !topology.links().isEmpty();
+    this.slowWorkers = slowWorkers;
   }
 
   Mode rebalanceWorkers(Mode mode) {
     Set<String> workers = pool.getEligibleWorkers();
     double meanLoadUs = workers.stream().mapToLong(pool::getLoadUs).average().orElse(0);
     List<String> receivers = new ArrayList<>(workers);
-    receivers.removeIf(worker -> pool.getLoadUs(worker) >= meanLoadUs / 2);
+    receivers.removeIf(
+        worker -> pool.getLoadUs(worker) >= meanLoadUs / 2 || slowWorkers.contains(worker));
     if (receivers.isEmpty()) {
       return mode;
     }
@@ -66,7 +66,7 @@ final class Rebalancer {
     while (!receivers.isEmpty()) {
       String receiver = Collections.min(receivers, Comparator.comparingLong(pool::getLoadUs));
       movableReplicas.stream()
-          .filter(replica -> isWorthMoving(replica, receiver) && keepsZones(replica, receiver))
+          .filter(replica -> isWorthMoving(replica, receiver))
           .max(
               Comparator.<Replica>comparingLong(replica -> pool.getLoadUs(replica.getHost()))
                   .thenComparingLong(replica -> -replica.group.demand.stateBytes()))
@@ -123,16 +123,8 @@ final class Rebalancer {
     return loadUs * 100 <= pool.getLoadUs(replica.getHost()) * MAX_RECEIVER_LOAD_PERCENT
         && !group.hosts.contains(receiver)
         && !group.pipelines.isInOtherPipeline(receiver, replica.index)
-        && pool.hasMemoryFor(receiver, group.demand);
-  }
-
-  /** A replica changes its zone only for an unused one, and only if no link has a delay. */
-  private boolean keepsZones(Replica replica, String receiver) {
-    String zone = pool.getZone(receiver);
-    return zone.equals(pool.getZone(replica.getHost()))
-        || (!hasLinks
-            && !replica.group.pipelines.isZoneOfOtherPipeline(zone, replica.index)
-            && replica.group.hosts.stream().map(pool::getZone).noneMatch(zone::equals));
+        && pool.hasMemoryFor(receiver, group.demand)
+        && group.pipelines.keepsZones(group.hosts, replica.index, receiver);
   }
 
   /** Moves one replica of a group. The others stay, as sources of its state. */

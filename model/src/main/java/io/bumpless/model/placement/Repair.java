@@ -1,22 +1,15 @@
 package io.bumpless.model.placement;
 
-import io.bumpless.model.analysis.Admission;
-import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Plans the moves that no operator submits: repair, draining and rebalancing. They pass the same
- * admission as a change, and leave every receiving worker the time to mask another fault.
- */
+/** Plans repair, draining and rebalancing, within the {@link MoveAdmission}. */
 public final class Repair {
 
   /**
@@ -42,11 +35,14 @@ public final class Repair {
   public record Result(Map<String, Mode.Task> tasksByName, List<String> refusals) {}
 
   private final Request request;
+  private final MoveAdmission admission;
   private final List<String> refusals = new ArrayList<>();
   private Mode admittedMode;
 
   private Repair(Request request) {
     this.request = request;
+    admission =
+        new MoveAdmission(request.placement().topology(), request.mode(), request.pendingMode());
     admittedMode = request.mode();
   }
 
@@ -67,7 +63,8 @@ public final class Repair {
     if (request.allowsRebalancing() && repair.admittedMode.equals(request.mode())) {
       var _ = repair.admitMode(repair.improvePlacement());
     }
-    return new Result(repair.findMoves(repair.admittedMode), List.copyOf(repair.refusals));
+    return new Result(
+        repair.admission.findMoves(repair.admittedMode), List.copyOf(repair.refusals));
   }
 
   /**
@@ -120,55 +117,10 @@ public final class Repair {
 
   /** Adopts {@code candidate}, or returns the reason against it. */
   private Optional<String> admitMode(Mode candidate) {
-    Map<String, Mode.Task> moves = findMoves(candidate);
-    Optional<String> refusal = findRefusal(request.mode(), moves);
-    Mode pendingMode = request.pendingMode();
-    if (refusal.isEmpty() && pendingMode != null) {
-      moves.keySet().removeAll(findMoves(pendingMode).keySet());
-      refusal = findRefusal(pendingMode, moves);
-    }
+    Optional<String> refusal = admission.findRefusal(candidate);
     if (refusal.isEmpty()) {
       admittedMode = candidate;
     }
     return refusal;
-  }
-
-  private Optional<String> findRefusal(Mode before, Map<String, Mode.Task> moves) {
-    if (moves.isEmpty()) {
-      return Optional.empty();
-    }
-    Mode after = before.withSchedulesOf(moves);
-    Map<String, Long> oldLoadsUs = before.computeLoadsUs();
-    // Operators who run a worker above the limit accept that load on its replacement too.
-    long maxLoadUs =
-        Math.max(
-            CostModel.getMaxLoadUs(before.timing()),
-            oldLoadsUs.values().stream().reduce(0L, Math::max));
-    for (Map.Entry<String, Long> load : new TreeMap<>(after.computeLoadsUs()).entrySet()) {
-      if (load.getValue() > maxLoadUs) {
-        return Optional.of(
-            "the utilization of worker %s would be %d%%, above the limit of %d%%; add a worker"
-                .formatted(
-                    load.getKey(),
-                    CostModel.getUtilizationPercent(load.getValue(), before.timing()),
-                    CostModel.MAX_UTILIZATION_PERCENT));
-      }
-    }
-    return Admission.analyzeChange(request.placement().topology(), before, after)
-        .listRefusals()
-        .stream()
-        .findFirst();
-  }
-
-  private Map<String, Mode.Task> findMoves(Mode candidate) {
-    Map<String, Mode.Task> runningTasks = request.mode().indexTasks();
-    Map<String, Mode.Task> moves = new HashMap<>();
-    for (Mode.Task task : candidate.tasks()) {
-      Mode.Task running = runningTasks.get(task.name());
-      if (running != null && !running.hasSameSchedule(task)) {
-        moves.put(task.name(), task);
-      }
-    }
-    return moves;
   }
 }

@@ -6,12 +6,16 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 
 /** The workers that may take replicas, and what is placed on them. */
@@ -38,29 +42,67 @@ final class WorkerPool {
     }
   }
 
+  private record WorkerKind(String zone, long memoryBytes) {}
+
   private final Map<String, Topology.Node> nodes = new HashMap<>();
   private final Set<String> eligibleWorkers = new LinkedHashSet<>();
   private final Set<String> eligibleZones = new HashSet<>();
   private final Map<String, Demand> demands = new HashMap<>();
   private final long maxLoadUs;
+  private final boolean hasLinks;
 
-  WorkerPool(Topology topology, Set<String> eligibleNames, Mode mode) {
+  WorkerPool(Placement placement, Mode mode) {
+    Topology topology = placement.topology();
     topology.nodes().forEach(node -> nodes.put(node.name(), node));
-    topology.getNames(NodeRole.WORKER).stream()
-        .filter(eligibleNames::contains)
-        .forEach(eligibleWorkers::add);
-    eligibleWorkers.forEach(worker -> eligibleZones.add(getZone(worker)));
+    hasLinks = !topology.links().isEmpty();
     maxLoadUs = CostModel.getMaxLoadUs(mode.timing());
     mode.tasks().forEach(task -> moveDemand(Demand.of(task), List.of(), task.hosts()));
+    List<String> workers = new ArrayList<>(topology.getNames(NodeRole.WORKER));
+    workers.removeIf(worker -> !placement.eligibleWorkers().contains(worker));
+    if (!placement.slowWorkers().isEmpty()) {
+      postponeSlowWorkers(workers, placement.slowWorkers(), mode);
+    }
+    eligibleWorkers.addAll(workers);
+    eligibleWorkers.forEach(worker -> eligibleZones.add(getZone(worker)));
   }
 
-  /** Returns the eligible workers in the order of the topology, which breaks all ties. */
+  /**
+   * Exchanges the positions of workers that placement cannot tell apart: those without load or pins
+   * that have the same zone and memory. Its result thus differs only in their names.
+   */
+  private void postponeSlowWorkers(List<String> workers, Set<String> slowWorkers, Mode mode) {
+    Set<String> fixedWorkers = new HashSet<>(demands.keySet());
+    mode.tasks().forEach(task -> fixedWorkers.addAll(task.spec().nodes()));
+    Map<WorkerKind, Queue<String>> queuesByKind = new HashMap<>();
+    workers.stream()
+        .filter(worker -> !fixedWorkers.contains(worker))
+        .sorted(Comparator.comparing(slowWorkers::contains))
+        .forEach(
+            worker ->
+                queuesByKind.computeIfAbsent(getKind(worker), _ -> new ArrayDeque<>()).add(worker));
+    workers.replaceAll(
+        worker ->
+            fixedWorkers.contains(worker)
+                ? worker
+                : requireNonNull(queuesByKind.get(getKind(worker))).remove());
+  }
+
+  private WorkerKind getKind(String worker) {
+    Topology.Node node = requireNonNull(nodes.get(worker), worker);
+    return new WorkerKind(node.zone(), node.memoryBytes());
+  }
+
+  /** Returns the eligible workers in the order that breaks all ties. */
   Set<String> getEligibleWorkers() {
     return eligibleWorkers;
   }
 
   Set<String> getEligibleZones() {
     return eligibleZones;
+  }
+
+  boolean hasLinks() {
+    return hasLinks;
   }
 
   String getZone(String worker) {

@@ -137,6 +137,11 @@ final class Metrics {
             node -> node.sumLatenessUs() / 1e6)
         .addGauge(
             "node_slow", "1 while the node's lateness stays high", node -> node.isSlow() ? 1 : 0);
+    new Series<>(List.of(latency), _ -> Labels.EMPTY)
+        .addCounter(
+            "relocations",
+            "Slow workers whose replicas were moved to a spare",
+            LatencyStatus::relocationCount);
     List<Double> bounds =
         Stream.concat(
                 PhaseLatency.BOUNDS_US.stream().map(boundUs -> boundUs / 1e6),

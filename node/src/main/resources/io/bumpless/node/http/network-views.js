@@ -5,7 +5,7 @@ import {formatBytes, formatCount, formatDuration, formatNumber, formatTickTime} 
 import {createGraph} from "./graph.js";
 import {createLatencyChart} from "./latency.js";
 import {searchNames} from "./search.js";
-import {createLateCauseSection, createPhaseSection} from "./timing-views.js";
+import {createLateCauseSection, createPhaseSection, createRelocationSection} from "./timing-views.js";
 import {
   createBadge, createColumns, createHeading, createLink, createList, createNote, createProblemSection, createProperties, createSection,
   createTable, formatRoute,
@@ -81,6 +81,7 @@ export function renderOverview(status) {
     createColumns(
       status.timing && createSection("Worst cycle latency", createLatencyChart(status.timing.deadline_us)),
       createSection("Latest changes", createChangeTable(changes))),
+    createRelocationSection(status),
     createPhaseSection(status),
   ];
 }

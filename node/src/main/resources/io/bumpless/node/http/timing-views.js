@@ -1,8 +1,10 @@
 // Where the time of cycles goes, from the nodes' traces.
 
 import {createElement} from "./dom.js";
-import {formatDuration, formatEnum, formatNumber} from "./format.js";
+import {formatDuration, formatEnum, formatNumber, formatTime} from "./format.js";
 import {createLink, createSection, createTable} from "./widgets.js";
+
+const LISTED_RELOCATION_COUNT = 10;
 
 function createCauseName(status, {name}) {
   if (name === "") return "unknown";
@@ -16,6 +18,17 @@ export function createLateCauseSection(status) {
     Cycles: cause => formatNumber(cause.cycle_count),
     Example: cause => createElement("code", {}, `bumpless explain --timing ${cause.substation} ${cause.tick}`),
   }));
+}
+
+export function createRelocationSection({latency: {relocations}}) {
+  return relocations.length > 0 && createSection("Latest relocations", createTable(relocations.slice(0, LISTED_RELOCATION_COUNT), {
+    Time: relocation => formatTime(relocation.unix_us),
+    "Slow worker": relocation => createLink("node", relocation.worker),
+    Spare: relocation => createLink("node", relocation.spare),
+    Replicas: relocation => formatNumber(relocation.replica_count),
+    Cause: relocation => formatEnum(relocation.cause),
+    "Behind its peers": relocation => formatDuration(relocation.lateness_us),
+  }, relocation => relocation.sequence));
 }
 
 /** Returns the least of `boundsUs` that `quantile` of the histogram's samples keep. */

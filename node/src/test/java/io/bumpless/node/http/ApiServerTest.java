@@ -287,6 +287,7 @@ class ApiServerTest {
             "bumpless_manager_leader 1.0",
             "bumpless_late_cycles{cause=\"worker-1\"} 40.0",
             "bumpless_node_lateness_seconds{node=\"worker-1\"} 0.003",
+            "bumpless_relocations_total 4.0",
             "bumpless_node_slow{node=\"worker-1\"} 1.0",
             "bumpless_phase_seconds_bucket{phase=\"sealing\",le=\"0.001\"} 8",
             "bumpless_phase_seconds_sum{phase=\"sealing\"} 3.0",

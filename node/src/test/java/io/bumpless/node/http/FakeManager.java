@@ -14,6 +14,7 @@ import io.bumpless.protocol.api.LatencyStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PhaseLatency;
 import io.bumpless.protocol.api.Problem;
+import io.bumpless.protocol.api.Relocation;
 import io.bumpless.protocol.api.StateService;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.Proxy;
@@ -172,7 +173,9 @@ final class FakeManager {
         List.of(new LatencyStatus.NodeLateness("worker-1", 2000, 1000, 0, true)),
         phases,
         phases,
-        PhaseLatency.BOUNDS_US);
+        PhaseLatency.BOUNDS_US,
+        List.of(new Relocation(4, 1, "worker-1", "worker-0", Relocation.Cause.DELAYS, 3000, 2, 0)),
+        4);
   }
 
   private static ChangeStatus createChange(

@@ -10,13 +10,17 @@ import java.util.List;
  * @param recentPhases over the last minute
  * @param totalPhases since this leader was elected
  * @param boundsUs {@link PhaseLatency#BOUNDS_US}, for clients in other languages
+ * @param relocations those of the last ten minutes, the latest first
+ * @param relocationCount over the life of the cluster
  */
 public record LatencyStatus(
     List<LateCause> lateCauses,
     List<NodeLateness> nodes,
     List<PhaseLatency> recentPhases,
     List<PhaseLatency> totalPhases,
-    List<Long> boundsUs) {
+    List<Long> boundsUs,
+    List<Relocation> relocations,
+    long relocationCount) {
 
   /**
    * A node or substation, and one of the cycles that waited longest for it.

@@ -2,7 +2,7 @@ package io.bumpless.protocol.api;
 
 import io.bumpless.model.Since;
 
-/** A rule for all changes that an administrator can enable. */
+/** A rule for changes and moves that an administrator can enable. */
 public enum Safeguard {
   /** No change but a revert is committed. */
   FREEZE,
@@ -10,5 +10,8 @@ public enum Safeguard {
   SECOND_APPROVER,
   /** Every change has an automatic revert period of at least ten minutes. */
   @Since(2)
-  AUTO_REVERT
+  AUTO_REVERT,
+  /** Replicas stay on slow workers. See journal/leaving-slow-workers.md for what that costs. */
+  @Since(4)
+  NO_RELOCATION
 }

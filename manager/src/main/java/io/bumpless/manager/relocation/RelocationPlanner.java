@@ -1,0 +1,208 @@
+package io.bumpless.manager.relocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.planning.Modes;
+import io.bumpless.manager.relocation.SlowWorkerDetector.SlowWorker;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.tracing.NodeDelay;
+import io.bumpless.model.Topology;
+import io.bumpless.model.analysis.Mode;
+import io.bumpless.model.placement.Placement;
+import io.bumpless.model.placement.WorkerReplacements;
+import io.bumpless.model.placement.WorkerReplacements.Replacement;
+import io.bumpless.protocol.WorkerReport;
+import io.bumpless.protocol.api.Relocation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Pairs the slowest workers with the best spares. A relocation only adds hosts; like any move, it
+ * ends when maintenance finds that they have recovered. It reads only immutable values.
+ */
+final class RelocationPlanner {
+  /** At most this share of the busy workers is being left at a time. */
+  private static final int MAX_MOVING_PERCENT = 10;
+
+  /**
+   * A worker must have been slow for as long as its state would take at this rate, which is about a
+   * tenth of a transfer's. Slowness predicts only about as far ahead as it has lasted.
+   */
+  private static final long STATE_BYTES_PER_SLOW_SECOND = 4 << 20;
+
+  /** The relocations that start together, and the hostings that they change, by stream. */
+  record Batch(List<Relocation> relocations, Map<Integer, Hosting> hostings) {
+    static final Batch EMPTY = new Batch(List.of(), Map.of());
+  }
+
+  private final Topology topology;
+  private final DesiredState desired;
+  private final Observation observation;
+  private final Map<String, NodeDelay> delays;
+  private final RelocationHistory history;
+
+  /** The components that a change in progress waits for, or places itself. */
+  private final Set<Integer> reservedStreamIds;
+
+  private final Map<String, DeployedComponent> componentsByName = new HashMap<>();
+
+  RelocationPlanner(
+      Topology topology,
+      DesiredState desired,
+      Observation observation,
+      Map<String, NodeDelay> delays,
+      RelocationHistory history,
+      Set<Integer> reservedStreamIds) {
+    this.topology = topology;
+    this.desired = desired;
+    this.observation = observation;
+    this.delays = delays;
+    this.history = history;
+    this.reservedStreamIds = reservedStreamIds;
+  }
+
+  /** {@code slowWorkers} has the slowest first. */
+  Batch planBatch(List<SlowWorker> slowWorkers) {
+    Deployment deployment = desired.deployment();
+    Deployment overlap = desired.createOverlap();
+    List<String> spares = listSpares(overlap);
+    if (spares.isEmpty()
+        || slowWorkers.stream().noneMatch(worker -> worker.gainsFrom(getDelay(spares.getFirst())))
+        || deployment.components().values().stream()
+            .anyMatch(component -> component.trust().dispute() != null)) {
+      return Batch.EMPTY;
+    }
+    deployment
+        .listRunningComponents()
+        .forEach(component -> componentsByName.put(component.spec().name(), component));
+    WorkerReplacements replacements =
+        new WorkerReplacements(
+            new Placement(topology, Set.copyOf(spares)),
+            Modes.createMode(deployment, observation),
+            desired.transitions().isEmpty() ? null : Modes.createMode(overlap, observation));
+    Map<String, SlowWorker> pairedWorkers = new HashMap<>();
+    int maxCount = countFreeSlots(deployment);
+    for (SlowWorker worker : slowWorkers) {
+      if (pairedWorkers.size() < maxCount && pairWorker(worker, spares, replacements)) {
+        pairedWorkers.put(worker.name(), worker);
+      }
+    }
+    return createBatch(replacements.listAdmitted(), pairedWorkers);
+  }
+
+  /** Returns the idle workers that have been measured, the fastest first. */
+  private List<String> listSpares(Deployment overlap) {
+    Set<String> spares = new HashSet<>(observation.workers().keySet());
+    spares.retainAll(delays.keySet());
+    spares.removeIf(history::isQuarantined);
+    desired.drainedNodes().forEach(spares::remove);
+    for (DeployedComponent component : overlap.components().values()) {
+      component.hosting().hosts().forEach(spares::remove);
+      component.spec().nodes().forEach(spares::remove);
+    }
+    List<String> sorted = new ArrayList<>(spares);
+    sorted.sort(
+        Comparator.<String>comparingLong(
+                spare -> getDelay(spare).meanUs() + getDelay(spare).errorUs())
+            .thenComparing(Comparator.naturalOrder()));
+    return sorted;
+  }
+
+  /** Moves of any kind count, so that relocations never add to a large repair. */
+  private static int countFreeSlots(Deployment deployment) {
+    Set<String> busyWorkers = new HashSet<>();
+    Set<String> formerHosts = new HashSet<>();
+    for (DeployedComponent component : deployment.components().values()) {
+      busyWorkers.addAll(component.hosting().targets());
+      formerHosts.addAll(component.hosting().formerIndexes().keySet());
+    }
+    return Math.ceilDiv(busyWorkers.size() * MAX_MOVING_PERCENT, 100) - formerHosts.size();
+  }
+
+  /** Adds a replacement by the first suitable one of {@code spares}, and removes that. */
+  private boolean pairWorker(
+      SlowWorker worker, List<String> spares, WorkerReplacements replacements) {
+    List<Mode.Task> tasks = replacements.listMovableTasks(worker.name());
+    long stateBytes = tasks.stream().mapToLong(Mode.Task::stateBytes).sum();
+    if (tasks.isEmpty()
+        || history.isHeld(worker.name())
+        || stateBytes > worker.slowSeconds() * STATE_BYTES_PER_SLOW_SECOND
+        || !tasks.stream().allMatch(task -> canLeave(getComponent(task), worker.name()))) {
+      return false;
+    }
+    for (String spare : spares) {
+      if (worker.gainsFrom(getDelay(spare))
+          && replacements.addReplacement(new Replacement(worker.name(), spare, tasks))) {
+        return spares.remove(spare);
+      }
+    }
+    return false;
+  }
+
+  /** A component that is degraded or moving is left to repair. */
+  private boolean canLeave(DeployedComponent component, String worker) {
+    Hosting hosting = component.hosting();
+    return !reservedStreamIds.contains(component.streamId())
+        && hosting.targets().containsAll(hosting.hosts())
+        && hosting.voters().isEmpty()
+        && observation.isUp(worker)
+        && hosting.hosts().stream()
+            .filter(host -> !host.equals(worker))
+            .allMatch(peer -> canStandIn(peer, worker, component));
+  }
+
+  /**
+   * The peer must also have the worker's snapshots since the cut. A new host lacks those, so
+   * replacing a majority of the hosts one after another could prevent every cut.
+   */
+  private boolean canStandIn(String peer, String worker, DeployedComponent component) {
+    int streamId = component.streamId();
+    if (!observation.isCaughtUp(peer, streamId)) {
+      return false;
+    }
+    WorkerReport.Status leaving = requireNonNull(observation.workers().get(worker));
+    WorkerReport.Status staying = requireNonNull(observation.workers().get(peer));
+    return leaving.checkpoints().stream()
+        .map(WorkerReport.Checkpoint::tick)
+        .filter(tick -> tick > component.cutTick() && leaving.findDigest(streamId, tick) != null)
+        .allMatch(tick -> staying.findDigest(streamId, tick) != null);
+  }
+
+  private Batch createBatch(List<Replacement> admitted, Map<String, SlowWorker> workersByName) {
+    List<Relocation> relocations = new ArrayList<>();
+    Map<Integer, Hosting> hostings = new TreeMap<>();
+    for (Replacement replacement : admitted) {
+      relocations.add(
+          history.createRelocation(
+              relocations.size(),
+              requireNonNull(workersByName.get(replacement.worker())),
+              replacement.spare(),
+              replacement.tasks().size()));
+      for (Mode.Task task : replacement.tasks()) {
+        DeployedComponent component = getComponent(task);
+        hostings.put(
+            component.streamId(),
+            component.hosting().addTargets(replacement.replaceHost(task.hosts())));
+      }
+    }
+    return new Batch(relocations, hostings);
+  }
+
+  private DeployedComponent getComponent(Mode.Task task) {
+    return requireNonNull(componentsByName.get(task.name()));
+  }
+
+  private NodeDelay getDelay(String worker) {
+    return requireNonNull(delays.get(worker));
+  }
+}

@@ -1,0 +1,249 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.ComponentStatus;
+import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.Relocation;
+import io.bumpless.protocol.api.Safeguard;
+import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.runtime.simulation.SimulatedNetwork;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Nine workers in three sites. A relay starts on the first three, and the others are spares. */
+class RelocationTest {
+  private static final long STALL_NS = 10_000_000;
+  private static final List<String> FIRST_HOSTS = List.of("worker-0", "worker-1", "worker-2");
+
+  private final Simulation simulation = new Simulation(1);
+  private final RandomGenerator random = simulation.splitRandom();
+  private final Testbed testbed =
+      new Testbed(simulation, SimulatedCluster.createTopology(3, 9, 3, 2_000));
+
+  @Test
+  void replicasMoveToTheFasterSpareOfTheZoneWithinTwelveSeconds() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    startStalls("worker-3");
+    runSeconds(10);
+
+    startStalls("worker-0");
+    for (int round = 0; round < 120; round++) {
+      simulation.runFor(Duration.ofMillis(100));
+      assertThat(getRelay().readyNodes()).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    assertThat(getRelay().nodes()).containsExactlyInAnyOrder("worker-6", "worker-1", "worker-2");
+    assertThat(listRelocations())
+        .extracting(Relocation::worker, Relocation::spare, Relocation::cause)
+        .containsExactly(tuple("worker-0", "worker-6", Relocation.Cause.DELAYS));
+    assertThat(testbed.fetchStatus().latency().relocations()).isEqualTo(listRelocations());
+    checkCycles();
+  }
+
+  @Test
+  void twoSlowReplicasOfOneComponentMoveOneAfterTheOther() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"), Probes.createProbe("b-relay", 1, "b"));
+    List<String> slowHosts = getRelay().nodes().subList(0, 2);
+
+    slowHosts.forEach(this::startStalls);
+    runSeconds(25);
+
+    assertThat(getRelay().nodes()).hasSize(3).doesNotContainAnyElementsOf(slowHosts);
+    assertThat(listRelocations()).extracting(Relocation::unixUs).hasSize(2).doesNotHaveDuplicates();
+    checkCycles();
+  }
+
+  @Test
+  void nothingMovesWhileAllWorkersAreEquallySlow() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+
+    testbed.getNames(NodeRole.WORKER).forEach(this::startStalls);
+    runSeconds(120);
+
+    assertThat(listRelocations()).isEmpty();
+  }
+
+  @Test
+  void nothingMovesAfterOnePause() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    runSeconds(10);
+
+    simulation.getNode("worker-0").stallProcess(Duration.ofSeconds(3).toNanos());
+    runSeconds(20);
+
+    assertThat(listRelocations()).isEmpty();
+  }
+
+  @Test
+  void replicasStayIfTheSparesOfTheirZoneAreSlowOrDrained() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    var _ = testbed.callLeader(service -> service.setDrained("operator", "worker-6", true));
+
+    startStalls("worker-0");
+    startStalls("worker-3");
+    runSeconds(30);
+
+    assertThat(getRelay().nodes()).isEqualTo(FIRST_HOSTS);
+  }
+
+  @Test
+  void pinnedReplicasStay() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a", 0, 1, 2));
+
+    startStalls("worker-0");
+    runSeconds(30);
+
+    assertThat(listRelocations()).isEmpty();
+  }
+
+  @Test
+  void largeStateMovesOnlyAfterALongerTime() {
+    applyRelay(Probes.createRelay("a", "1", 200, Map.of("state_bytes", "" + (64 << 20))));
+
+    startStalls("worker-0");
+    runSeconds(17);
+    assertThat(listRelocations()).isEmpty();
+    runSeconds(13);
+
+    assertThat(listRelocations()).hasSize(1);
+  }
+
+  @Test
+  void safeguardKeepsReplicasUntilItIsDisabled() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    setSafeguard(Safeguard.NO_RELOCATION, true);
+
+    startStalls("worker-0");
+    runSeconds(20);
+    assertThat(listRelocations()).isEmpty();
+    setSafeguard(Safeguard.NO_RELOCATION, false);
+    runSeconds(2);
+
+    assertThat(listRelocations()).hasSize(1);
+  }
+
+  @Test
+  void freezeKeepsReplicasUntilACycleIsLate() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    setSafeguard(Safeguard.FREEZE, true);
+
+    startStalls("worker-0");
+    runSeconds(20);
+    assertThat(listRelocations()).isEmpty();
+    FIRST_HOSTS.forEach(host -> simulation.getNode(host).stallProcess(20 * STALL_NS));
+    runSeconds(8);
+
+    assertThat(listRelocations()).hasSize(1);
+  }
+
+  @Test
+  void replicasLeaveAWorkerWithASlowLink() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+
+    simulation
+        .getNetwork()
+        .setNodeConditions(
+            "worker-1", new SimulatedNetwork.Conditions(9_000_000, 10_000_000, 0, 0));
+    runSeconds(20);
+
+    assertThat(getRelay().nodes()).hasSize(3).doesNotContain("worker-1");
+    checkCycles();
+  }
+
+  @Test
+  void workerWithSlowStepsIsLeftAndNotChosenAsASpare() {
+    applyRelay(Probes.createRelay("a", "1", 10_000, Map.of()));
+    var _ = testbed.callLeader(service -> service.setDrained("operator", "worker-6", true));
+    for (String worker : testbed.getNames(NodeRole.WORKER)) {
+      simulation.getNode(worker).setStepTimeFactor(worker.equals("worker-0") ? 1 : 0.4);
+    }
+
+    runSeconds(25);
+    startStalls("worker-3");
+    runSeconds(30);
+
+    assertThat(listRelocations())
+        .extracting(Relocation::worker, Relocation::spare, Relocation::cause)
+        .containsExactly(tuple("worker-0", "worker-3", Relocation.Cause.SLOW_STEPS));
+  }
+
+  @Test
+  void replicasThatSlowTheirOwnWorkerMoveLessAndLessOften() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    String[] host = {"worker-0"};
+    scheduleStall(() -> host[0]);
+
+    for (int second = 0; second < 300; second++) {
+      runSeconds(1);
+      listRelocations().forEach(relocation -> host[0] = relocation.spare());
+    }
+
+    assertThat(listRelocations())
+        .extracting(Relocation::repeatCount)
+        .containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void firstPlacementAvoidsASlowWorker() {
+    simulation.runFor(Duration.ofSeconds(1));
+    startStalls("worker-1");
+    runSeconds(15);
+
+    testbed.operator.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
+
+    assertThat(getRelay().nodes()).containsExactly("worker-0", "worker-4", "worker-2");
+    assertThat(listRelocations()).isEmpty();
+  }
+
+  private void applyRelay(ComponentSpec... relays) {
+    testbed.operator.applyNetwork(Probes.createNetwork(relays));
+    assertThat(getRelay().nodes()).isEqualTo(FIRST_HOSTS);
+  }
+
+  /** Stops {@code worker} for half of the time from now on. */
+  private void startStalls(String worker) {
+    scheduleStall(() -> worker);
+  }
+
+  private void scheduleStall(Supplier<String> worker) {
+    simulation.schedule(
+        STALL_NS + random.nextLong(2 * STALL_NS),
+        () -> {
+          simulation.getNode(worker.get()).stallProcess(STALL_NS);
+          scheduleStall(worker);
+        });
+  }
+
+  private void setSafeguard(Safeguard safeguard, boolean isEnabled) {
+    var request = new SafeguardRequest(safeguard, isEnabled, "");
+    var _ = testbed.callLeader(service -> service.setSafeguard("administrator", request));
+  }
+
+  private ComponentStatus getRelay() {
+    return testbed
+        .<List<ComponentStatus>>callLeader(service -> service.listComponents("a-group"))
+        .getFirst();
+  }
+
+  private List<Relocation> listRelocations() {
+    return testbed.callLeader(OperatorService::getAdministration).relocations();
+  }
+
+  private void runSeconds(long seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private void checkCycles() {
+    testbed.checkHistory();
+    testbed.checkDeadlines(_ -> true);
+  }
+}
