@@ -51,6 +51,11 @@ public interface Transport {
     return 0;
   }
 
+  /** Returns true if {@code node} is in another zone than this process. */
+  default boolean isInOtherZone(String node) {
+    return false;
+  }
+
   /** Returns a sender of {@link StreamMessage.Entries} to the node {@code peer}. */
   default EntrySender getEntrySender(String peer) {
     return (batch, sizeBytes) -> {

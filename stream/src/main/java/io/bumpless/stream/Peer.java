@@ -29,6 +29,7 @@ final class Peer {
 
   final String name;
   final boolean isLocal;
+  final boolean isInOtherZone;
 
   /** The subscriptions of that node to this one, by their identifier. */
   final Int2ObjectHashMap<Subscriber> subscribers = new Int2ObjectHashMap<>();
@@ -43,6 +44,7 @@ final class Peer {
   private final List<StreamMessage.Control> controls = new ArrayList<>();
   private boolean isWritable = true;
   private boolean isFlushRequested;
+  private boolean hasUrgentControl;
   private long lastFlushUs;
   private boolean hasEverAnswered;
   private long unansweredSinceNs = NO_REQUEST;
@@ -54,6 +56,7 @@ final class Peer {
     clock = environment.clock();
     tracer = environment.tracer();
     isLocal = name.equals(environment.nodeName());
+    isInOtherZone = transport.isInOtherZone(name);
     batchSender = isLocal ? this::deliverLocally : transport.getEntrySender(name);
   }
 
@@ -71,7 +74,20 @@ final class Peer {
 
   void addControl(StreamMessage.Control control) {
     controls.add(control);
+    hasUrgentControl = true;
     requestFlush();
+  }
+
+  /** Lets {@code control} share the next packet, or leave at {@link #flushDeferredControls}. */
+  void addDeferredControl(StreamMessage.Control control) {
+    controls.add(control);
+  }
+
+  void flushDeferredControls() {
+    if (!controls.isEmpty()) {
+      hasUrgentControl = true;
+      requestFlush();
+    }
   }
 
   /** Resumes {@code subscriber} once there is capacity. */
@@ -98,7 +114,7 @@ final class Peer {
   boolean mayDelayFlush(long nowUs) {
     return !isLocal
         && isWritable
-        && controls.isEmpty()
+        && !hasUrgentControl
         && backlog.isEmpty()
         && CoalescingPolicy.mayDelayBatch(batch, hub.getTiming(), lastFlushUs, nowUs);
   }
@@ -117,7 +133,7 @@ final class Peer {
     }
     sendFrames();
     isFlushRequested = false;
-    if (!isWritable || !backlog.isEmpty() || !controls.isEmpty()) {
+    if (!isWritable || !backlog.isEmpty() || hasUrgentControl) {
       requestFlush();
     }
     return isWritable && isFlushRequested;
@@ -133,6 +149,7 @@ final class Peer {
     StreamMessage.Controls message =
         new StreamMessage.Controls(List.copyOf(controls), clock.getUnixUs());
     controls.clear();
+    hasUrgentControl = false;
     if (isLocal) {
       hub.handleMessage(this, message);
     } else {

@@ -47,6 +47,10 @@ public final class StreamHub {
   private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
+
+  /** Those in other zones come last, because a copy from their own zone usually arrives first. */
+  private final Queue<Peer> unflushedDistantPeers = new ArrayDeque<>();
+
   private final Frame receivedFrame = new Frame();
   private final FrameBatch.Receiver frameReceiver = this::handleFrame;
   private final Peer localPeer;
@@ -161,22 +165,27 @@ public final class StreamHub {
    */
   public boolean flush(boolean mayDelay) {
     hasDelayedBatch = false;
-    if (unflushedPeers.isEmpty()) {
+    if (unflushedPeers.isEmpty() && unflushedDistantPeers.isEmpty()) {
       return false;
     }
     long nowUs = getUnixUs();
+    boolean hasMore = flushPeers(unflushedPeers, mayDelay, nowUs);
+    return flushPeers(unflushedDistantPeers, mayDelay, nowUs) || hasMore;
+  }
+
+  private boolean flushPeers(Queue<Peer> queue, boolean mayDelay, long nowUs) {
     boolean hasMore = false;
-    for (int count = unflushedPeers.size(); count > 0; count--) {
-      Peer peer = unflushedPeers.remove();
+    for (int count = queue.size(); count > 0; count--) {
+      Peer peer = queue.remove();
       if (mayDelay && peer.mayDelayFlush(nowUs)) {
-        unflushedPeers.add(peer);
+        queue.add(peer);
         hasDelayedBatch = true;
         continue;
       }
-      int waitingCount = unflushedPeers.size();
+      int waitingCount = queue.size();
       hasMore |= peer.flush(nowUs);
       // A local delivery can add messages for peers that this turn has passed.
-      hasMore |= peer.isLocal && unflushedPeers.size() > waitingCount;
+      hasMore |= peer.isLocal && queue.size() > waitingCount;
     }
     return hasMore;
   }
@@ -211,7 +220,7 @@ public final class StreamHub {
   }
 
   void requestFlush(Peer peer) {
-    unflushedPeers.add(peer);
+    (peer.isInOtherZone ? unflushedDistantPeers : unflushedPeers).add(peer);
   }
 
   /** Returns the identifier of {@code subscription}. */
@@ -337,6 +346,9 @@ public final class StreamHub {
 
   private void checkTimeouts() {
     long nowNs = getMonotonicNs();
+    if (checkCount % CHECKS_PER_RENEWAL == 0) {
+      peers.values().forEach(Peer::flushDeferredControls);
+    }
     boolean isRenewalDue = ++checkCount % CHECKS_PER_RENEWAL == 0;
     activeCheckCount += hasReceivedFrames ? 1 : 0;
     long totalBytes = 0;

@@ -258,6 +258,9 @@ public final class Subscription {
 
   void checkTimeouts(long nowNs, boolean isRenewalDue) {
     isStalled = getEndTick() == endTickAtLastCheck;
+    // A renewal may wait until the next check if the window lasts for twice that time.
+    boolean mayDeferRenewal =
+        window.getEndTick() - getEndTick() > 2 * Math.max(0, getEndTick() - endTickAtLastCheck);
     stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
     endTickAtLastCheck = getEndTick();
     boolean isOwnPipelineCurrent = false;
@@ -280,6 +283,8 @@ public final class Subscription {
         sendSubscribe(publisher, false);
       } else if (publisher.recentEndTick == 0 && nowNs >= publisher.nextRequestNs) {
         sendRequest(publisher, false, true);
+      } else if (isRenewalDue && mayDeferRenewal) {
+        publisher.peer.addDeferredControl(createRenewal());
       } else if (isRenewalDue) {
         sendRenew(publisher);
       }
@@ -417,9 +422,12 @@ public final class Subscription {
 
   private void sendRenew(Publisher publisher) {
     if (publisher.isSubscribed) {
-      publisher.peer.addControl(
-          new StreamMessage.Renew(id, getEndTick() - COMPARED_TICKS, window.getEndTick()));
+      publisher.peer.addControl(createRenewal());
     }
+  }
+
+  private StreamMessage.Renew createRenewal() {
+    return new StreamMessage.Renew(id, getEndTick() - COMPARED_TICKS, window.getEndTick());
   }
 
   /** Returns true if {@code publisher} is asked only in case the own pipeline stalls. */

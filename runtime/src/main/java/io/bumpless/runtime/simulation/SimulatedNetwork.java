@@ -132,6 +132,10 @@ public final class SimulatedNetwork {
     }
   }
 
+  boolean hasLinkDelay(String sender, String receiver) {
+    return linkDelaysNs.applyAsLong(sender, receiver) > 0;
+  }
+
   /** See {@link io.bumpless.runtime.Transport#getBulkProgress}. */
   long getBulkProgress(String node, String peer) {
     long nowNs = simulation.getNowNs();

@@ -143,6 +143,11 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   }
 
   @Override
+  public boolean isInOtherZone(String peer) {
+    return simulation.getNetwork().hasLinkDelay(node.getName(), peer);
+  }
+
+  @Override
   public long getBulkProgress(String peer) {
     return simulation.getNetwork().getBulkProgress(node.getName(), peer);
   }

@@ -130,6 +130,13 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public boolean isInOtherZone(String node) {
+    Member own = endpoint.findMember(endpoint.identity.name());
+    Member other = endpoint.findMember(node);
+    return own != null && other != null && !own.zone().equals(other.zone());
+  }
+
+  @Override
   public EntrySender getEntrySender(String peer) {
     Dialer dialer = isThisNode(peer) ? null : cyclePool.findDialer(peer);
     return dialer != null ? dialer : Transport.super.getEntrySender(peer);
