@@ -2,10 +2,8 @@ package io.bumpless.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.MalformedDataException;
 import io.bumpless.protocol.Message;
-import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.Transport.TrafficClass;
@@ -22,7 +20,6 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -35,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection implements TlsSocket.Owner {
   private static final int REJECTION_CHECK_COUNT = 2;
-  private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
-  private static final int MAX_NODE_FRAME_BYTES = 256 << 20;
-  private static final int MAX_CLIENT_FRAME_BYTES = 2 << 20;
 
   /** The queue length above which senders are asked to wait. */
   private static final int WRITABLE_BYTES = 1 << 20;
@@ -57,26 +51,16 @@ final class Connection implements TlsSocket.Owner {
   private final ProgressTracker progress = new ProgressTracker();
   private final FrameQueue frames = new FrameQueue();
   private final AtomicInteger undeliveredCount = new AtomicInteger();
-  private volatile @Nullable Identity peer;
-
-  /** The name under which the role knows the peer; null until the peer's hello. */
-  private volatile @Nullable String peerName;
-
-  private final X509Certificate localCertificate;
-  private @Nullable X509Certificate peerCertificate;
+  private final Handshake handshake;
   private @Nullable TlsSocket socket;
-  private @Nullable FrameDecoder decoder;
+  private @Nullable MessageReader reader;
   private @Nullable Object remoteAddress;
   private Runnable onClosed = () -> {};
-  private boolean isBetweenNodes;
   private boolean isClosed;
   private @Nullable Throwable rejection;
   private int rejectedCheckCount;
   private boolean isUnflushed;
   private boolean hasEnteredMainPool;
-
-  /** The size of the decoder's buffer, as last reported to {@link ClientLimits}. */
-  private int reportedBufferBytes;
 
   /**
    * A node that dials sends nothing before the peer's hello. A peer with version 1 would otherwise
@@ -91,9 +75,9 @@ final class Connection implements TlsSocket.Owner {
     this.dialedMember = dialedMember;
     this.silence = new SilenceMonitor(dialedMember != null);
     this.isAwaitingHello = dialedMember != null && endpoint.identity.kind().isNode();
-    this.localCertificate = endpoint.credential.certificate();
+    this.handshake = new Handshake(endpoint, dialedMember);
     if (dialedMember != null) {
-      addHello(endpoint.identity);
+      addFrame(handshake.createHello(endpoint.identity));
     }
   }
 
@@ -136,11 +120,11 @@ final class Connection implements TlsSocket.Owner {
   }
 
   @Nullable Identity getPeer() {
-    return peer;
+    return handshake.getPeer();
   }
 
   @Nullable String getPeerName() {
-    return peerName;
+    return handshake.getPeerName();
   }
 
   /**
@@ -159,40 +143,40 @@ final class Connection implements TlsSocket.Owner {
   }
 
   void sendMessage(Message message) {
-    boolean isNode = dialedMember != null || isBetweenNodes;
-    if (!isClosed
-        && frames.getSizeBytes() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES)) {
+    if (hasQueueSpace()) {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
-      addFrame(sink.toByteBuffer());
-      progress.recordQueuedMessage();
-      if (isBetweenNodes) {
-        silence.recordNodeMessage();
-      }
+      addMessage(sink.toByteBuffer());
     }
   }
 
   /** Sends an empty frame, which the peer must answer. Returns false before the peer's hello. */
   boolean requestReceipt() {
-    if (peerName != null) {
-      addFrame(ByteBuffer.allocate(0));
+    if (isGreeted()) {
+      addFrame();
     }
-    return peerName != null;
+    return isGreeted();
   }
 
   /** Writes a small batch at once if nothing is queued, which saves copying it to the queue. */
   void sendEntries(byte[] batch, int sizeBytes) {
+    ByteBuffer[] parts = pool.entriesCodec.encodeParts(batch, sizeBytes);
     if (socket != null
         && socket.isIdle()
         && frames.getSizeBytes() == 0
-        && sizeBytes <= EntriesCodec.MAX_BATCH_BYTES) {
+        && sizeBytes <= EntriesCodec.MAX_RECORD_BATCH_BYTES) {
+      // The turn's votes and commands must not wait for the batches to a hundred workers.
+      pool.flushConnections();
       silence.recordQueuedFrame();
       silence.recordNodeMessage();
       ByteBuffer plaintext = pool.buffers.unencrypted().clear();
-      pool.entriesCodec.writeFrame(batch, sizeBytes, plaintext);
+      plaintext.putInt(FrameQueue.countBytes(parts));
+      for (ByteBuffer part : parts) {
+        plaintext.put(part);
+      }
       socket.sendRecord(plaintext.flip());
-    } else {
-      sendMessage(new StreamMessage.Entries(Arrays.copyOf(batch, sizeBytes)));
+    } else if (hasQueueSpace()) {
+      addMessage(parts);
     }
   }
 
@@ -217,20 +201,20 @@ final class Connection implements TlsSocket.Owner {
     }
 
     boolean isOverdue =
-        peerName != null
+        isGreeted()
             ? silence.countCheck(maxSilentCheckCount)
             : silence.countHandshakeCheck(
                 maxSilentCheckCount, socket != null && socket.hasReceivedData());
     if (isOverdue) {
       closeWithCause(new IOException("the peer does not respond"));
     } else if (silence.pollReceipt()) {
-      addFrame(ByteBuffer.allocate(0));
+      addFrame();
     }
   }
 
   void checkBacklog() {
     try {
-      if (peerName != null && !isClosed) {
+      if (isGreeted() && !isClosed) {
         progress.checkBacklog(requireNonNull(socket).socket, System.nanoTime());
       }
     } catch (IOException e) {
@@ -241,9 +225,7 @@ final class Connection implements TlsSocket.Owner {
   /** Closes the connection if the peer's certificate has expired or is revoked. */
   void recheckPeer() {
     try {
-      if (peerCertificate != null) {
-        endpoint.credential.recheckCertificate(peerCertificate);
-      }
+      handshake.recheckPeer();
     } catch (CertificateException e) {
       closeWithCause(e);
     }
@@ -251,7 +233,7 @@ final class Connection implements TlsSocket.Owner {
 
   /** Returns why the connection needs a new handshake, or null. */
   @Nullable String findRenewalReason() {
-    if (!localCertificate.equals(endpoint.credential.certificate())) {
+    if (handshake.isLocalCertificateOutdated()) {
       return "this process has a new certificate";
     }
     return socket != null && socket.isKeyExhausted() ? "its TLS key is due for renewal" : null;
@@ -263,17 +245,17 @@ final class Connection implements TlsSocket.Owner {
       return;
     }
     isClosed = true;
-    releaseDecoder();
+    closeReader();
     Object remote = dialedMember != null ? dialedMember.name() : remoteAddress;
-    boolean isOrderly = cause instanceof EOFException && peer != null;
+    boolean isOrderly = cause instanceof EOFException && getPeer() != null;
     if (!isOrderly && silence.isFailureLogged()) {
-      pool.logFailure(peerName != null ? peerName : remote, cause);
+      pool.logFailure(isGreeted() ? getPeerName() : remote, cause);
     }
     if (socket != null) {
       socket.close();
     }
     if (hasEnteredMainPool) {
-      pool.group.leaveMainPool(requireNonNull(peer));
+      pool.group.leaveMainPool(requireNonNull(getPeer()));
     }
     pool.removeConnection(this);
     onClosed.run();
@@ -291,12 +273,20 @@ final class Connection implements TlsSocket.Owner {
 
   @Override
   public void handleHandshake(SSLSession session) throws IOException {
+    Identity peer;
     try {
-      authenticatePeer((X509Certificate) session.getPeerCertificates()[0]);
+      peer = handshake.authenticatePeer((X509Certificate) session.getPeerCertificates()[0]);
     } catch (CertificateException e) {
       throw new SSLException(e.getMessage(), e);
     }
-    if (!pool.equals(pool.group.mainPool) && pool.group.enterMainPool(requireNonNull(peer))) {
+    reader = new MessageReader(endpoint, peer);
+    if (dialedMember == null) {
+      addFrame(handshake.createHello(peer));
+    }
+    if (pool.trafficClass == TrafficClass.CYCLE) {
+      RetransmissionOptions.applyOptions(requireNonNull(socket).socket, endpoint, peer);
+    }
+    if (!pool.equals(pool.group.mainPool) && pool.group.enterMainPool(peer)) {
       hasEnteredMainPool = true;
       requireNonNull(socket).suspendReading();
       pool.eventLoop.execute(this::moveToMainPool);
@@ -305,23 +295,13 @@ final class Connection implements TlsSocket.Owner {
 
   @Override
   public void handlePlaintext(ByteBuffer plaintext) {
-    if (isClosed || rejection != null) {
+    if (reader == null) {
       return;
     }
     try {
-      endpoint.clientLimits.admitBytes(
-          requireNonNull(peer), plaintext.remaining(), System.nanoTime());
-      for (ByteBuffer body;
-          !isClosed
-              && rejection == null
-              && (body = requireNonNull(decoder).readBody(plaintext)) != null; ) {
-        handleFrame(body);
-      }
-      if (!reportBufferSize()) {
-        throw new ProtocolException(
-            "the incomplete frames of this certificate exceed the limit of "
-                + ClientLimits.MAX_BUFFER_BYTES
-                + " bytes");
+      reader.admitBytes(plaintext);
+      for (ByteBuffer body; reader != null && (body = reader.readBody(plaintext)) != null; ) {
+        handleFrame(reader, body);
       }
     } catch (ProtocolException | MalformedDataException | BufferUnderflowException e) {
       rejectPeer(e);
@@ -331,42 +311,37 @@ final class Connection implements TlsSocket.Owner {
   /** Parts of frames and records count too, because a large one takes long on a slow link. */
   @Override
   public void finishRead(boolean isRecordIncomplete) {
-    if (peerName != null
-        && decoder != null
-        && (isRecordIncomplete || decoder.isFrameIncomplete())) {
-      silence.recordReceivedData(isBetweenNodes, isUnflushed);
+    if (isGreeted() && reader != null && (isRecordIncomplete || reader.isFrameIncomplete())) {
+      silence.recordReceivedData(handshake.isBetweenNodes(), isUnflushed);
       progress.recordIncompleteFrame(System.nanoTime());
     }
   }
 
-  /** Returns false if the peer's buffers exceed their limit. */
-  private boolean reportBufferSize() {
-    int growthBytes = (decoder == null ? 0 : decoder.getBufferBytes()) - reportedBufferBytes;
-    reportedBufferBytes += growthBytes;
-    Identity identity = peer;
-    return identity == null || endpoint.clientLimits.resizeBuffers(identity, growthBytes);
+  /** Returns true once the peer's hello has arrived. */
+  private boolean isGreeted() {
+    return getPeerName() != null;
   }
 
-  private void releaseDecoder() {
-    decoder = null;
-    reportBufferSize();
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
   }
 
-  private void handleFrame(ByteBuffer body) throws ProtocolException {
-    String sender = peerName;
+  private void handleFrame(MessageReader source, ByteBuffer body) throws ProtocolException {
+    String sender = getPeerName();
     // This precedes the role's reply, which awaits a receipt of its own.
     silence.recordReceivedData(
-        isBetweenNodes && sender != null && body.hasRemaining(), isUnflushed);
+        handshake.isBetweenNodes() && sender != null && body.hasRemaining(), isUnflushed);
     progress.recordCompleteFrame();
     if (sender == null) {
       handleHello(body);
       return;
     }
-    endpoint.clientLimits.admitFrame(requireNonNull(peer), body, System.nanoTime());
-    if (pool.trafficClass == TrafficClass.CYCLE && pool.entriesCodec.canRead(body)) {
-      handleMessage(sender, pool.entriesCodec.readMessage(body));
-    } else if (body.hasRemaining()) {
-      handleMessage(sender, endpoint.codec.decode(body));
+    Message message = source.decodeMessage(body, pool);
+    if (message != null) {
+      handleMessage(sender, message);
     }
   }
 
@@ -376,90 +351,31 @@ final class Connection implements TlsSocket.Owner {
    * handshake takes time from cycles.
    */
   private void rejectPeer(Throwable cause) {
-    Identity identity = peer;
-    if (identity != null && !identity.kind().isNode()) {
+    if (!requireNonNull(getPeer()).kind().isNode()) {
       sendMessage(new SubstationReply.Rejected(String.valueOf(cause.getMessage())));
       flushFrames();
       rejection = cause;
-      releaseDecoder();
+      closeReader();
       updateReading();
     } else {
       closeWithCause(cause);
     }
   }
 
-  private void authenticatePeer(X509Certificate certificate) throws CertificateException {
-    // A resumed TLS session bypasses the trust manager.
-    endpoint.credential.recheckCertificate(certificate);
-    peerCertificate = certificate;
-    Identity identity = Identity.fromCertificate(certificate);
-    if (dialedMember != null
-        && !(identity.kind().isNode() && identity.name().equals(dialedMember.name()))) {
-      throw new CertificateException("the peer's certificate has name=" + identity.name());
-    }
-    int maxFrameBytes = identity.kind().isNode() ? MAX_NODE_FRAME_BYTES : MAX_CLIENT_FRAME_BYTES;
-    decoder = new FrameDecoder(maxFrameBytes);
-    peer = identity;
-    isBetweenNodes = identity.kind().isNode() && endpoint.identity.kind().isNode();
-    if (dialedMember == null) {
-      addHello(identity);
-    }
-  }
-
   private void handleHello(ByteBuffer hello) throws ProtocolException {
-    Identity identity = requireNonNull(peer);
     isAwaitingHello = false;
-    checkVersion(identity, hello.getInt());
-    endpoint.clientLimits.admitConnection(identity, System.nanoTime());
-    // Node names have no slash, so a client cannot be mistaken for a node.
-    String name =
-        identity.kind().isNode()
-            ? identity.name()
-            : String.join(
-                "/", identity.kind().name(), identity.name(), Long.toHexString(hello.getLong()));
-    peerName = name;
-    if (dialedMember == null) {
-      pool.group.inbound.addConnection(name, identity, this);
-    } else {
+    try {
+      String name = handshake.readHello(hello);
+      if (dialedMember == null) {
+        pool.group.inbound.addConnection(name, requireNonNull(getPeer()), this);
+      }
+    } finally {
+      // A peer with another version needs this side's hello to report the cause.
       requireNonNull(socket).flush();
     }
   }
 
-  private void checkVersion(Identity identity, int peerVersion) throws ProtocolException {
-    int version = getProtocolVersion(identity);
-    if (peerVersion == version) {
-      endpoint.recordVersionMismatch(identity, null);
-      return;
-    }
-    String mismatch =
-        "%s has protocol version %d, and %s has version %d"
-            .formatted(identity.name(), peerVersion, endpoint.identity.name(), version);
-    endpoint.recordVersionMismatch(identity, mismatch);
-    // The peer needs this side's hello to report the cause.
-    requireNonNull(socket).flush();
-    throw new ProtocolException(mismatch);
-  }
-
-  private int getProtocolVersion(Identity other) {
-    return endpoint.identity.kind().isNode() && other.kind().isNode()
-        ? FormatVersions.NODE_PROTOCOL
-        : FormatVersions.SUBSTATION_PROTOCOL;
-  }
-
-  private void addHello(Identity dialer) {
-    addFrame(
-        ByteBuffer.allocate(HELLO_BYTES)
-            .putInt(getProtocolVersion(dialer))
-            .putLong(endpoint.instanceId)
-            .flip());
-  }
-
-  private void handleMessage(String sender, Message message) throws ProtocolException {
-    Identity.Kind kind = requireNonNull(peer).kind();
-    if (!MessagePolicy.isAllowed(kind, endpoint.identity.kind(), message)) {
-      throw new ProtocolException(
-          "kind=" + kind + " may not send " + message.getClass().getSimpleName());
-    }
+  private void handleMessage(String sender, Message message) {
     if (endpoint.threads.cycleLoop().inEventLoop()) {
       endpoint.receiver.accept(sender, message);
     } else {
@@ -472,7 +388,7 @@ final class Connection implements TlsSocket.Owner {
 
   /** Passes on a message that another loop has read. Call it on the cycle loop. */
   void deliverMessage(Message message) {
-    endpoint.receiver.accept(requireNonNull(peerName), message);
+    endpoint.receiver.accept(requireNonNull(getPeerName()), message);
     if (undeliveredCount.getAndDecrement() == MAX_UNDELIVERED_COUNT) {
       runOnOwnLoop(this::updateReading);
     }
@@ -513,23 +429,32 @@ final class Connection implements TlsSocket.Owner {
         .setReadingPaused(rejection != null || undeliveredCount.get() >= MAX_UNDELIVERED_COUNT);
   }
 
-  private TlsSocket attachSocket(Socket attached) throws IOException {
+  private TlsSocket attachSocket(Socket attached) {
     socket =
         new TlsSocket(attached, pool.eventLoop, pool.buffers, endpoint.threads.connector(), this);
-    if (pool.trafficClass == TrafficClass.CYCLE) {
-      for (TcpOption option : RetransmissionOptions.SUPPORTED) {
-        option.applyTo(attached);
-      }
-    }
     return socket;
   }
 
-  private void addFrame(ByteBuffer body) {
+  private boolean hasQueueSpace() {
+    boolean isNode = dialedMember != null || handshake.isBetweenNodes();
+    return !isClosed
+        && frames.getSizeBytes() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES);
+  }
+
+  private void addMessage(ByteBuffer... parts) {
+    addFrame(parts);
+    progress.recordQueuedMessage();
+    if (handshake.isBetweenNodes()) {
+      silence.recordNodeMessage();
+    }
+  }
+
+  private void addFrame(ByteBuffer... parts) {
     if (!isUnflushed) {
       isUnflushed = true;
       pool.addUnflushed(this);
     }
     silence.recordQueuedFrame();
-    frames.addFrame(body);
+    frames.addFrame(parts);
   }
 }

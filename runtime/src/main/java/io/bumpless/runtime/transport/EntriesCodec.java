@@ -9,36 +9,40 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
 /**
- * Writes and reads the usual encoding of a {@link StreamMessage.Entries} that fits one TLS record,
- * without allocating an array. It is confined to one event loop.
+ * Writes and reads the usual encoding of a {@link StreamMessage.Entries} without allocating an
+ * array. It is confined to one event loop.
  */
 final class EntriesCodec {
   /** Leaves room in a record for the frame's length, the tag and two varints. */
-  static final int MAX_BATCH_BYTES = TlsSocket.RECORD_BYTES - 16;
+  static final int MAX_RECORD_BATCH_BYTES = TlsSocket.RECORD_BYTES - 16;
+
+  /** A larger message gets its own array, so that the reused one stays small. */
+  private static final int MAX_READ_BYTES = 2 << 20;
 
   private final short tag;
   private final ByteSink sizeSink = new ByteSink();
-  private final byte[] receivedBatch = new byte[TlsSocket.RECORD_BYTES];
+  private final ByteBuffer prefix = ByteBuffer.allocate(Long.BYTES);
+  private byte[] receivedBatch = new byte[TlsSocket.RECORD_BYTES];
 
   EntriesCodec(Codec<Message> codec) {
     tag = ByteBuffer.wrap(codec.encode(new StreamMessage.Entries(new byte[0]))).getShort();
   }
 
-  /** Appends a frame with the first {@code sizeBytes} of {@code batch} to {@code target}. */
-  void writeFrame(byte[] batch, int sizeBytes, ByteBuffer target) {
+  /**
+   * Returns the body for the first {@code sizeBytes} of {@code batch}, valid until the next call.
+   */
+  ByteBuffer[] encodeParts(byte[] batch, int sizeBytes) {
     sizeSink.clear();
     sizeSink.writeInt(sizeBytes);
-    int frameOffset = target.position();
-    target.putInt(0).putShort(tag);
-    sizeSink.copyTo(target);
-    target.put(batch, 0, sizeBytes);
-    sizeSink.copyTo(target);
-    target.putInt(frameOffset, target.position() - frameOffset - Integer.BYTES);
+    sizeSink.copyTo(prefix.clear().putShort(tag));
+    return new ByteBuffer[] {
+      prefix.flip(), ByteBuffer.wrap(batch, 0, sizeBytes), sizeSink.toByteBuffer()
+    };
   }
 
   boolean canRead(ByteBuffer body) {
     return body.remaining() >= Short.BYTES
-        && body.remaining() <= receivedBatch.length
+        && body.remaining() <= MAX_READ_BYTES
         && body.getShort(body.position()) == tag;
   }
 
@@ -47,6 +51,9 @@ final class EntriesCodec {
     body.getShort();
     int sizeBytes = ByteSource.readInt(body);
     if (sizeBytes >= 0 && sizeBytes <= body.remaining()) {
+      if (sizeBytes > receivedBatch.length) {
+        receivedBatch = new byte[Math.min(2 * sizeBytes, MAX_READ_BYTES)];
+      }
       body.get(receivedBatch, 0, sizeBytes);
       if (ByteSource.readInt(body) == sizeBytes && !body.hasRemaining()) {
         return new StreamMessage.Entries(receivedBatch, sizeBytes);

@@ -16,9 +16,17 @@ final class FrameQueue {
     return sizeBytes;
   }
 
-  /** Queues a frame with a copy of {@code body}. */
-  void addFrame(ByteBuffer body) {
-    int bodyBytes = body.remaining();
+  static int countBytes(ByteBuffer[] parts) {
+    int byteCount = 0;
+    for (ByteBuffer part : parts) {
+      byteCount += part.remaining();
+    }
+    return byteCount;
+  }
+
+  /** Queues a frame whose body is a copy of {@code parts}. */
+  void addFrame(ByteBuffer... parts) {
+    int bodyBytes = countBytes(parts);
     int newSizeBytes = sizeBytes + Integer.BYTES + bodyBytes;
     if (startOffset + newSizeBytes > bytes.length) {
       moveToFront(
@@ -30,7 +38,11 @@ final class FrameQueue {
     for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
       bytes[offset++] = (byte) (bodyBytes >>> shift);
     }
-    body.get(bytes, offset, bodyBytes);
+    for (ByteBuffer part : parts) {
+      int partBytes = part.remaining();
+      part.get(bytes, offset, partBytes);
+      offset += partBytes;
+    }
     sizeBytes = newSizeBytes;
   }
 
