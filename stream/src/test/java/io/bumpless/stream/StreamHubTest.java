@@ -51,6 +51,40 @@ class StreamHubTest {
   }
 
   @Test
+  void sendsToTheOwnZoneFirst() {
+    network.setLinkDelaysNs((_, receiver) -> receiver.equals("a") ? 5_000_000 : 0);
+    List<String> receivers = new ArrayList<>();
+    network.addFilter(
+        (sender, receiver, _) -> !sender.equals(SUBSCRIBER) || receivers.add(receiver));
+
+    startNodes(1);
+    simulation.runFor(Duration.ofMillis(1));
+
+    assertThat(receivers).containsExactly("b", "c", "a");
+  }
+
+  @Test
+  void renewsASubscriptionAlthoughNoFrameSharesThePacket() {
+    startNodes(1);
+    publishTicks(5, "");
+    List<StreamMessage.Control> controls = new ArrayList<>();
+    network.addFilter(
+        (_, _, message) -> {
+          if (message instanceof StreamMessage.Controls batch) {
+            controls.addAll(batch.controls());
+          }
+          return true;
+        });
+
+    publishTicks(200, "");
+
+    assertAllTicksReceived();
+    assertThat(controls)
+        .hasSize(6 * PUBLISHERS.size())
+        .hasOnlyElementsOfType(StreamMessage.Renew.class);
+  }
+
+  @Test
   void doesNotResendFramesThatAreOnlyDelayed() {
     startNodes(1);
     publishTicks(5, "");

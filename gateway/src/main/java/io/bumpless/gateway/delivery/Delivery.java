@@ -135,7 +135,7 @@ public final class Delivery {
     for (int count = readyGroups.size(); count > 0; count--) {
       readyGroups.remove().runTurn();
     }
-    context.sessions().flush();
+    context.sessions().flush(this::hasPendingTicks);
     // Right after a tick's last command, an fsync is furthest from that of the next seal record.
     if (isSyncDue && hasWork && !hasPendingTicks()) {
       startSync();

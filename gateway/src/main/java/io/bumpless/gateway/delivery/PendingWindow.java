@@ -408,8 +408,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   private void sendRecord(PendingTick pending, long tick, int index) {
-    getRecipients(pending.revision)
-        .sendResult(index, tick, pending.revision.timing().deadlineUs(), record);
+    getRecipients(pending.revision).sendResult(index, tick, record);
   }
 
   private Recipients getRecipients(GroupRevision revision) {

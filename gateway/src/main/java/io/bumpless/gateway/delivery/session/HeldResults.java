@@ -24,7 +24,7 @@ final class HeldResults {
   /** What a held result takes besides its entry. */
   private static final int OVERHEAD_BYTES = 128;
 
-  private record Result(long tick, byte[] entry) {}
+  private record Result(long tick, Timing timing, byte[] entry) {}
 
   /** One handle of a session that has sent an input. */
   static final class Sender {
@@ -49,8 +49,7 @@ final class HeldResults {
   }
 
   /** Adds a result to the batch of {@code session}, now or later. A handle's results keep order. */
-  void addResult(
-      Session session, int handle, long tick, long deadlineUs, Timing timing, CycleRecord record) {
+  void addResult(Session session, int handle, long tick, Timing timing, CycleRecord record) {
     Sender sender = session.sendersByHandle.isEmpty() ? null : session.sendersByHandle.get(handle);
     if (sender != null) {
       long waitUs =
@@ -61,8 +60,8 @@ final class HeldResults {
           && waitUs > 0
           && sizeBytes < MAX_SIZE_BYTES) {
         BatchBuffer buffer = new BatchBuffer();
-        ResultEntry.writeEntry(buffer, handle, tick, deadlineUs, record);
-        sender.results.add(new Result(tick, buffer.takeBytes()));
+        ResultEntry.writeEntry(buffer, handle, tick, timing.deadlineUs(), record);
+        sender.results.add(new Result(tick, timing, buffer.takeBytes()));
         sizeBytes += OVERHEAD_BYTES + sender.results.getLast().entry().length;
         environment
             .scheduler()
@@ -72,7 +71,7 @@ final class HeldResults {
       }
       releaseResults(session, sender, tick);
     }
-    session.addResult(handle, tick, deadlineUs, record);
+    session.addResult(handle, tick, timing, record);
   }
 
   private void releaseResults(Session session, Sender sender, long lastTick) {
@@ -85,7 +84,7 @@ final class HeldResults {
         results.remove();
         sizeBytes -= OVERHEAD_BYTES + result.entry().length;
         entry.readFrom(BatchBuffer.wrap(result.entry()));
-        session.addResult(entry.handle(), entry.tick(), entry.deadlineUs(), entry.record());
+        session.addResult(entry.handle(), entry.tick(), result.timing(), entry.record());
       }
     }
   }

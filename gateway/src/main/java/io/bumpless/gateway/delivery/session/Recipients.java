@@ -32,15 +32,14 @@ public final class Recipients {
   }
 
   /** Adds {@code record} to the batch of every session that has bound a substation. */
-  public void sendResult(int substationIndex, long tick, long deadlineUs, CycleRecord record) {
+  public void sendResult(int substationIndex, long tick, CycleRecord record) {
     if (tableVersion != table.getVersion()) {
       findSessions();
     }
     for (int index = startIndexes[substationIndex];
         index < startIndexes[substationIndex + 1];
         index++) {
-      table.heldResults.addResult(
-          sessions[index], handles[index], tick, deadlineUs, timing, record);
+      table.heldResults.addResult(sessions[index], handles[index], tick, timing, record);
     }
   }
 

@@ -1,15 +1,15 @@
 package io.bumpless.gateway.delivery.session;
 
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Transport;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** One client's bindings at this gateway, and the results that wait for the end of the turn. */
+/** One client's bindings at this gateway, and the results that wait in the {@link FlushQueue}. */
 final class Session {
   private static final int MAX_BATCH_BYTES = 512 * 1024;
 
@@ -36,10 +36,13 @@ final class Session {
   private final Transport transport;
   private final UnhashedAnswers unhashedAnswers;
   private final DeferredResults deferredResults;
-  private final List<Session> unflushedSessions;
+  private final FlushQueue flushQueue;
   private final BatchBuffer results = new BatchBuffer();
   private long newestTick = -1;
   private long burstBytes;
+  private long lastFlushUs;
+  private long holdEndUs;
+  private boolean isQueued;
 
   /**
    * Whether the queue was short at the first result of {@link #newestTick}. The results of one tick
@@ -51,21 +54,33 @@ final class Session {
       Transport transport,
       UnhashedAnswers unhashedAnswers,
       DeferredResults deferredResults,
-      List<Session> unflushedSessions,
+      FlushQueue flushQueue,
       String client,
       long sessionId) {
     this.deferredResults = deferredResults;
-    this.unflushedSessions = unflushedSessions;
+    this.flushQueue = flushQueue;
     this.unhashedAnswers = unhashedAnswers;
     this.transport = transport;
     this.client = client;
     this.sessionId = sessionId;
   }
 
-  void addResult(int handle, long tick, long deadlineUs, CycleRecord record) {
-    if (results.getSizeBytes() == 0) {
-      unflushedSessions.add(this);
+  /** Returns the time until which the batch may wait for further results. */
+  long getHoldEndUs() {
+    return holdEndUs;
+  }
+
+  void addResult(int handle, long tick, Timing timing, CycleRecord record) {
+    if (!isQueued) {
+      isQueued = true;
+      holdEndUs = Long.MAX_VALUE;
+      flushQueue.addSession(this);
     }
+    // An answer without a command may announce a longer deadline, before the old one passes.
+    holdEndUs =
+        record.isPending()
+            ? 0
+            : Math.min(holdEndUs, FlushQueue.getHoldEndUs(timing, tick, lastFlushUs));
     if (tick > newestTick) {
       newestTick = tick;
       hadShortQueue = isWritable();
@@ -74,15 +89,22 @@ final class Session {
         results,
         handle,
         tick,
-        deadlineUs,
+        timing.deadlineUs(),
         unhashedAnswers.adaptRecord(client, sessionId, handle, tick, record));
     if (results.getSizeBytes() >= MAX_BATCH_BYTES) {
-      flush();
+      sendBatch();
     }
   }
 
+  /** Sends the batch, once the session has left the {@link FlushQueue}. */
+  void flush(long nowUs) {
+    isQueued = false;
+    lastFlushUs = nowUs;
+    sendBatch();
+  }
+
   /** Sends the batch, or drops it if the client is slow; the client then reads the result log. */
-  void flush() {
+  private void sendBatch() {
     byte[] batch = results.takeBytes();
     boolean isWritable = isWritable();
     if (batch.length == 0 || !(hadShortQueue || isWritable)) {

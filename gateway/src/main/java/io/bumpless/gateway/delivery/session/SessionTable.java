@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions, indexed by client and by the substations whose results they receive. */
@@ -30,21 +31,24 @@ public final class SessionTable {
   private final PartialAttaches partialAttaches = new PartialAttaches();
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
   private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
-  private final List<Session> unflushedSessions = new ArrayList<>();
+  private final FlushQueue flushQueue;
   private long version;
 
   public SessionTable(Transport transport, Environment environment) {
     deferredResults = new DeferredResults(transport, environment.scheduler());
     heldResults = new HeldResults(environment);
+    flushQueue = new FlushQueue(environment);
     this.transport = transport;
   }
 
-  /** Sends one batch to each client that has results. */
-  public void flush() {
-    for (int index = 0; index < unflushedSessions.size(); index++) {
-      unflushedSessions.get(index).flush();
+  /**
+   * Sends one batch to each client that has results. Some may wait for a later turn while {@code
+   * areCommandsPending}.
+   */
+  public void flush(BooleanSupplier areCommandsPending) {
+    if (!flushQueue.isEmpty()) {
+      flushQueue.flushSessions(areCommandsPending.getAsBoolean());
     }
-    unflushedSessions.clear();
   }
 
   /** Returns the open session {@code sessionId} of {@code client}, and restarts its timeout. */
@@ -101,12 +105,7 @@ public final class SessionTable {
     }
     Session session =
         new Session(
-            transport,
-            unhashedAnswers,
-            deferredResults,
-            unflushedSessions,
-            client,
-            request.sessionId());
+            transport, unhashedAnswers, deferredResults, flushQueue, client, request.sessionId());
     session.generation = request.generation();
     sessionsByClient.put(client, session);
     addBindings(session, request.bindings());

@@ -256,14 +256,34 @@ class SubstationServerTest {
   }
 
   @Test
+  void coalescesEarlyCommandsWhileFurtherOnesArePending() {
+    long tick = TIMING.getTickAt(environment.clock().getUnixUs());
+
+    assertThat(countBatchesAfterCommand(tick, true)).as("the first command").isEqualTo(1);
+    assertThat(countBatchesAfterCommand(tick, true)).as("within the interval").isEqualTo(1);
+    simulation.runFor(Duration.ofMillis(2));
+    assertThat(countBatchesAfterCommand(tick, true)).as("after the interval").isEqualTo(2);
+    assertThat(countBatchesAfterCommand(tick, false)).as("the last command").isEqualTo(3);
+    assertThat(countBatchesAfterCommand(tick - 2, true)).as("half of the deadline").isEqualTo(4);
+    assertThat(readEntries()).hasSize(5);
+  }
+
+  private int countBatchesAfterCommand(long tick, boolean areCommandsPending) {
+    sealedRecord.setCommand(1, 0, new Value());
+    sendResult("a", tick);
+    sessions.flush(() -> areCommandsPending);
+    return replies.size();
+  }
+
+  @Test
   void dropsResultsOnlyIfThoseOfAnEarlierTickFillTheQueue() {
     maxQueuedCount = 1;
     Session session = sessions.touchSession("a", SESSION_ID);
     CycleRecord record = new CycleRecord();
     record.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
     for (long tick : new long[] {1, 1, 1, 2}) {
-      session.addResult(0, tick, 100_000, record);
-      session.flush();
+      session.addResult(0, tick, TIMING, record);
+      sessions.flush(() -> false);
     }
 
     assertThat(replies).hasSize(3);
@@ -292,7 +312,7 @@ class SubstationServerTest {
     sealedRecord.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
     sealedRecord.setCommand(1, 1, command);
     for (int handle = 0; handle < 20; handle++) {
-      sessions.touchSession("a", SESSION_ID).addResult(handle, tick, 100_000, sealedRecord);
+      sessions.touchSession("a", SESSION_ID).addResult(handle, tick, TIMING, sealedRecord);
     }
   }
 
@@ -380,11 +400,11 @@ class SubstationServerTest {
             TIMING,
             List.of(new GatewayAssignment.SubstationPlan(substation, 1, 2)),
             List.of());
-    new Recipients(sessions, 1, revision).sendResult(0, tick, TIMING.deadlineUs(), sealedRecord);
+    new Recipients(sessions, 1, revision).sendResult(0, tick, sealedRecord);
   }
 
   private List<ResultEntry> readEntries() {
-    sessions.flush();
+    sessions.flush(() -> false);
     List<ResultEntry> entries = new ArrayList<>();
     for (Message reply : replies) {
       ByteBuffer batch = BatchBuffer.wrap(((SubstationReply.Results) reply).batch());
@@ -416,8 +436,8 @@ class SubstationServerTest {
   private List<CycleRecord> readAnswers(String client) {
     replies.clear();
     Session session = sessions.touchSession(client, SESSION_ID);
-    session.addResult(0, 1, 100_000, sealedRecord);
-    session.flush();
+    session.addResult(0, 1, TIMING, sealedRecord);
+    sessions.flush(() -> false);
     server.handleRequest(
         client,
         new SubstationRequest.ReadCycles(SESSION_ID, 1, 2, List.of(new Binding(0, 1, client))));
@@ -493,7 +513,7 @@ class SubstationServerTest {
     @Override
     public void writePendingCycles(
         int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {
-      ResultEntry.writeEntry(batch, 0, 1, 100_000, sealedRecord);
+      ResultEntry.writeEntry(batch, 0, 1, TIMING, sealedRecord);
     }
   }
 }

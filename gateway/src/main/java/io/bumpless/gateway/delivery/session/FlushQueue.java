@@ -1,0 +1,66 @@
+package io.bumpless.gateway.delivery.session;
+
+import io.bumpless.model.Timing;
+import io.bumpless.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The sessions that have results to send. While a tick's commands arrive from many workers, a
+ * session gets one batch per interval instead of one per worker. Its first batch after a pause, and
+ * any in the second half of the deadline, never waits. See journal/gateway-packets.md.
+ */
+final class FlushQueue {
+  private static final long MAX_INTERVAL_US = 2_000;
+  private static final int MIN_INTERVALS_PER_DEADLINE = 50;
+
+  private final Environment environment;
+  private final Queue<Session> sessions = new ArrayDeque<>();
+
+  /** When the pending timer starts a turn. */
+  private long timerUs = Long.MAX_VALUE;
+
+  FlushQueue(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Returns until when a command of {@code tick} may wait after a batch at {@code lastSentUs}. */
+  static long getHoldEndUs(Timing timing, long tick, long lastSentUs) {
+    long intervalUs = Math.min(MAX_INTERVAL_US, timing.deadlineUs() / MIN_INTERVALS_PER_DEADLINE);
+    return Math.min(lastSentUs + intervalUs, timing.getStartUs(tick) + timing.deadlineUs() / 2);
+  }
+
+  void addSession(Session session) {
+    sessions.add(session);
+  }
+
+  boolean isEmpty() {
+    return sessions.isEmpty();
+  }
+
+  /** Sends the batches that are due, or all unless {@code areCommandsPending}. */
+  void flushSessions(boolean areCommandsPending) {
+    long nowUs = environment.clock().getUnixUs();
+    for (int count = sessions.size(); count > 0; count--) {
+      Session session = sessions.remove();
+      long remainingUs = session.getHoldEndUs() - nowUs;
+      // More remains only if the clock has stepped back.
+      if (areCommandsPending && remainingUs > 0 && remainingUs <= MAX_INTERVAL_US) {
+        sessions.add(session);
+        startTimer(nowUs, remainingUs);
+      } else {
+        session.flush(nowUs);
+      }
+    }
+  }
+
+  private void startTimer(long nowUs, long delayUs) {
+    if (nowUs + delayUs < timerUs) {
+      timerUs = nowUs + delayUs;
+      environment
+          .scheduler()
+          .schedule(TimeUnit.MICROSECONDS.toNanos(delayUs), () -> timerUs = Long.MAX_VALUE);
+    }
+  }
+}
