@@ -21,6 +21,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [One stream abstraction between gateways and workers](streams.md)
 - [Hedged frames](hedged-frames.md)
 - [The cost of frames and packets](stream-cost.md)
+- [A gateway's packets](gateway-packets.md)
 - [First copy, or two equal copies of three](voting.md)
 - [Resolving a dispute by selecting a state](selecting-a-state.md)
 - [Recovering a replica's state and inputs](state-recovery.md)

@@ -21,6 +21,6 @@ Linux 7.3 with BBR and a timer of 250 Hz. The loss of 1% is ten times that of a 
 Linear timeouts gain nothing. A shorter limit on delayed acknowledgements changed little, because the kernel already derives it from the minimum timeout. 8 ms recovers 10 ms sooner, but doubles the needless
 retransmissions on machines that stall, where packets are what gateways lack time for. It also leaves less time for an acknowledgement to travel with a message, and kernels with a timer of 100 Hz refuse it.
 
-Only cycle connections have the options. They need Linux 6.15; on older kernels, `rto_min` of a route has the same effect. The effect on missed cycles of a whole cluster was not measured.
+Only cycle connections have the options, and those between a gateway and a worker [keep the default minimum](gateway-packets.md#acknowledgements). They need Linux 6.15; on older kernels, `rto_min` of a route has the same effect. The effect on missed cycles of a whole cluster was not measured.
 
 A partition of over 2 s closes the connection. The time to resume is then that of the next SYN, at most a second, and a handshake. That is unchanged.

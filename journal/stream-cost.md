@@ -15,6 +15,13 @@ A subscription of a prepared revision was the worst case, because it searched al
 Swapping one conditioner of that grid on ten cores, single runs of 1,000,000 cycles: the release missed 796,000 with 51 s of gateway CPU time, at 2.4% steal. Afterwards it missed 212,000 with 30 s at 0.2% steal,
 and 550,000 with 41 s at 9.3%. That build had other changes too, and the workers still stopped for rehearsals.
 
+## Revisions that keep their streams
+
+Every change gave each group in its scope a new subscription to each of its workers, and a new publication. With 20 connected groups on 420 workers, that is about 1,260 requests, as many answers, and as many cancellations
+per change, where a tick has 1,260 frames. Consecutive revisions with equal lists of streams now share both, so a swap sends none of those; `DeliveryTest` checks that. The check of a command's history still restarts at each epoch.
+
+A frame of commands also made the gateway visit every substation of the group, which is quadratic for a large group on many workers. It now visits those of its subscription.
+
 ## Where the time of frames goes
 
 `perf` on 2,000 substations in 100 regions, as shares of the event loop:

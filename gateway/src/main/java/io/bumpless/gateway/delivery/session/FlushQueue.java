@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The sessions that have results to send. While a tick's commands arrive from many workers, a
  * session gets one batch per interval instead of one per worker. Its first batch after a pause, and
- * any in the second half of the deadline, never waits. See journal/gateway-packets.md.
+ * any in the last quarter before a deadline, never waits. See journal/gateway-packets.md.
  */
 final class FlushQueue {
   private static final long MAX_INTERVAL_US = 2_000;
@@ -25,10 +25,13 @@ final class FlushQueue {
     this.environment = environment;
   }
 
-  /** Returns until when a command of {@code tick} may wait after a batch at {@code lastSentUs}. */
-  static long getHoldEndUs(Timing timing, long tick, long lastSentUs) {
-    long intervalUs = Math.min(MAX_INTERVAL_US, timing.deadlineUs() / MIN_INTERVALS_PER_DEADLINE);
-    return Math.min(lastSentUs + intervalUs, timing.getStartUs(tick) + timing.deadlineUs() / 2);
+  /** Returns until when a batch with commands of the ticks from {@code minTick} to {@code maxTick} may wait. */
+  static long getHoldEndUs(Timing timing, long minTick, long maxTick, long lastSentUs, long nowUs) {
+    long deadlineUs = timing.deadlineUs();
+    long endUs = lastSentUs + Math.min(MAX_INTERVAL_US, deadlineUs / MIN_INTERVALS_PER_DEADLINE);
+    return nowUs > timing.getStartUs(maxTick) + deadlineUs
+        ? endUs
+        : Math.min(endUs, timing.getStartUs(minTick) + deadlineUs - deadlineUs / 4);
   }
 
   void addSession(Session session) {
@@ -44,7 +47,7 @@ final class FlushQueue {
     long nowUs = environment.clock().getUnixUs();
     for (int count = sessions.size(); count > 0; count--) {
       Session session = sessions.remove();
-      long remainingUs = session.getHoldEndUs() - nowUs;
+      long remainingUs = session.getHoldEndUs(nowUs) - nowUs;
       // More remains only if the clock has stepped back.
       if (areCommandsPending && remainingUs > 0 && remainingUs <= MAX_INTERVAL_US) {
         sessions.add(session);

@@ -1,5 +1,6 @@
 package io.bumpless.gateway.delivery.session;
 
+import org.jspecify.annotations.Nullable;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
@@ -41,8 +42,15 @@ final class Session {
   private long newestTick = -1;
   private long burstBytes;
   private long lastFlushUs;
-  private long holdEndUs;
   private boolean isQueued;
+
+  /** The ticks in the batch. */
+  private long minTick;
+
+  private long maxTick;
+
+  /** That of all results in the batch, or null if the batch must not wait. */
+  private @Nullable Timing holdTiming;
 
   /**
    * Whether the queue was short at the first result of {@link #newestTick}. The results of one tick
@@ -66,21 +74,26 @@ final class Session {
   }
 
   /** Returns the time until which the batch may wait for further results. */
-  long getHoldEndUs() {
-    return holdEndUs;
+  long getHoldEndUs(long nowUs) {
+    return holdTiming == null
+        ? nowUs
+        : FlushQueue.getHoldEndUs(holdTiming, minTick, maxTick, lastFlushUs, nowUs);
   }
 
   void addResult(int handle, long tick, Timing timing, CycleRecord record) {
     if (!isQueued) {
       isQueued = true;
-      holdEndUs = Long.MAX_VALUE;
+      holdTiming = timing;
+      minTick = tick;
+      maxTick = tick;
       flushQueue.addSession(this);
     }
+    minTick = Math.min(minTick, tick);
+    maxTick = Math.max(maxTick, tick);
     // An answer without a command may announce a longer deadline, before the old one passes.
-    holdEndUs =
-        record.isPending()
-            ? 0
-            : Math.min(holdEndUs, FlushQueue.getHoldEndUs(timing, tick, lastFlushUs));
+    if (record.isPending() || (holdTiming != null && holdTiming.deadlineUs() != timing.deadlineUs())) {
+      holdTiming = null;
+    }
     if (tick > newestTick) {
       newestTick = tick;
       hadShortQueue = isWritable();

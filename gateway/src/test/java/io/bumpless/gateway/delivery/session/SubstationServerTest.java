@@ -256,7 +256,7 @@ class SubstationServerTest {
   }
 
   @Test
-  void coalescesEarlyCommandsWhileFurtherOnesArePending() {
+  void coalescesCommandsWhileFurtherOnesArePending() {
     long tick = TIMING.getTickAt(environment.clock().getUnixUs());
 
     assertThat(countBatchesAfterCommand(tick, true)).as("the first command").isEqualTo(1);
@@ -264,8 +264,9 @@ class SubstationServerTest {
     simulation.runFor(Duration.ofMillis(2));
     assertThat(countBatchesAfterCommand(tick, true)).as("after the interval").isEqualTo(2);
     assertThat(countBatchesAfterCommand(tick, false)).as("the last command").isEqualTo(3);
-    assertThat(countBatchesAfterCommand(tick - 2, true)).as("half of the deadline").isEqualTo(4);
-    assertThat(readEntries()).hasSize(5);
+    assertThat(countBatchesAfterCommand(tick - 4, true)).as("after the deadline").isEqualTo(3);
+    assertThat(countBatchesAfterCommand(tick - 3, true)).as("near the deadline").isEqualTo(4);
+    assertThat(readEntries()).hasSize(6);
   }
 
   private int countBatchesAfterCommand(long tick, boolean areCommandsPending) {
@@ -513,7 +514,7 @@ class SubstationServerTest {
     @Override
     public void writePendingCycles(
         int groupId, SubstationRequest.ReadCycles request, BatchBuffer batch) {
-      ResultEntry.writeEntry(batch, 0, 1, TIMING, sealedRecord);
+      ResultEntry.writeEntry(batch, 0, 1, 100_000, sealedRecord);
     }
   }
 }
