@@ -25,7 +25,10 @@ final class FlushQueue {
     this.environment = environment;
   }
 
-  /** Returns until when a batch with commands of the ticks from {@code minTick} to {@code maxTick} may wait. */
+  /**
+   * Returns until when a batch with commands of the ticks from {@code minTick} to {@code maxTick}
+   * may wait.
+   */
   static long getHoldEndUs(Timing timing, long minTick, long maxTick, long lastSentUs, long nowUs) {
     long deadlineUs = timing.deadlineUs();
     long endUs = lastSentUs + Math.min(MAX_INTERVAL_US, deadlineUs / MIN_INTERVALS_PER_DEADLINE);

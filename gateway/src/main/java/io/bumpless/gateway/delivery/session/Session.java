@@ -1,6 +1,5 @@
 package io.bumpless.gateway.delivery.session;
 
-import org.jspecify.annotations.Nullable;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
@@ -9,6 +8,7 @@ import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Transport;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One client's bindings at this gateway, and the results that wait in the {@link FlushQueue}. */
 final class Session {
@@ -91,7 +91,8 @@ final class Session {
     minTick = Math.min(minTick, tick);
     maxTick = Math.max(maxTick, tick);
     // An answer without a command may announce a longer deadline, before the old one passes.
-    if (record.isPending() || (holdTiming != null && holdTiming.deadlineUs() != timing.deadlineUs())) {
+    if (record.isPending()
+        || (holdTiming != null && holdTiming.deadlineUs() != timing.deadlineUs())) {
       holdTiming = null;
     }
     if (tick > newestTick) {
